@@ -1,0 +1,38 @@
+//! The body of every failed request.
+
+use recallstore_model::{ErrorCode, StoreError};
+use serde::{Deserialize, Serialize};
+
+use crate::ReadFields;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ErrorResponse {
+    pub error: ErrorDetail,
+    /// Present when a get or trace found no memory.
+    #[serde(flatten)]
+    pub read: Option<ReadFields>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorDetail {
+    pub code: ErrorCode,
+    pub message: String,
+    pub outcome: Outcome,
+    pub retryable: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    /// Nothing was written.
+    Refused,
+    /// The write ends up on all replicas or on none.
+    Unknown,
+}
+
+impl From<StoreError> for ErrorDetail {
+    fn from(StoreError { code, message }: StoreError) -> Self {
+        let outcome = if code.is_refusal() { Outcome::Refused } else { Outcome::Unknown };
+        Self { code, message, outcome, retryable: code.is_retryable() }
+    }
+}

@@ -1,0 +1,31 @@
+//! The JSON bodies and header names of the HTTP API, shared by the server and the client.
+//!
+//! Requests reject unknown fields. Responses ignore them, so that a client can talk to a newer
+//! server. A response type with a lifetime borrows from log entries when it is serialized, and
+//! owns its data (`'static`) when it is deserialized.
+
+mod embedding;
+mod error;
+pub mod headers;
+mod memory;
+mod read;
+mod serde_adapters;
+mod status;
+mod write;
+
+pub use embedding::Embedding;
+pub use error::{ErrorDetail, ErrorResponse, Outcome};
+pub use memory::{LogEntry, Memory};
+pub use read::{
+    AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse, ListOrder,
+    ListRequest, ListResponse, LogResponse, ReadFields, SearchRequest, SearchResponse,
+    TraceResponse, Watermark,
+};
+pub use status::{
+    AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
+    ReplicaState, StatusResponse,
+};
+pub use write::{
+    BatchOperation, BatchOperationKind, BatchRequest, BatchResponse, DeleteMatchingRequest,
+    DeleteMatchingResponse, MemoryBody, MemoryPatch, Receipt,
+};

@@ -1,0 +1,105 @@
+//! The two JSON forms of a log entry.
+
+use std::borrow::Cow;
+
+use recallstore_model::{
+    DateTime, EntityTag, Entry, OperationKind, Origin, Sequence, Timestamp, VectorId,
+};
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use crate::embedding::decode_f32_values;
+use crate::serde_adapters::{deserialize_present, text};
+
+/// The current version of a memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Memory<'a> {
+    pub assistant: Cow<'a, str>,
+    pub id: Cow<'a, str>,
+    /// Present in search results.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub score: Option<f64>,
+    pub text: Cow<'a, str>,
+    pub metadata: Cow<'a, RawValue>,
+    #[serde(with = "text")]
+    pub created_at: DateTime,
+    #[serde(with = "text")]
+    pub updated_at: DateTime,
+    #[serde(with = "text")]
+    pub origin: Origin,
+    pub sequence: Sequence,
+    #[serde(with = "text")]
+    pub vector_id: VectorId,
+    #[serde(with = "text")]
+    pub etag: EntityTag,
+    /// `None` unless requested; `Some(None)` if the memory has no embedding.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub embedding: Option<Option<Vec<f32>>>,
+}
+
+impl<'a> Memory<'a> {
+    pub fn from_entry(entry: Entry<'a>, include_embedding: bool) -> Self {
+        let vector_id = entry.vector_id();
+        let embedding_bytes = Some(entry.embedding_bytes()).filter(|bytes| !bytes.is_empty());
+        Self {
+            assistant: entry.assistant().into(),
+            id: entry.id().into(),
+            score: None,
+            text: entry.text().into(),
+            metadata: borrow_metadata(entry),
+            created_at: entry.created_at(),
+            updated_at: entry.updated_at(),
+            origin: entry.origin(),
+            sequence: entry.sequence(),
+            vector_id,
+            etag: EntityTag::new(vector_id, entry.version()),
+            embedding: include_embedding.then(|| embedding_bytes.map(decode_f32_values)),
+        }
+    }
+}
+
+/// One operation in a trace or a log page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogEntry<'a> {
+    #[serde(with = "text")]
+    pub origin: Origin,
+    pub sequence: Sequence,
+    pub op: OperationKind,
+    #[serde(with = "text")]
+    pub generation: Timestamp,
+    #[serde(with = "text")]
+    pub revision: Timestamp,
+    #[serde(with = "text")]
+    pub timestamp: Timestamp,
+    pub assistant: Cow<'a, str>,
+    /// `None` for an erase.
+    pub id: Option<Cow<'a, str>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text: Option<Cow<'a, str>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metadata: Option<Cow<'a, RawValue>>,
+}
+
+impl<'a> From<Entry<'a>> for LogEntry<'a> {
+    fn from(entry: Entry<'a>) -> Self {
+        let (op, version) = (entry.operation(), entry.version());
+        Self {
+            origin: entry.origin(),
+            sequence: entry.sequence(),
+            op,
+            generation: version.generation,
+            revision: version.revision,
+            timestamp: entry.timestamp(),
+            assistant: entry.assistant().into(),
+            id: (op != OperationKind::Erase).then(|| entry.id().into()),
+            text: op.has_content().then(|| entry.text().into()),
+            metadata: op.has_content().then(|| borrow_metadata(entry)),
+        }
+    }
+}
+
+/// The origin validated the metadata. The fallback keeps a faulty peer from causing a panic.
+fn borrow_metadata(entry: Entry<'_>) -> Cow<'_, RawValue> {
+    Cow::Borrowed(serde_json::from_str(entry.metadata()).unwrap_or(RawValue::NULL))
+}

@@ -1,0 +1,222 @@
+//! Bodies of the routes that read.
+
+use std::fmt;
+
+use recallstore_model::{Origin, ReplicaName, Sequence};
+use serde::de::value::SeqAccessDeserializer;
+use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::value::RawValue;
+
+use crate::serde_adapters::{Text, is_false};
+use crate::{Embedding, LogEntry, Memory};
+
+pub const DEFAULT_K: usize = 10;
+pub const DEFAULT_LIMIT: usize = 100;
+
+/// The body of `POST A/search` and `POST /v1/search`. It needs either `text` or `embedding`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SearchRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub text: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub embedding: Option<Embedding>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub k: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_score: Option<f64>,
+    #[serde(skip_serializing_if = "is_false")]
+    pub include_embedding: bool,
+    /// Only for `/v1/search`, which needs this or `assistant_prefix`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assistants: Option<AssistantSelection>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assistant_prefix: Option<String>,
+}
+
+/// The body of `POST A/list` and `POST /v1/list`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ListRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub filter: Option<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<usize>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order: Option<ListOrder>,
+    #[serde(skip_serializing_if = "is_false")]
+    pub include_embedding: bool,
+    /// Only for `/v1/list`, which needs this or `assistant_prefix`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assistants: Option<AssistantSelection>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assistant_prefix: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ListOrder {
+    #[default]
+    Id,
+    Newest,
+}
+
+/// The string `"all"`, or an array of names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AssistantSelection {
+    All,
+    #[serde(untagged)]
+    Named(Vec<String>),
+}
+
+// Not derived, because the error of an untagged enum names neither the value nor the choices.
+impl<'de> Deserialize<'de> for AssistantSelection {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(SelectionVisitor)
+    }
+}
+
+struct SelectionVisitor;
+
+impl<'de> Visitor<'de> for SelectionVisitor {
+    type Value = AssistantSelection;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("\"all\" or an array of names")
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<Self::Value, E> {
+        match text {
+            "all" => Ok(AssistantSelection::All),
+            _ => Err(E::invalid_value(Unexpected::Str(text), &self)),
+        }
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, names: A) -> Result<Self::Value, A::Error> {
+        Vec::deserialize(SeqAccessDeserializer::new(names)).map(AssistantSelection::Named)
+    }
+}
+
+/// A JSON object from origin to sequence.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Watermark(pub Vec<(Origin, Sequence)>);
+
+impl Watermark {
+    pub fn get(&self, origin: Origin) -> Option<Sequence> {
+        self.0.iter().find(|pair| pair.0 == origin).map(|pair| pair.1)
+    }
+}
+
+impl FromIterator<(Origin, Sequence)> for Watermark {
+    fn from_iter<I: IntoIterator<Item = (Origin, Sequence)>>(pairs: I) -> Self {
+        Self(pairs.into_iter().collect())
+    }
+}
+
+impl Serialize for Watermark {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|&(origin, sequence)| (Text(origin), sequence)))
+    }
+}
+
+impl<'de> Deserialize<'de> for Watermark {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(WatermarkVisitor)
+    }
+}
+
+struct WatermarkVisitor;
+
+impl<'de> Visitor<'de> for WatermarkVisitor {
+    type Value = Watermark;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an object from origin to sequence")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Watermark, A::Error> {
+        let mut pairs = Vec::new();
+        while let Some((Text(origin), sequence)) = map.next_entry()? {
+            pairs.push((origin, sequence));
+        }
+        Ok(Watermark(pairs))
+    }
+}
+
+/// The snapshot that a read was answered from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadFields {
+    pub replica: ReplicaName,
+    pub token: String,
+    pub watermark: Watermark,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreached_replicas: Vec<ReplicaName>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GetResponse<'a> {
+    #[serde(flatten)]
+    pub memory: Memory<'a>,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}
+
+// Not derived, because a flattened struct cannot deserialize a `RawValue`.
+impl<'de> Deserialize<'de> for GetResponse<'_> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let json = Box::<RawValue>::deserialize(deserializer)?;
+        Ok(Self {
+            memory: serde_json::from_str(json.get()).map_err(D::Error::custom)?,
+            read: serde_json::from_str(json.get()).map_err(D::Error::custom)?,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchResponse<'a> {
+    pub results: Vec<Memory<'a>>,
+    /// Memories that were not scored because their embedding is of the other kind.
+    pub skipped_count: usize,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListResponse<'a> {
+    pub memories: Vec<Memory<'a>>,
+    pub next_cursor: Option<String>,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AssistantsResponse {
+    pub assistants: Vec<String>,
+    pub next_cursor: Option<String>,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TraceResponse<'a> {
+    pub current: LogEntry<'a>,
+    /// The other entries, greatest version first.
+    pub history: Vec<LogEntry<'a>>,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub history_truncated: bool,
+    pub held_by: Vec<ReplicaName>,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogResponse<'a> {
+    pub entries: Vec<LogEntry<'a>>,
+    pub next_sequence: Option<Sequence>,
+}

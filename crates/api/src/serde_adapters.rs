@@ -1,0 +1,91 @@
+//! JSON representations that differ from a type's own serde implementation.
+
+use std::fmt::Display;
+
+use recallstore_model::{DateTime, EntityTag, Origin, Timestamp, VectorId};
+use serde::de::{Error, Unexpected};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// A type whose JSON form is the string that `Display` writes.
+pub(crate) trait TextForm: Display + Copy {
+    const EXPECTED: &str;
+    fn parse_text(text: &str) -> Option<Self>;
+}
+
+macro_rules! implement_text_form {
+    ($type:ty, $expected:literal, $parse:expr) => {
+        impl TextForm for $type {
+            const EXPECTED: &str = $expected;
+
+            fn parse_text(text: &str) -> Option<Self> {
+                let parse: fn(&str) -> Option<Self> = $parse;
+                parse(text)
+            }
+        }
+    };
+}
+
+implement_text_form!(DateTime, "an RFC 3339 timestamp", DateTime::parse);
+implement_text_form!(EntityTag, "an ETag", EntityTag::parse);
+implement_text_form!(Origin, "NAME.INCARNATION", |text| text.parse().ok());
+implement_text_form!(Timestamp, "a decimal integer", |text| text.parse().ok().map(Timestamp));
+implement_text_form!(VectorId, "32 hexadecimal digits", |text| {
+    u128::from_str_radix(text, 16).ok().map(|number| VectorId(number.to_be_bytes()))
+});
+
+pub(crate) struct Text<T>(pub T);
+
+impl<T: TextForm> Serialize for Text<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&self.0)
+    }
+}
+
+impl<'de, T: TextForm> Deserialize<'de> for Text<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        T::parse_text(&text)
+            .map(Self)
+            .ok_or_else(|| D::Error::invalid_value(Unexpected::Str(&text), &T::EXPECTED))
+    }
+}
+
+pub(crate) mod text {
+    use super::*;
+
+    pub fn serialize<T: TextForm, S: Serializer>(value: &T, output: S) -> Result<S::Ok, S::Error> {
+        Text(*value).serialize(output)
+    }
+
+    pub fn deserialize<'de, T: TextForm, D: Deserializer<'de>>(input: D) -> Result<T, D::Error> {
+        Ok(Text::deserialize(input)?.0)
+    }
+}
+
+pub(crate) mod optional_text {
+    use super::*;
+
+    pub fn serialize<T: TextForm, S: Serializer>(
+        value: &Option<T>,
+        output: S,
+    ) -> Result<S::Ok, S::Error> {
+        value.map(Text).serialize(output)
+    }
+
+    pub fn deserialize<'de, T: TextForm, D: Deserializer<'de>>(
+        input: D,
+    ) -> Result<Option<T>, D::Error> {
+        Ok(Option::<Text<T>>::deserialize(input)?.map(|text| text.0))
+    }
+}
+
+/// Makes `None` mean "absent" only, by passing `null` on to `T`.
+pub(crate) fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    T::deserialize(input).map(Some)
+}
+
+pub(crate) fn is_false(value: &bool) -> bool {
+    !value
+}

@@ -1,0 +1,99 @@
+//! Responses of the routes for operators.
+
+use recallstore_model::{Origin, ReplicaName};
+use serde::{Deserialize, Serialize};
+
+use crate::Watermark;
+use crate::serde_adapters::{optional_text, text};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StatusResponse {
+    pub name: ReplicaName,
+    pub region: String,
+    pub state: ReplicaState,
+    #[serde(with = "text")]
+    pub origin: Origin,
+    pub dimension: usize,
+    pub durable: Watermark,
+    pub watermark: Watermark,
+    pub index_checkpoint: Watermark,
+    pub safe_to_wipe: bool,
+    /// Entries that peers hold and this replica lacks.
+    pub lag: u64,
+    pub peers: Vec<PeerStatus>,
+    pub rebuild: Option<Progress>,
+    pub compaction: Option<Progress>,
+    pub index: IndexStatus,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    Ready,
+    CatchingUp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerState {
+    Ready,
+    CatchingUp,
+    Unreachable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub name: ReplicaName,
+    pub region: String,
+    pub state: PeerState,
+    #[serde(with = "optional_text")]
+    pub origin: Option<Origin>,
+    /// Entries that this replica holds and the peer lacks.
+    pub entries_behind: u64,
+    /// Entries that the peer holds and this replica lacks.
+    pub entries_ahead: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexStatus {
+    /// How far flushing and merging are behind. At 1.0 writes are refused.
+    pub backlog: f64,
+    pub unflushed_bytes: u64,
+    pub run_count: usize,
+    pub cache_bytes: u64,
+    /// The SIMD kernel that searches use.
+    pub kernel: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Counters {
+    pub log_bytes: u64,
+    pub sent_frame_bytes: u64,
+    pub received_frame_bytes: u64,
+    pub scrub_pass_count: u64,
+    pub damage_found_count: u64,
+    pub damage_pending_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditResponse {
+    pub ok: bool,
+    /// The number of live memories.
+    pub row_count: u64,
+    pub digest: String,
+    pub watermark: Watermark,
+    pub violations: Vec<String>,
+}
+
+/// The response of `/healthz`, `/readyz` and `/v1/index/rebuild`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OkResponse {
+    pub ok: bool,
+}
