@@ -1,0 +1,35 @@
+//! The kernel for AArch64.
+
+use std::arch::aarch64::*;
+use std::arch::asm;
+
+use bytemuck::cast;
+
+use crate::bound::{CodeBlock, QueryBlock};
+
+define_kernel!("neon", is_aarch64_feature_detected, ["neon"]);
+
+#[inline]
+#[target_feature(enable = "neon")]
+fn compute_dot_product(query: &[QueryBlock], code: &[CodeBlock]) -> i32 {
+    let mut sums = [vdupq_n_s32(0); 4];
+    let query_chunks = query.as_flattened().as_chunks::<16>().0;
+    for (query, code) in query_chunks.iter().zip(code.as_flattened().as_chunks::<16>().0) {
+        let [query_low, query_high]: [int16x8_t; 2] = cast(*query);
+        let code: int8x16_t = cast(*code);
+        let (code_low, code_high) = (vmovl_s8(vget_low_s8(code)), vmovl_high_s8(code));
+        sums[0] = vmlal_s16(sums[0], vget_low_s16(query_low), vget_low_s16(code_low));
+        sums[1] = vmlal_high_s16(sums[1], query_low, code_low);
+        sums[2] = vmlal_s16(sums[2], vget_low_s16(query_high), vget_low_s16(code_high));
+        sums[3] = vmlal_high_s16(sums[3], query_high, code_high);
+    }
+    vaddvq_s32(vaddq_s32(vaddq_s32(sums[0], sums[1]), vaddq_s32(sums[2], sums[3])))
+}
+
+#[inline]
+fn prefetch_line(byte: &u8) {
+    // SAFETY: a prefetch is a hint that changes no register or memory.
+    unsafe {
+        asm!("prfm pldl1keep, [{}]", in(reg) byte, options(readonly, nostack, preserves_flags))
+    }
+}

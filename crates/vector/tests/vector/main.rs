@@ -1,0 +1,4 @@
+mod embedder;
+mod generators;
+mod kernels;
+mod score;
