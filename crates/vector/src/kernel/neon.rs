@@ -3,8 +3,6 @@
 use std::arch::aarch64::*;
 use std::arch::asm;
 
-use bytemuck::cast;
-
 use crate::bound::{CodeBlock, QueryBlock};
 
 define_kernel!("neon", is_aarch64_feature_detected, ["neon"]);
@@ -15,8 +13,9 @@ fn compute_dot_product(query: &[QueryBlock], code: &[CodeBlock]) -> i32 {
     let mut sums = [vdupq_n_s32(0); 4];
     let query_chunks = query.as_flattened().as_chunks::<16>().0;
     for (query, code) in query_chunks.iter().zip(code.as_flattened().as_chunks::<16>().0) {
-        let [query_low, query_high]: [int16x8_t; 2] = cast(*query);
-        let code: int8x16_t = cast(*code);
+        // SAFETY: `query` and `code` hold 16 elements each, which is what the loads read.
+        let (int16x8x2_t(query_low, query_high), code) =
+            unsafe { (vld1q_s16_x2(query.as_ptr()), vld1q_s8(code.as_ptr().cast())) };
         let (code_low, code_high) = (vmovl_s8(vget_low_s8(code)), vmovl_high_s8(code));
         sums[0] = vmlal_s16(sums[0], vget_low_s16(query_low), vget_low_s16(code_low));
         sums[1] = vmlal_high_s16(sums[1], query_low, code_low);
