@@ -1,0 +1,203 @@
+//! An inverted index of one metadata path over a group of rows.
+
+use std::ops::Range;
+
+use foldhash::{HashMap, HashMapExt};
+use smallvec::SmallVec;
+
+use super::Bitmap;
+use super::json::{find_member, iter_elements};
+use super::predicate::{Lookup, Predicate, Role};
+use super::value::{Kind, Value};
+
+/// The distinct terms of a path in sorted order, each with the rows that have it. Equality and
+/// range conditions cost a binary search plus one step per matching row, at any cardinality.
+#[derive(Debug)]
+pub struct Column {
+    groups: SmallVec<[TermGroup; 2]>,
+    /// Term `i` extends from `offsets[i]` to `offsets[i + 1]`.
+    offsets: Vec<TermOffsets>,
+    /// The JSON text of the terms. A search decodes only the few that it compares.
+    text: Vec<u8>,
+    postings: Vec<u16>,
+    unknown_rows: Vec<u16>,
+}
+
+/// Adjacent terms of one role and one kind. Arrays and objects are not sorted, because decoding
+/// them would dominate the build and few filters compare them.
+#[derive(Debug)]
+struct TermGroup {
+    role: Role,
+    kind: Kind,
+    terms: Range<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct TermOffsets {
+    text: u32,
+    postings: u32,
+}
+
+struct DistinctTerm<'a> {
+    role: Role,
+    value: Value<'a>,
+    json: &'a [u8],
+    row_count: u32,
+}
+
+impl Column {
+    /// Indexes `path` in the metadata of at most `Bitmap::CAPACITY` rows. `None` stands for
+    /// metadata that is not available, which may satisfy any condition.
+    pub fn build<'a>(path: &str, rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>) -> Self {
+        let keys: SmallVec<[&str; 4]> = path.split('.').collect();
+        // The map is never iterated, so its random seed is not observable.
+        let mut term_indexes = HashMap::with_capacity(rows.len());
+        let mut occurrences = Vec::with_capacity(rows.len());
+        let mut terms = Vec::with_capacity(rows.len());
+        let mut unknown_rows = Vec::new();
+        for (row, metadata) in (0_u16..).zip(rows) {
+            let Some(metadata) = metadata else {
+                unknown_rows.push(row);
+                continue;
+            };
+            let mut add_term = |role, json| {
+                let term_index = *term_indexes.entry((role, json)).or_insert_with(|| {
+                    let value = Value::decode_to_depth(json, 0);
+                    terms.push(DistinctTerm { role, value, json, row_count: 0 });
+                    terms.len() as u32 - 1
+                });
+                terms[term_index as usize].row_count += 1;
+                occurrences.push((term_index, row));
+            };
+            if let Some(json) = keys.iter().try_fold(metadata, |json, key| find_member(json, key)) {
+                add_term(Role::Whole, json);
+                iter_elements(json).for_each(|element| add_term(Role::Element, element));
+            }
+        }
+        Self::from_terms(&terms, &occurrences, unknown_rows)
+    }
+
+    /// `occurrences` holds pairs of an index into `terms` and a row.
+    fn from_terms(
+        terms: &[DistinctTerm<'_>],
+        occurrences: &[(u32, u16)],
+        unknown_rows: Vec<u16>,
+    ) -> Self {
+        let mut order: Vec<usize> = (0..terms.len()).collect();
+        order.sort_unstable_by_key(|index| (terms[*index].role, &terms[*index].value));
+        let mut groups = SmallVec::<[TermGroup; 2]>::new();
+        let mut text = Vec::with_capacity(terms.iter().map(|term| term.json.len()).sum());
+        let mut offsets = vec![TermOffsets::default(); terms.len() + 1];
+        let mut next_postings = vec![0; terms.len()];
+        for (rank, term_index) in order.into_iter().enumerate() {
+            let DistinctTerm { role, ref value, json, row_count } = terms[term_index];
+            match groups.last_mut() {
+                Some(last) if (last.role, last.kind) == (role, value.kind()) => last.terms.end += 1,
+                _ => groups.push(TermGroup { role, kind: value.kind(), terms: rank..rank + 1 }),
+            }
+            text.extend_from_slice(json);
+            let start = offsets[rank].postings;
+            next_postings[term_index] = start as usize;
+            offsets[rank + 1] =
+                TermOffsets { text: text.len() as u32, postings: start + row_count };
+        }
+        let mut postings = vec![0; occurrences.len()];
+        for &(term_index, row) in occurrences {
+            let next_posting = &mut next_postings[term_index as usize];
+            postings[*next_posting] = row;
+            *next_posting += 1;
+        }
+        Self { groups, offsets, text, postings, unknown_rows }
+    }
+
+    pub fn byte_count(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&*self.offsets)
+            + self.text.len()
+            + size_of::<u16>() * (self.postings.len() + self.unknown_rows.capacity())
+    }
+
+    pub(super) fn get_unknown_rows(&self) -> Bitmap {
+        let mut rows = Bitmap::default();
+        self.unknown_rows.iter().for_each(|row| rows.insert(usize::from(*row)));
+        rows
+    }
+
+    /// Returns the rows that are known to satisfy `predicate`, and how many terms it decoded.
+    pub(super) fn select_rows(&self, predicate: &Predicate) -> (Bitmap, usize) {
+        let mut selection = Selection { column: self, rows: Bitmap::default(), decoded_count: 0 };
+        self.groups.iter().for_each(|group| selection.add_matches(group, predicate));
+        (selection.rows, selection.decoded_count)
+    }
+}
+
+struct Selection<'a> {
+    column: &'a Column,
+    rows: Bitmap,
+    decoded_count: usize,
+}
+
+impl<'a> Selection<'a> {
+    fn add_matches(&mut self, group: &TermGroup, predicate: &Predicate) {
+        let Range { start, end } = group.terms;
+        let is_match = |term: &Value<'_>| predicate.matches_term(group.role, term);
+        match predicate.plan_lookup(group.role, group.kind) {
+            Lookup::Nothing => {}
+            Lookup::Everything => self.add_terms(start..end),
+            Lookup::Prefix => {
+                let boundary = self.find_partition_point(start..end, is_match);
+                self.add_terms(start..boundary);
+            }
+            Lookup::Suffix => {
+                let boundary = self.find_partition_point(start..end, |term| !is_match(term));
+                self.add_terms(boundary..end);
+            }
+            // With many operands, it is cheaper to search the operands once per term.
+            Lookup::Equal(operands)
+                if !group.kind.is_container() && operands.len() <= (end - start).div_ceil(8) =>
+            {
+                for operand in operands {
+                    let first = self.find_partition_point(start..end, |term| term < operand);
+                    // Several terms can be equal, such as 2 and 2.0.
+                    let after = (first..end).find(|index| self.decode_term(*index) != *operand);
+                    self.add_terms(first..after.unwrap_or(end));
+                }
+            }
+            Lookup::Equal(_) | Lookup::Scan => {
+                for index in start..end {
+                    if is_match(&self.decode_term(index)) {
+                        self.add_terms(index..index + 1);
+                    }
+                }
+            }
+        }
+    }
+
+    fn decode_term(&mut self, index: usize) -> Value<'a> {
+        self.decoded_count += 1;
+        let Column { offsets, text, .. } = self.column;
+        Value::decode(&text[offsets[index].text as usize..offsets[index + 1].text as usize])
+    }
+
+    fn find_partition_point(
+        &mut self,
+        mut terms: Range<usize>,
+        is_before: impl Fn(&Value<'_>) -> bool,
+    ) -> usize {
+        while !terms.is_empty() {
+            let middle = terms.start.midpoint(terms.end);
+            if is_before(&self.decode_term(middle)) {
+                terms.start = middle + 1;
+            } else {
+                terms.end = middle;
+            }
+        }
+        terms.start
+    }
+
+    fn add_terms(&mut self, terms: Range<usize>) {
+        let Column { offsets, postings, .. } = self.column;
+        let range = offsets[terms.start].postings as usize..offsets[terms.end].postings as usize;
+        postings[range].iter().for_each(|row| self.rows.insert(usize::from(*row)));
+    }
+}

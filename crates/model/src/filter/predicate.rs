@@ -1,0 +1,144 @@
+//! The meaning of each operator on one value.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+use jiff::SignedDuration;
+use memchr::memmem;
+
+use super::value::{Kind, Value};
+use crate::DateTime;
+
+/// A *term* is a field's whole value, or one element if that value is an array. A field
+/// satisfies a predicate if any of its terms does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) enum Role {
+    Whole,
+    Element,
+}
+
+/// A test that a missing field fails. `$ne`, `$nin` and `$exists: false` are negations of these.
+#[derive(Clone, Debug)]
+pub(super) enum Predicate {
+    Exists,
+    /// The operands are sorted.
+    OneOf(Vec<Value<'static>>),
+    Compare {
+        operand: Value<'static>,
+        direction: Ordering,
+        is_inclusive: bool,
+    },
+    Contains(Value<'static>),
+    /// The operand is the result of `fold_case`.
+    ContainsIgnoringCase(Vec<u8>),
+}
+
+/// How to find the matches among sorted terms of one role and one kind.
+pub(super) enum Lookup<'a> {
+    Nothing,
+    Everything,
+    /// The matches are the terms that equal one of these operands.
+    Equal(&'a [Value<'static>]),
+    /// The matches precede the other terms.
+    Prefix,
+    /// The matches follow the other terms.
+    Suffix,
+    Scan,
+}
+
+impl Predicate {
+    pub fn matches_value(&self, value: &Value<'_>) -> bool {
+        self.matches_term(Role::Whole, value)
+            || matches!(value, Value::Array(elements)
+                if elements.iter().any(|element| self.matches_term(Role::Element, element)))
+    }
+
+    #[inline]
+    pub fn matches_term(&self, role: Role, term: &Value<'_>) -> bool {
+        match self {
+            Self::Exists => true,
+            Self::OneOf(operands) => operands.as_slice().binary_search(term).is_ok(),
+            Self::Compare { operand, direction, is_inclusive } => compare_values(term, operand)
+                .is_some_and(|order| order == *direction || (*is_inclusive && order.is_eq())),
+            Self::Contains(operand) => match (role, term.as_text(), operand.as_text()) {
+                (Role::Element, ..) => term == operand,
+                (Role::Whole, Some(text), Some(substring)) => contains_substring(text, substring),
+                (Role::Whole, ..) => false,
+            },
+            Self::ContainsIgnoringCase(operand) => term.as_text().is_some_and(|text| match role {
+                Role::Element => fold_case(text) == *operand,
+                Role::Whole => contains_substring(&fold_case(text), operand),
+            }),
+        }
+    }
+
+    /// Whether a date test must format the date, which is far slower than comparing it.
+    #[inline]
+    pub fn needs_date_text(&self) -> bool {
+        matches!(self.plan_lookup(Role::Whole, Kind::Instant), Lookup::Scan)
+    }
+
+    /// Returns a test of a date as the RFC 3339 string that a client sees.
+    #[inline]
+    pub fn build_date_test(&self) -> impl Fn(DateTime) -> bool {
+        let needs_text = self.needs_date_text();
+        move |date| {
+            let text =
+                if needs_text { date.to_string().into_bytes().into() } else { Cow::from(&[]) };
+            let term = Value::Instant(SignedDuration::from_micros(date.0), text);
+            self.matches_term(Role::Whole, &term)
+        }
+    }
+
+    pub fn plan_lookup<'a>(&'a self, role: Role, kind: Kind) -> Lookup<'a> {
+        let plan_equality = |operands: &'a [Value<'static>]| {
+            let operands = &operands[operands.partition_point(|value| value.kind() < kind)..];
+            match &operands[..operands.partition_point(|value| value.kind() == kind)] {
+                [] => Lookup::Nothing,
+                operands => Lookup::Equal(operands),
+            }
+        };
+        match self {
+            Self::Exists if role == Role::Whole => Lookup::Everything,
+            Self::OneOf(operands) => plan_equality(operands),
+            Self::Contains(operand) if role == Role::Element => {
+                plan_equality(std::slice::from_ref(operand))
+            }
+            Self::Compare { operand, direction, .. } if operand.kind() == kind => {
+                if direction.is_lt() { Lookup::Prefix } else { Lookup::Suffix }
+            }
+            Self::Compare { operand, .. } | Self::Contains(operand)
+                if kind.is_text() && operand.kind().is_text() =>
+            {
+                Lookup::Scan
+            }
+            Self::ContainsIgnoringCase(_) if kind.is_text() => Lookup::Scan,
+            _ => Lookup::Nothing,
+        }
+    }
+}
+
+/// Returns `None` for different types. A timestamp and another string compare by bytes.
+#[inline]
+fn compare_values(left: &Value<'_>, right: &Value<'_>) -> Option<Ordering> {
+    if left.kind() == right.kind() {
+        return Some(left.cmp(right));
+    }
+    Some(left.as_text()?.cmp(right.as_text()?))
+}
+
+fn contains_substring(text: &[u8], substring: &[u8]) -> bool {
+    // The length check avoids preprocessing a long operand once per short text.
+    substring.len() <= text.len() && memmem::find(text, substring).is_some()
+}
+
+/// Lowercases each character alone and merges the two lowercase sigmas, so that a substring
+/// stays a substring.
+pub(super) fn fold_case(text: &[u8]) -> Vec<u8> {
+    if text.is_ascii() {
+        return text.to_ascii_lowercase();
+    }
+    let merge_sigma = |character| if character == 'ς' { 'σ' } else { character };
+    let text = String::from_utf8_lossy(text);
+    text.chars().flat_map(char::to_lowercase).map(merge_sigma).collect::<String>().into_bytes()
+}
