@@ -1,0 +1,167 @@
+//! Derives records from log entries, before their log position is known.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use recallstore_model::{EmbeddingKind, Entries, Entry, LogPosition};
+use recallstore_vector::{CodeFactors, encode_vector, get_code_bytes};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::record::{Record, Slot};
+
+/// Larger metadata stays in the log only, and filters read it from there.
+const MAX_INDEXED_METADATA_BYTES: usize = 512;
+const WORD_BYTES: usize = size_of::<u64>();
+
+/// Followed by the assistant, the id, the metadata, the code and padding to a word.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct RecordHeader {
+    slot: Slot,
+    factors: CodeFactors,
+    field_bytes: [u16; 4],
+}
+
+fn count_record_words(field_bytes: [u16; 4]) -> usize {
+    let field_bytes: usize = field_bytes.into_iter().map(usize::from).sum();
+    (size_of::<RecordHeader>() + field_bytes).div_ceil(WORD_BYTES)
+}
+
+/// The records of some entries in one allocation, which a tail takes over without copying it.
+#[derive(Clone)]
+pub struct IndexBatch {
+    words: Arc<[u64]>,
+}
+
+impl IndexBatch {
+    /// Quantizes the embeddings. Call it before the commit, and not on the commit thread.
+    pub fn new(entries: &Entries, dimension: usize) -> Self {
+        let to_position = |(offset, entry)| (LogPosition(offset as u64), entry);
+        Self::from_entries(|| entries.iter_with_offsets().map(to_position), dimension)
+    }
+
+    fn from_entries<'a, I>(iter_entries: impl Fn() -> I, dimension: usize) -> Self
+    where
+        I: Iterator<Item = (LogPosition, Entry<'a>)>,
+    {
+        let count_words = |entry| count_record_words(measure_fields(entry, dimension));
+        let word_count = iter_entries().map(|(_, entry)| count_words(entry)).sum();
+        let mut words: Arc<[u64]> = std::iter::repeat_n(0, word_count).collect();
+        let mut remaining = Arc::make_mut(&mut words);
+        for (position, entry) in iter_entries() {
+            let (record, rest) = remaining.split_at_mut(count_words(entry));
+            encode_record(entry, position, dimension, bytemuck::cast_slice_mut(record));
+            remaining = rest;
+        }
+        Self { words }
+    }
+
+    /// Yields the records, with `start` added to their positions.
+    pub(crate) fn into_records(mut self, start: LogPosition) -> impl Iterator<Item = OwnedRecord> {
+        let words = Arc::make_mut(&mut self.words);
+        let mut offset = 0;
+        while offset < words.len() {
+            let (header, _) = split_header_mut(bytemuck::cast_slice_mut(&mut words[offset..]));
+            header.slot.position.0 += start.0;
+            offset += count_record_words(header.field_bytes);
+        }
+        let mut offset = 0;
+        std::iter::from_fn(move || {
+            let record =
+                (offset < self.words.len()).then(|| OwnedRecord { batch: self.clone(), offset })?;
+            offset += count_record_words(record.split_fields().0.field_bytes);
+            Some(record)
+        })
+    }
+}
+
+/// Omits the content, so that metadata cannot reach a diagnostic log.
+impl fmt::Debug for IndexBatch {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "IndexBatch({} bytes)", size_of_val(&*self.words))
+    }
+}
+
+/// One record, which keeps its batch alive.
+#[derive(Clone)]
+pub(crate) struct OwnedRecord {
+    batch: IndexBatch,
+    /// In words.
+    offset: usize,
+}
+
+impl OwnedRecord {
+    pub fn from_entry(entry: Entry<'_>, position: LogPosition, dimension: usize) -> Self {
+        let batch = IndexBatch::from_entries(|| std::iter::once((position, entry)), dimension);
+        Self { batch, offset: 0 }
+    }
+
+    pub fn assistant(&self) -> &[u8] {
+        self.split_fields().1[0]
+    }
+
+    #[inline]
+    pub fn as_record(&self) -> Record<'_> {
+        let (header, [_, id, metadata, code]) = self.split_fields();
+        Record { slot: &header.slot, id, metadata, factors: header.factors, code }
+    }
+
+    #[inline]
+    fn split_fields(&self) -> (&RecordHeader, [&[u8]; 4]) {
+        let bytes: &[u8] = bytemuck::cast_slice(&self.batch.words[self.offset..]);
+        let (header, mut remaining) = bytes.split_at(size_of::<RecordHeader>());
+        let header: &RecordHeader = bytemuck::from_bytes(header);
+        let fields = header.field_bytes.map(|byte_count| {
+            let (field, rest) = remaining.split_at(byte_count.into());
+            remaining = rest;
+            field
+        });
+        (header, fields)
+    }
+}
+
+fn split_header_mut(bytes: &mut [u8]) -> (&mut RecordHeader, &mut [u8]) {
+    let (header, fields) = bytes.split_at_mut(size_of::<RecordHeader>());
+    (bytemuck::from_bytes_mut(header), fields)
+}
+
+fn get_text_fields(entry: Entry<'_>) -> [&str; 3] {
+    let metadata = Some(entry.metadata()).filter(|json| json.len() <= MAX_INDEXED_METADATA_BYTES);
+    [entry.assistant(), entry.id(), metadata.unwrap_or_default()]
+}
+
+/// An embedding of the wrong length is not indexed, because this step has no error path.
+fn measure_fields(entry: Entry<'_>, dimension: usize) -> [u16; 4] {
+    let [assistant_bytes, id_bytes, metadata_bytes] = get_text_fields(entry).map(str::len);
+    let has_embedding = entry.embedding_bytes().len() == dimension * size_of::<f32>();
+    let code_bytes = if has_embedding { get_code_bytes(dimension) } else { 0 };
+    [assistant_bytes, id_bytes, metadata_bytes, code_bytes].map(|byte_count| byte_count as u16)
+}
+
+fn encode_record(entry: Entry<'_>, position: LogPosition, dimension: usize, output: &mut [u8]) {
+    let (header, mut remaining) = split_header_mut(output);
+    header.field_bytes = measure_fields(entry, dimension);
+    header.slot = Slot {
+        version: entry.version(),
+        creation: entry.creation(),
+        created_at: entry.created_at(),
+        updated_at: entry.updated_at(),
+        embedding_hash: 0,
+        position,
+        entry_bytes: entry.byte_count() as u32,
+        embedding_kind: EmbeddingKind::None as u16,
+        has_content: entry.operation().has_content().into(),
+    };
+    for text in get_text_fields(entry) {
+        let (field, rest) = remaining.split_at_mut(text.len());
+        field.copy_from_slice(text.as_bytes());
+        remaining = rest;
+    }
+    if let [.., code_bytes @ (1..)] = header.field_bytes {
+        let embedding = entry.embedding_bytes();
+        header.factors = encode_vector(embedding, &mut remaining[..code_bytes.into()]);
+        header.slot.embedding_hash = xxh3_64(embedding);
+        header.slot.embedding_kind = entry.embedding_kind() as u16;
+    }
+}

@@ -1,0 +1,74 @@
+//! Limits the CPU time of a non-blocking call. It adds up estimates instead of reading a clock,
+//! so that the outcome is deterministic.
+
+use recallstore_storage::{ReadMode, StorageError, StorageResult};
+
+/// Work that is expected to end later than this is not started.
+const PLANNED_NANOSECONDS: usize = 1_000_000;
+/// Work in progress may continue until this, because the blocking retry repeats all of it.
+const MAX_NANOSECONDS: usize = 2 * PLANNED_NANOSECONDS;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Work {
+    ScanCodeBytes(usize),
+    LoadBlockBytes(usize),
+    /// Evaluating one condition on a log entry of this size.
+    FilterEntryBytes(usize),
+    VisitSlots(usize),
+    DecodeValues(usize),
+    /// Sorting and copying records, or indexing their metadata.
+    ProcessRecords(usize),
+    ReadEntries(usize),
+}
+
+impl Work {
+    fn estimate_nanoseconds(self) -> usize {
+        match self {
+            Self::ScanCodeBytes(count) => count / 25,
+            Self::LoadBlockBytes(count) => count / 3,
+            Self::FilterEntryBytes(count) => count / 4,
+            Self::VisitSlots(count) => count * 10,
+            Self::DecodeValues(count) => count * 50,
+            Self::ProcessRecords(count) => count * 200,
+            Self::ReadEntries(count) => count * 1500,
+        }
+    }
+}
+
+pub(crate) struct WorkBudget {
+    mode: ReadMode,
+    spent_nanoseconds: usize,
+}
+
+impl WorkBudget {
+    pub fn new(mode: ReadMode) -> Self {
+        Self { mode, spent_nanoseconds: 0 }
+    }
+
+    pub fn mode(&self) -> ReadMode {
+        self.mode
+    }
+
+    /// Fails if `work` should not be started. It records nothing.
+    pub fn check_work(&self, work: Work) -> StorageResult<()> {
+        self.check_limit(work.estimate_nanoseconds(), PLANNED_NANOSECONDS)
+    }
+
+    /// Records `work`, and fails if the call should be abandoned.
+    pub fn record_work(&mut self, work: Work) -> StorageResult<()> {
+        self.spent_nanoseconds += work.estimate_nanoseconds();
+        self.check_limit(0, MAX_NANOSECONDS)
+    }
+
+    /// Checks and records `work` before it is done.
+    pub fn reserve_work(&mut self, work: Work) -> StorageResult<()> {
+        self.check_work(work)?;
+        self.record_work(work)
+    }
+
+    fn check_limit(&self, added_nanoseconds: usize, limit: usize) -> StorageResult<()> {
+        let is_allowed =
+            self.mode == ReadMode::Blocking || self.spent_nanoseconds + added_nanoseconds <= limit;
+        if is_allowed { Ok(()) } else { Err(StorageError::WouldBlock) }
+    }
+}

@@ -1,0 +1,169 @@
+//! The bytes of a chunk, which are the same in memory and in a run file.
+//!
+//! The sections are, in order: codes, slots, code factors, extents, heap, zero padding to a
+//! multiple of the cache line size, and the trailer. Codes come first so that they are aligned.
+
+use bytemuck::{Pod, Zeroable, cast_slice};
+use recallstore_vector::CodeFactors;
+
+use super::MAX_CHUNK_SLOTS;
+use crate::record::{Record, Slot};
+
+const CACHE_LINE_BYTES: usize = 64;
+pub(super) const NO_CODE: u16 = u16::MAX;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct CacheLine([u8; CACHE_LINE_BYTES]);
+
+/// Aligned memory for one block, or for adjacent blocks.
+#[derive(Default)]
+pub(crate) struct BlockBuffer(Vec<CacheLine>);
+
+impl BlockBuffer {
+    pub fn new(byte_count: usize) -> Self {
+        Self(bytemuck::zeroed_vec(byte_count.div_ceil(CACHE_LINE_BYTES)))
+    }
+
+    pub fn is_valid_length(byte_count: u32) -> bool {
+        (byte_count as usize).is_multiple_of(CACHE_LINE_BYTES)
+    }
+
+    #[inline]
+    pub fn as_bytes(&self) -> &[u8] {
+        cast_slice(&self.0)
+    }
+
+    pub fn as_bytes_mut(&mut self) -> &mut [u8] {
+        bytemuck::cast_slice_mut(&mut self.0)
+    }
+}
+
+/// Where the variable-size fields of one slot are.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Extent {
+    /// The id starts here, and the metadata extends from its end to the next slot's id.
+    pub heap_offset: u32,
+    pub id_bytes: u16,
+    /// Indexes the codes and the factors, or is `NO_CODE`.
+    pub code_index: u16,
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct ChunkTrailer {
+    slot_count: u16,
+    code_count: u16,
+    code_bytes: u32,
+    heap_bytes: u32,
+}
+
+impl ChunkTrailer {
+    pub fn parse(block: &[u8]) -> Option<Self> {
+        let trailer: Self = bytemuck::cast(*block.last_chunk::<{ size_of::<Self>() }>()?);
+        let is_valid = (1..=MAX_CHUNK_SLOTS).contains(&trailer.slot_count.into())
+            && trailer.count_unpadded_bytes().next_multiple_of(CACHE_LINE_BYTES) == block.len();
+        is_valid.then_some(trailer)
+    }
+
+    #[inline]
+    fn measure_sections(self) -> [usize; 5] {
+        let [slot_count, code_count] = [self.slot_count, self.code_count].map(usize::from);
+        [
+            code_count * self.code_bytes as usize,
+            slot_count * size_of::<Slot>(),
+            code_count * size_of::<CodeFactors>(),
+            slot_count * size_of::<Extent>(),
+            self.heap_bytes as usize,
+        ]
+    }
+
+    fn count_unpadded_bytes(self) -> usize {
+        self.measure_sections().iter().sum::<usize>() + size_of::<Self>()
+    }
+
+    #[inline]
+    pub fn split_block(self, block: &[u8]) -> ChunkData<'_> {
+        let section_bytes = self.measure_sections();
+        let (codes, block) = block.split_at(section_bytes[0]);
+        let (slots, block) = block.split_at(section_bytes[1]);
+        let (factors, block) = block.split_at(section_bytes[2]);
+        let (extents, block) = block.split_at(section_bytes[3]);
+        ChunkData {
+            code_bytes: self.code_bytes as usize,
+            codes,
+            slots: cast_slice(slots),
+            factors: cast_slice(factors),
+            extents: cast_slice(extents),
+            heap: &block[..section_bytes[4]],
+        }
+    }
+}
+
+/// The sections of a chunk.
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkData<'a> {
+    /// The stride of `codes`.
+    pub code_bytes: usize,
+    pub codes: &'a [u8],
+    pub slots: &'a [Slot],
+    pub factors: &'a [CodeFactors],
+    pub extents: &'a [Extent],
+    pub heap: &'a [u8],
+}
+
+impl<'a> ChunkData<'a> {
+    /// `block` must be aligned, as in a `BlockBuffer`.
+    pub fn parse(block: &'a [u8]) -> Option<Self> {
+        Some(ChunkTrailer::parse(block)?.split_block(block))
+    }
+
+    /// Calls `write_parts` with the consecutive parts of the block.
+    pub fn encode_block<T>(&self, write_parts: impl FnOnce(&[&[u8]]) -> T) -> T {
+        let trailer = ChunkTrailer {
+            slot_count: self.slots.len() as u16,
+            code_count: self.factors.len() as u16,
+            code_bytes: self.code_bytes as u32,
+            heap_bytes: self.heap.len() as u32,
+        };
+        let unpadded_bytes = trailer.count_unpadded_bytes();
+        let padding_bytes = unpadded_bytes.next_multiple_of(CACHE_LINE_BYTES) - unpadded_bytes;
+        write_parts(&[
+            self.codes,
+            cast_slice(self.slots),
+            cast_slice(self.factors),
+            cast_slice(self.extents),
+            self.heap,
+            &[0; CACHE_LINE_BYTES][..padding_bytes],
+            bytemuck::bytes_of(&trailer),
+        ])
+    }
+
+    #[inline]
+    pub fn get_id(&self, index: usize) -> &'a [u8] {
+        let extent = self.extents[index];
+        &self.heap[extent.heap_offset as usize..][..extent.id_bytes.into()]
+    }
+
+    /// Returns `None` if the metadata is not in the index.
+    #[inline]
+    pub fn get_metadata(&self, index: usize) -> Option<&'a [u8]> {
+        let extent = self.extents[index];
+        let start = extent.heap_offset as usize + usize::from(extent.id_bytes);
+        let next_extent = self.extents.get(index + 1);
+        let end = next_extent.map_or(self.heap.len(), |next| next.heap_offset as usize);
+        (start < end).then(|| &self.heap[start..end])
+    }
+
+    #[inline]
+    pub fn get_record(&self, index: usize) -> Record<'a> {
+        let code_index = usize::from(self.extents[index].code_index);
+        let (factors, code) =
+            self.factors.get(code_index).map_or_else(Default::default, |factors| {
+                (*factors, &self.codes[code_index * self.code_bytes..][..self.code_bytes])
+            });
+        let metadata = self.get_metadata(index).unwrap_or_default();
+        Record { slot: &self.slots[index], id: self.get_id(index), metadata, factors, code }
+    }
+}

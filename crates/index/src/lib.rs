@@ -1,0 +1,25 @@
+//! The derived vector index and exact filtered search.
+//!
+//! Each log entry becomes one *record*: its version, log location, filter data and vector code.
+//! Records are appended to an [`IndexTail`] and flushed to an immutable [`IndexRun`], where each
+//! assistant's records are in *chunks* sorted by id. An [`AssistantView`] holds the chunks of one
+//! assistant and marks the winning records. [`Search`] and [`Listing`] read views.
+
+mod batch;
+mod budget;
+mod chunk;
+mod names;
+mod partition;
+mod query;
+mod record;
+mod run;
+mod snapshot;
+mod tail;
+mod view;
+
+pub use batch::IndexBatch;
+pub use query::{ListCursor, ListOrder, ListPage, Listing, Search, SearchHit, SearchResults};
+pub use run::IndexRun;
+pub use snapshot::{EntrySource, IndexSnapshot};
+pub use tail::IndexTail;
+pub use view::{AssistantView, ViewCache};

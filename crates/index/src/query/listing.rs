@@ -1,0 +1,239 @@
+//! One page of memories in id order or newest first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BinaryHeap};
+use std::sync::Arc;
+
+use recallstore_model::filter::{Bitmap, Filter};
+use recallstore_model::{DateTime, LogLocation, OwnedEntry};
+use recallstore_storage::{ReadMode, StorageResult};
+
+use super::matcher::Matcher;
+use crate::budget::Work;
+use crate::chunk::ChunkData;
+use crate::snapshot::iter_with_prefetch;
+use crate::view::ViewChunk;
+use crate::{AssistantView, EntrySource};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ListOrder {
+    /// By assistant, then id.
+    #[default]
+    Id,
+    /// By descending `updated_at`, then assistant, then id.
+    Newest,
+}
+
+impl ListOrder {
+    /// Returns the first part of a sort key. In id order it is constant.
+    fn get_date_key(self, updated_at: DateTime) -> Reverse<DateTime> {
+        Reverse(if self == Self::Newest { updated_at } else { DateTime(0) })
+    }
+}
+
+/// The last memory of the previous page.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ListCursor {
+    pub assistant: String,
+    pub id: String,
+    pub updated_at: DateTime,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ListPage {
+    pub entries: Vec<OwnedEntry>,
+    /// `None` exactly when no match follows.
+    pub next_cursor: Option<ListCursor>,
+}
+
+/// The date key, the assistant and the id.
+type SortKey<'a> = (Reverse<DateTime>, &'a str, &'a [u8]);
+type OwnedSortKey = (Reverse<DateTime>, Arc<str>, Box<[u8]>);
+
+pub struct Listing<'a> {
+    order: ListOrder,
+    cursor: Option<SortKey<'a>>,
+    limit: usize,
+    matcher: Matcher<'a>,
+    /// The first `limit + 1` matches, each with its entry if the filter needed it.
+    matches: BTreeMap<OwnedSortKey, (LogLocation, Option<OwnedEntry>)>,
+}
+
+impl<'a> Listing<'a> {
+    /// `limit` must be at least 1.
+    pub fn new(
+        order: ListOrder,
+        cursor: Option<&'a ListCursor>,
+        limit: usize,
+        filter: Option<&'a Filter>,
+        source: &'a dyn EntrySource,
+        mode: ReadMode,
+    ) -> Self {
+        let cursor = cursor.map(|ListCursor { assistant, id, updated_at }| {
+            (order.get_date_key(*updated_at), assistant.as_str(), id.as_bytes())
+        });
+        let matcher = Matcher::new(filter, source, mode);
+        Self { order, cursor, limit, matcher, matches: BTreeMap::new() }
+    }
+
+    /// Whether more than `limit` matches were seen. In id order, later assistants then cannot
+    /// change the page.
+    pub fn is_full(&self) -> bool {
+        self.matches.len() > self.limit
+    }
+
+    /// Call it once per assistant, in any order. After an error, discard the listing.
+    pub fn scan_view(&mut self, view: &AssistantView) -> StorageResult<()> {
+        self.matcher.budget.check_work(Work::ReadEntries(self.limit.min(view.live_count())))?;
+        let result = match self.order {
+            ListOrder::Id => self.scan_by_id(view),
+            ListOrder::Newest => self.scan_by_date(view),
+        };
+        self.matcher.report_new_columns(view);
+        result
+    }
+
+    pub fn finish(mut self) -> StorageResult<ListPage> {
+        let has_next_page = self.is_full();
+        let (source, mode) = (self.matcher.source, self.matcher.budget.mode());
+        let matches: Vec<_> = self.matches.values().take(self.limit).collect();
+        let entries = iter_with_prefetch(&matches, mode, |(location, entry)| {
+            if entry.is_none() {
+                source.prefetch_entry(*location);
+            }
+        });
+        let entries: Vec<_> = entries
+            .map(|(location, entry)| {
+                entry.clone().map_or_else(|| self.matcher.read_entry(*location), Ok)
+            })
+            .collect::<StorageResult<_>>()?;
+        let last_entry = entries.last().filter(|_| has_next_page).map(OwnedEntry::as_entry);
+        let next_cursor = last_entry.map(|entry| ListCursor {
+            assistant: entry.assistant().to_owned(),
+            id: entry.id().to_owned(),
+            updated_at: entry.updated_at(),
+        });
+        Ok(ListPage { entries, next_cursor })
+    }
+
+    /// Merges the segments from the cursor on, and filters only the chunks that it reaches.
+    fn scan_by_id(&mut self, view: &AssistantView) -> StorageResult<()> {
+        let first_id = match self.cursor {
+            Some((_, assistant, _)) if assistant > &**view.assistant() => return Ok(()),
+            Some((_, assistant, id)) if assistant == &**view.assistant() => [id, b"\0"].concat(),
+            _ => Vec::new(),
+        };
+        let mut scans = Vec::new();
+        for segment in view.segments() {
+            if let Some(start) = segment.seek_id(&first_id) {
+                let chunks = &segment.chunks[start.chunk_index..];
+                scans.extend(SegmentScan::start(chunks, start.slot_index, &mut self.matcher)?);
+            }
+        }
+        while let Some(index) = (0..scans.len()).min_by_key(|index| scans[*index].get_id()) {
+            let scan: &mut SegmentScan<'_> = &mut scans[index];
+            if !self.offer_slot(view, &scan.data, scan.slot_index)? {
+                break;
+            }
+            if let Some(slot_index) = scan.slots.find_next(scan.slot_index + 1) {
+                scan.slot_index = slot_index;
+            } else {
+                let later_chunks = scans.swap_remove(index).later_chunks;
+                scans.extend(SegmentScan::start(later_chunks, 0, &mut self.matcher)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn scan_by_date(&mut self, view: &AssistantView) -> StorageResult<()> {
+        self.matcher.budget.reserve_work(Work::VisitSlots(view.live_count()))?;
+        let (mut chunks, mut candidates) = (Vec::new(), Vec::new());
+        for (chunk_index, view_chunk) in (0_u32..).zip(view.iter_chunks()) {
+            let data = view_chunk.chunk.data();
+            let slots =
+                self.matcher.select_slots(&view_chunk.chunk, view_chunk.get_live_slots())?;
+            slots.iter().for_each(|slot_index| {
+                let key @ (date_key, _, id) = self.get_sort_key(view, &data, slot_index);
+                if Some(key) > self.cursor {
+                    candidates.push(Reverse((date_key, id, chunk_index, slot_index as u32)));
+                }
+            });
+            chunks.push(data);
+        }
+        let mut heap = BinaryHeap::from(candidates);
+        while let Some(Reverse((_, _, chunk_index, slot_index))) = heap.pop() {
+            if !self.offer_slot(view, &chunks[chunk_index as usize], slot_index as usize)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn get_sort_key<'v>(
+        &self,
+        view: &'v AssistantView,
+        data: &ChunkData<'v>,
+        slot_index: usize,
+    ) -> SortKey<'v> {
+        let date_key = self.order.get_date_key(data.slots[slot_index].updated_at);
+        (date_key, view.assistant(), data.get_id(slot_index))
+    }
+
+    /// Adds a selected slot if it matches. Returns false if it sorts after a full page.
+    fn offer_slot(
+        &mut self,
+        view: &AssistantView,
+        data: &ChunkData<'_>,
+        slot_index: usize,
+    ) -> StorageResult<bool> {
+        let key @ (date_key, _, id) = self.get_sort_key(view, data, slot_index);
+        let last_key = self.matches.last_key_value().map(|(key, _)| (key.0, &*key.1, &*key.2));
+        if self.is_full() && last_key < Some(key) {
+            return Ok(false);
+        }
+        let mut entry = None;
+        if self.matcher.is_undecided(data, slot_index) {
+            entry = self.matcher.read_matching_entry(data, slot_index)?;
+            if entry.is_none() {
+                return Ok(true);
+            }
+        }
+        if self.is_full() {
+            self.matches.pop_last();
+        }
+        let location = data.slots[slot_index].location();
+        self.matches.insert((date_key, view.assistant().clone(), id.into()), (location, entry));
+        self.matcher.budget.record_work(Work::ProcessRecords(1)).map(|()| true)
+    }
+}
+
+/// Points at a selected slot of a segment.
+struct SegmentScan<'a> {
+    data: ChunkData<'a>,
+    slots: Bitmap,
+    slot_index: usize,
+    later_chunks: &'a [ViewChunk],
+}
+
+impl<'a> SegmentScan<'a> {
+    /// Finds the first selected slot, starting at `first_slot` of the first chunk.
+    fn start(
+        mut chunks: &'a [ViewChunk],
+        mut first_slot: usize,
+        matcher: &mut Matcher<'_>,
+    ) -> StorageResult<Option<Self>> {
+        while let Some(view_chunk) = chunks.split_off_first() {
+            let slots = matcher.select_slots(&view_chunk.chunk, view_chunk.get_live_slots())?;
+            if let Some(slot_index) = slots.find_next(std::mem::take(&mut first_slot)) {
+                let data = view_chunk.chunk.data();
+                return Ok(Some(Self { data, slots, slot_index, later_chunks: chunks }));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_id(&self) -> &'a [u8] {
+        self.data.get_id(self.slot_index)
+    }
+}

@@ -1,0 +1,101 @@
+//! Applies a query's filter: first to chunks, then to the log entries that they cannot decide.
+
+use std::sync::Arc;
+
+use recallstore_model::filter::{Bitmap, Column, DateField, Filter, RowGroup};
+use recallstore_model::{DateTime, LogLocation, OwnedEntry};
+use recallstore_storage::{ReadMode, StorageError, StorageResult};
+
+use crate::budget::{Work, WorkBudget};
+use crate::chunk::{Chunk, ChunkData};
+use crate::record::Slot;
+use crate::{AssistantView, EntrySource};
+
+pub(super) struct Matcher<'a> {
+    filter: Option<&'a Filter>,
+    pub source: &'a dyn EntrySource,
+    pub budget: WorkBudget,
+    has_built_column: bool,
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(filter: Option<&'a Filter>, source: &'a dyn EntrySource, mode: ReadMode) -> Self {
+        Self { filter, source, budget: WorkBudget::new(mode), has_built_column: false }
+    }
+
+    /// Returns the subset of `slots` that may match.
+    pub fn select_slots(&mut self, chunk: &Chunk, slots: Bitmap) -> StorageResult<Bitmap> {
+        let Some(filter) = self.filter else { return Ok(slots) };
+        filter
+            .select_rows(slots, &mut ChunkRows { chunk, slots: chunk.data().slots, matcher: self })
+    }
+
+    /// Must follow the `select_slots` calls on `view`, even after an error.
+    pub fn report_new_columns(&mut self, view: &AssistantView) {
+        if std::mem::take(&mut self.has_built_column) {
+            view.report_size();
+        }
+    }
+
+    /// Whether only the log entry can tell if a selected slot matches.
+    pub fn is_undecided(&self, data: &ChunkData<'_>, slot_index: usize) -> bool {
+        self.filter.is_some_and(|filter| {
+            filter.has_text_condition() || data.get_metadata(slot_index).is_none()
+        })
+    }
+
+    pub fn read_entry(&mut self, location: LogLocation) -> StorageResult<OwnedEntry> {
+        self.budget.record_work(Work::ReadEntries(1))?;
+        self.budget.record_work(Work::LoadBlockBytes(location.byte_count as usize))?;
+        self.source.read_entry(location, self.budget.mode())
+    }
+
+    /// Reads the entry of a selected slot, and returns it if it matches.
+    pub fn read_matching_entry(
+        &mut self,
+        data: &ChunkData<'_>,
+        slot_index: usize,
+    ) -> StorageResult<Option<OwnedEntry>> {
+        let entry = self.read_entry(data.slots[slot_index].location())?;
+        match self.filter {
+            Some(filter) if self.is_undecided(data, slot_index) => {
+                let byte_count = entry.as_entry().byte_count() * filter.condition_count();
+                self.budget.record_work(Work::FilterEntryBytes(byte_count))?;
+                Ok(filter.matches_entry(entry.as_entry()).then_some(entry))
+            }
+            _ => Ok(Some(entry)),
+        }
+    }
+}
+
+struct ChunkRows<'a, 'b> {
+    chunk: &'a Chunk,
+    slots: &'a [Slot],
+    matcher: &'a mut Matcher<'b>,
+}
+
+impl RowGroup for ChunkRows<'_, '_> {
+    type Error = StorageError;
+
+    fn get_column(&mut self, path: &Arc<str>) -> StorageResult<Arc<Column>> {
+        if let Some(column) = self.chunk.find_column(path) {
+            return Ok(column);
+        }
+        self.matcher.budget.reserve_work(Work::ProcessRecords(self.slots.len()))?;
+        self.matcher.has_built_column = true;
+        Ok(self.chunk.build_column(path))
+    }
+
+    #[inline]
+    fn get_date(&self, field: DateField, row: usize) -> DateTime {
+        match field {
+            DateField::CreatedAt => self.slots[row].created_at,
+            DateField::UpdatedAt => self.slots[row].updated_at,
+        }
+    }
+
+    fn record_work(&mut self, value_count: usize) -> StorageResult<()> {
+        // A condition that decodes nothing still costs about as much as one value.
+        self.matcher.budget.record_work(Work::DecodeValues(value_count + 1))
+    }
+}

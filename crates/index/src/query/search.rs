@@ -1,0 +1,183 @@
+//! Exact top-k search: scores candidates best first, until the bound excludes the rest.
+
+use recallstore_model::filter::Filter;
+use recallstore_model::{EmbeddingKind, OwnedEntry};
+use recallstore_storage::{ReadMode, StorageResult};
+use recallstore_vector::Query;
+
+use super::candidates::{Candidate, CandidateQueue, Selection};
+use super::matcher::Matcher;
+use crate::budget::Work;
+use crate::snapshot::iter_with_prefetch;
+use crate::{AssistantView, EntrySource};
+
+/// In blocking mode, at least this many candidates are taken together so that their reads overlap.
+const MIN_BLOCKING_BATCH_LENGTH: usize = 16;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SearchHit {
+    pub entry: OwnedEntry,
+    pub score: f64,
+}
+
+impl SearchHit {
+    fn ranks_before(&self, score: f64, assistant: &str, id: &[u8]) -> bool {
+        let entry = self.entry.as_entry();
+        self.score > score
+            || (self.score == score && (entry.assistant(), entry.id().as_bytes()) < (assistant, id))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SearchResults {
+    /// Ordered by descending score, then by assistant and id.
+    pub hits: Vec<SearchHit>,
+    /// The live memories of the other embedding kind, whatever the filter.
+    pub skipped_count: usize,
+    /// The live memories of the query's embedding kind, whatever the filter.
+    pub comparable_count: usize,
+}
+
+pub struct Search<'a> {
+    query: &'a Query,
+    kind: EmbeddingKind,
+    k: usize,
+    min_score: f64,
+    matcher: Matcher<'a>,
+    results: SearchResults,
+    /// Identical embeddings have equal bounds and so are consecutive candidates. Without this,
+    /// each duplicate of the k-th hit would cost a log read.
+    last_scored: Option<(EmbeddingIdentity, f64)>,
+}
+
+/// A 64-bit hash of the embedding, and its upper bound.
+type EmbeddingIdentity = (u64, f32);
+
+impl<'a> Search<'a> {
+    pub fn new(
+        query: &'a Query,
+        kind: EmbeddingKind,
+        k: usize,
+        filter: Option<&'a Filter>,
+        min_score: Option<f64>,
+        source: &'a dyn EntrySource,
+        mode: ReadMode,
+    ) -> Self {
+        let min_score = min_score.unwrap_or(f64::NEG_INFINITY);
+        let matcher = Matcher::new(filter, source, mode);
+        let results = SearchResults::default();
+        Self { query, kind, k, min_score, matcher, results, last_scored: None }
+    }
+
+    /// Call it once per assistant, in any order. After an error, discard the search.
+    pub fn scan_view(&mut self, view: &AssistantView) -> StorageResult<()> {
+        let selections = self.select_slots(view);
+        self.matcher.report_new_columns(view);
+        let selections = selections?;
+        let slot_count: usize = selections.iter().map(|selection| selection.slot_count).sum();
+        let hit_count = slot_count.min(self.k);
+        if hit_count == 0 {
+            return Ok(());
+        }
+        let code_bytes = slot_count * selections[0].data.code_bytes;
+        self.matcher.budget.reserve_work(Work::ScanCodeBytes(code_bytes))?;
+        self.matcher.budget.check_work(Work::ReadEntries(hit_count))?;
+        self.results.hits.reserve(hit_count + 1);
+        self.score_candidates(view.assistant(), CandidateQueue::new(self.query, &selections))
+    }
+
+    pub fn finish(self) -> SearchResults {
+        self.results
+    }
+
+    fn select_slots<'v>(&mut self, view: &'v AssistantView) -> StorageResult<Vec<Selection<'v>>> {
+        let other_kind = match self.kind {
+            EmbeddingKind::BuiltIn => EmbeddingKind::Client,
+            EmbeddingKind::Client => EmbeddingKind::BuiltIn,
+            EmbeddingKind::None => return Ok(Vec::new()),
+        };
+        let mut selections = Vec::with_capacity(view.iter_chunks().count());
+        for view_chunk in view.iter_chunks() {
+            let comparable_count = view_chunk.count_live_slots_of_kind(self.kind);
+            self.results.comparable_count += comparable_count;
+            self.results.skipped_count += view_chunk.count_live_slots_of_kind(other_kind);
+            if comparable_count == 0 {
+                continue;
+            }
+            let live_slots = view_chunk.get_live_slots_of_kind(self.kind);
+            let slots = self.matcher.select_slots(&view_chunk.chunk, live_slots)?;
+            if let slot_count @ 1.. = slots.len() {
+                selections.push(Selection { data: view_chunk.chunk.data(), slots, slot_count });
+            }
+        }
+        Ok(selections)
+    }
+
+    fn score_candidates(
+        &mut self,
+        assistant: &str,
+        mut queue: CandidateQueue<'_>,
+    ) -> StorageResult<()> {
+        let (source, mode) = (self.matcher.source, self.matcher.budget.mode());
+        let prefetch_candidate = |candidate: Candidate<'_>| {
+            source.prefetch_entry(candidate.data.slots[candidate.slot_index].location());
+        };
+        let min_batch_length =
+            if mode == ReadMode::Blocking { MIN_BLOCKING_BATCH_LENGTH } else { 1 };
+        let mut batch = Vec::with_capacity(MIN_BLOCKING_BATCH_LENGTH);
+        loop {
+            let threshold = self.get_kth_hit().map_or(self.min_score, |hit| hit.score);
+            let candidates = std::iter::from_fn(|| queue.pop_candidate(threshold))
+                .filter(|candidate| !self.is_excluded_duplicate(assistant, *candidate));
+            batch.clear();
+            batch.extend(candidates.take(min_batch_length.max(self.k - self.results.hits.len())));
+            if batch.is_empty() {
+                return Ok(());
+            }
+            for candidate in iter_with_prefetch(&batch, mode, prefetch_candidate) {
+                self.score_candidate(assistant, candidate)?;
+            }
+        }
+    }
+
+    fn score_candidate(&mut self, assistant: &str, candidate: Candidate<'_>) -> StorageResult<()> {
+        let Candidate { data, slot_index, bound } = candidate;
+        // The k-th hit may have improved since the candidate was taken.
+        if self.get_kth_hit().is_some_and(|hit| hit.score > bound.into()) {
+            return Ok(());
+        }
+        let Some(entry) = self.matcher.read_matching_entry(data, slot_index)? else {
+            return Ok(());
+        };
+        let score = self.query.compute_score(entry.as_entry().embedding_bytes());
+        self.last_scored = Some((identify_embedding(candidate), score));
+        let id = entry.as_entry().id().as_bytes();
+        if !self.is_excluded(score, assistant, id) {
+            let hits = &mut self.results.hits;
+            let rank = hits.partition_point(|hit| hit.ranks_before(score, assistant, id));
+            hits.insert(rank, SearchHit { entry, score });
+            hits.truncate(self.k);
+        }
+        Ok(())
+    }
+
+    fn get_kth_hit(&self) -> Option<&SearchHit> {
+        self.results.hits.get(self.k - 1)
+    }
+
+    fn is_excluded(&self, score: f64, assistant: &str, id: &[u8]) -> bool {
+        score < self.min_score
+            || self.get_kth_hit().is_some_and(|hit| hit.ranks_before(score, assistant, id))
+    }
+
+    fn is_excluded_duplicate(&self, assistant: &str, candidate: Candidate<'_>) -> bool {
+        self.last_scored.is_some_and(|(identity, score)| {
+            identity == identify_embedding(candidate)
+                && self.is_excluded(score, assistant, candidate.data.get_id(candidate.slot_index))
+        })
+    }
+}
+
+fn identify_embedding(candidate: Candidate<'_>) -> EmbeddingIdentity {
+    (candidate.data.slots[candidate.slot_index].embedding_hash, candidate.bound)
+}

@@ -1,0 +1,69 @@
+//! What the index keeps of one log entry, and which record of an id wins.
+
+use std::cmp::Reverse;
+
+use bytemuck::{Pod, Zeroable};
+use recallstore_model::{DateTime, LogLocation, LogPosition, Timestamp, Version, is_erased};
+use recallstore_vector::CodeFactors;
+
+/// The fixed-size part of a record.
+#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub(crate) struct Slot {
+    pub version: Version,
+    pub creation: Timestamp,
+    pub created_at: DateTime,
+    pub updated_at: DateTime,
+    /// Lets a search score identical embeddings once.
+    pub embedding_hash: u64,
+    pub position: LogPosition,
+    pub entry_bytes: u32,
+    /// An `EmbeddingKind`.
+    pub embedding_kind: u16,
+    /// 1 for an add, put or update, and 0 for a delete or erase.
+    pub has_content: u16,
+}
+
+impl Slot {
+    pub fn location(&self) -> LogLocation {
+        LogLocation { position: self.position, byte_count: self.entry_bytes }
+    }
+
+    /// Whether this slot is a visible memory if it wins, given the assistant's latest `erase`.
+    #[inline]
+    pub fn is_live(&self, erase: Timestamp) -> bool {
+        self.has_content != 0 && !is_erased(self.creation, erase)
+    }
+}
+
+/// An erase is the record with the empty id. It therefore sorts first, and the rule that the
+/// greatest version wins keeps the latest erase.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Record<'a> {
+    pub slot: &'a Slot,
+    pub id: &'a [u8],
+    /// Empty if it is too large for the index, or if the record is a tombstone.
+    pub metadata: &'a [u8],
+    pub factors: CodeFactors,
+    /// Empty if there is no embedding, or if the record is a tombstone.
+    pub code: &'a [u8],
+}
+
+impl<'a> Record<'a> {
+    pub fn get_erase_timestamp(&self) -> Option<Timestamp> {
+        self.id.is_empty().then_some(self.slot.version.revision)
+    }
+
+    /// Orders by id, with the winner of each id first.
+    #[inline]
+    pub fn get_sort_key(&self) -> (&'a [u8], Reverse<&'a Version>) {
+        (self.id, Reverse(&self.slot.version))
+    }
+}
+
+/// Sorts one assistant's `records` by id, and keeps only the winner of each id.
+pub(crate) fn select_winners(records: &mut Vec<Record<'_>>) {
+    // The stable sort merges presorted sequences, which is what a repack passes, in linear time.
+    records.sort_by_key(Record::get_sort_key);
+    records.dedup_by_key(|record| record.id);
+}

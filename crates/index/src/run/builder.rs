@@ -1,0 +1,61 @@
+//! Writes a run from winning records in (assistant, id) order.
+
+use recallstore_model::{LogPosition, Timestamp};
+use recallstore_storage::{BlockHandle, RunWriter, StorageResult};
+
+use super::IndexRun;
+use super::directory::FooterEncoder;
+use crate::chunk::ChunkBuilder;
+use crate::record::Record;
+
+pub(crate) struct RunBuilder {
+    writer: RunWriter,
+    footer: FooterEncoder,
+    // The remaining fields belong to the current assistant.
+    chunk: ChunkBuilder,
+    blocks: Vec<(BlockHandle, LogPosition)>,
+    erase: Timestamp,
+}
+
+impl RunBuilder {
+    pub fn new(writer: RunWriter) -> Self {
+        let (footer, chunk, blocks, erase) = Default::default();
+        Self { writer, footer, chunk, blocks, erase }
+    }
+
+    #[inline]
+    pub fn push_record(&mut self, record: Record<'_>) -> StorageResult<()> {
+        self.erase = record.get_erase_timestamp().unwrap_or(self.erase);
+        self.chunk.push_record(record, self.erase);
+        if self.chunk.is_full() { self.write_chunk() } else { Ok(()) }
+    }
+
+    /// Copies an encoded chunk. One assistant uses either this or `push_record`.
+    pub fn copy_block(&mut self, block: &[u8], last_position: LogPosition) -> StorageResult<()> {
+        self.blocks.push((self.writer.append_block(&[block])?, last_position));
+        Ok(())
+    }
+
+    /// Assigns everything since the previous call, at least one record, to `name`.
+    pub fn finish_assistant(&mut self, name: &[u8]) -> StorageResult<()> {
+        self.write_chunk()?;
+        self.footer.push_assistant(name, &self.blocks);
+        self.blocks.clear();
+        self.erase = Timestamp(0);
+        Ok(())
+    }
+
+    pub fn finish_run(self) -> StorageResult<IndexRun> {
+        self.writer.finish_run(&self.footer.finish_footer())
+    }
+
+    fn write_chunk(&mut self) -> StorageResult<()> {
+        let data = self.chunk.data();
+        if let Some(last_position) = data.slots.iter().map(|slot| slot.position).max() {
+            let block = data.encode_block(|parts| self.writer.append_block(parts))?;
+            self.blocks.push((block, last_position));
+            self.chunk.clear();
+        }
+        Ok(())
+    }
+}

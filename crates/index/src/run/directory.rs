@@ -1,0 +1,104 @@
+//! The map from assistants to blocks. It is a run's footer, and stays in memory.
+//!
+//! The footer has, for each assistant in name order, one `BlockEntry` per block, of which the
+//! last is followed by the name. `Totals` end the footer.
+
+use std::hash::{BuildHasher, RandomState};
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use recallstore_model::LogPosition;
+use recallstore_storage::BlockHandle;
+
+use crate::chunk::BlockBuffer;
+use crate::names::NameTable;
+
+/// The `name_bytes` of a block that is not its assistant's last.
+const NO_NAME: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+struct BlockEntry {
+    block: BlockHandle,
+    last_position: LogPosition,
+    name_bytes: u32,
+}
+
+#[derive(Clone, Copy, Default, Pod, Zeroable)]
+#[repr(C)]
+struct Totals {
+    assistant_count: u32,
+    block_count: u32,
+}
+
+pub(super) struct RunDirectory {
+    /// In ascending order.
+    pub assistants: NameTable,
+    /// Assistant `i` has the blocks `block_starts[i]..block_starts[i + 1]`.
+    block_starts: Vec<u32>,
+    pub blocks: Vec<BlockHandle>,
+    /// The greatest log position in each block, so that a cached view skips the blocks it has.
+    pub last_positions: Vec<LogPosition>,
+}
+
+impl RunDirectory {
+    pub fn decode(footer: &[u8]) -> Option<Self> {
+        let (mut remaining, totals) = footer.split_last_chunk::<{ size_of::<Totals>() }>()?;
+        let totals: Totals = bytemuck::cast(*totals);
+        let block_count = totals.block_count as usize;
+        let assistant_count = block_count.min(totals.assistant_count as usize);
+        let name_bytes = remaining.len().checked_sub(block_count * size_of::<BlockEntry>())?;
+        // The hash table is never iterated, so its random seed is not observable.
+        let hash_seed = RandomState::new().hash_one(());
+        let mut directory = Self {
+            assistants: NameTable::with_capacity(assistant_count, name_bytes, hash_seed),
+            block_starts: Vec::with_capacity(assistant_count + 1),
+            blocks: Vec::with_capacity(block_count),
+            last_positions: Vec::with_capacity(block_count),
+        };
+        directory.block_starts.push(0);
+        while !remaining.is_empty() {
+            let BlockEntry { block, last_position, name_bytes } =
+                bytemuck::pod_read_unaligned(remaining.split_off(..size_of::<BlockEntry>())?);
+            if !BlockBuffer::is_valid_length(block.byte_count) {
+                return None;
+            }
+            directory.blocks.push(block);
+            directory.last_positions.push(last_position);
+            if name_bytes != NO_NAME {
+                directory.assistants.push_name(remaining.split_off(..name_bytes as usize)?);
+                directory.block_starts.push(directory.blocks.len() as u32);
+            }
+        }
+        Some(directory)
+    }
+
+    pub fn get_block_indexes(&self, assistant_index: usize) -> Range<usize> {
+        self.block_starts[assistant_index] as usize..self.block_starts[assistant_index + 1] as usize
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FooterEncoder {
+    bytes: Vec<u8>,
+    totals: Totals,
+}
+
+impl FooterEncoder {
+    /// `blocks` holds each block with its greatest log position, and is not empty.
+    pub fn push_assistant(&mut self, name: &[u8], blocks: &[(BlockHandle, LogPosition)]) {
+        for (index, &(block, last_position)) in blocks.iter().enumerate() {
+            let name_bytes = if index + 1 == blocks.len() { name.len() as u32 } else { NO_NAME };
+            let entry = BlockEntry { block, last_position, name_bytes };
+            self.bytes.extend_from_slice(bytemuck::bytes_of(&entry));
+        }
+        self.bytes.extend_from_slice(name);
+        self.totals.assistant_count += 1;
+        self.totals.block_count += blocks.len() as u32;
+    }
+
+    pub fn finish_footer(mut self) -> Vec<u8> {
+        self.bytes.extend_from_slice(bytemuck::bytes_of(&self.totals));
+        self.bytes
+    }
+}

@@ -1,0 +1,78 @@
+//! The immutable index file of one log range: one block per chunk, ordered by assistant and id.
+
+mod builder;
+mod directory;
+mod merge;
+
+use std::fmt;
+use std::sync::Arc;
+
+pub(crate) use builder::RunBuilder;
+use directory::RunDirectory;
+use recallstore_model::LogPosition;
+use recallstore_storage::{BlockHandle, ReadMode, Run, RunFile, RunWriter, StorageResult};
+
+use crate::chunk::{BlockBuffer, Chunk};
+use crate::partition::find_partition_point;
+
+/// Holds the winner of each id among the entries of its range.
+pub struct IndexRun {
+    file: RunFile,
+    directory: RunDirectory,
+}
+
+impl IndexRun {
+    /// Yields the blocks of `assistant` that have a record at or after `start`, in id order.
+    pub(crate) fn find_blocks(
+        &self,
+        assistant: &str,
+        start: LogPosition,
+    ) -> impl Iterator<Item = BlockHandle> {
+        let RunDirectory { assistants, blocks, last_positions, .. } = &self.directory;
+        let assistant_index = assistants.find_name(assistant.as_bytes());
+        let indexes = assistant_index.map_or(0..0, |index| self.directory.get_block_indexes(index));
+        indexes.filter(move |index| last_positions[*index] >= start).map(|index| blocks[index])
+    }
+
+    pub(crate) fn read_chunk(
+        &self,
+        block: BlockHandle,
+        mode: ReadMode,
+    ) -> StorageResult<Arc<Chunk>> {
+        let mut buffer = BlockBuffer::new(block.byte_count as usize);
+        self.file.read_block_into(block, buffer.as_bytes_mut(), mode)?;
+        Ok(Arc::new(Chunk::from_block(buffer).ok_or(self.file.to_damage())?))
+    }
+
+    /// Yields the names that are at least `first`, in ascending order.
+    pub(crate) fn iter_assistants(&self, first: &[u8]) -> impl Iterator<Item = &[u8]> {
+        let names = &self.directory.assistants;
+        let start = find_partition_point(0..names.len(), |index| names.get_name(index) < first);
+        (start..names.len()).map(|index| names.get_name(index))
+    }
+}
+
+impl Run for IndexRun {
+    fn from_file(file: RunFile, footer: &[u8]) -> StorageResult<Self> {
+        let directory = RunDirectory::decode(footer).ok_or(file.to_damage())?;
+        Ok(Self { file, directory })
+    }
+
+    fn file(&self) -> &RunFile {
+        &self.file
+    }
+
+    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter) -> StorageResult<Self> {
+        merge::merge_runs(inputs, RunBuilder::new(writer))
+    }
+
+    fn get_block(&self, index: usize) -> Option<BlockHandle> {
+        self.directory.blocks.get(index).copied()
+    }
+}
+
+impl fmt::Debug for IndexRun {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "IndexRun({})", self.file.range())
+    }
+}

@@ -1,0 +1,198 @@
+//! A segment: chunks with ascending ids, and the marks of which slots currently win.
+
+use std::sync::Arc;
+
+use recallstore_model::filter::Bitmap;
+use recallstore_model::{EmbeddingKind, Timestamp};
+
+use crate::chunk::{Chunk, ChunkData};
+use crate::partition::find_partition_point;
+use crate::record::Record;
+
+/// A chunk is rewritten when more than one in this many slots hold obsolete data.
+const GARBAGE_RATIO: usize = 4;
+
+/// An immutable chunk and its state in one view.
+#[derive(Clone)]
+pub(crate) struct ViewChunk {
+    pub chunk: Arc<Chunk>,
+    /// The slots that have the greatest version of their id, tombstones included.
+    winners: Bitmap,
+    winner_count: usize,
+    /// The live slots of each `EmbeddingKind`.
+    live: [Bitmap; 3],
+    live_counts: [usize; 3],
+    /// The slots that lost, and the erased ones that still have their content.
+    garbage_count: usize,
+}
+
+impl ViewChunk {
+    /// Marks every slot as a winner.
+    pub(super) fn new(chunk: Arc<Chunk>, erase: Timestamp) -> Self {
+        let winner_count = chunk.data().slots.len();
+        let winners = Bitmap::from_count(winner_count);
+        let (live, live_counts, garbage_count) = Default::default();
+        let mut view_chunk =
+            Self { chunk, winners, winner_count, live, live_counts, garbage_count };
+        view_chunk.mark_live_slots(erase);
+        view_chunk
+    }
+
+    pub fn get_live_slots(&self) -> Bitmap {
+        self.live[0] | self.live[1] | self.live[2]
+    }
+
+    pub fn get_live_slots_of_kind(&self, kind: EmbeddingKind) -> Bitmap {
+        self.live[kind as usize]
+    }
+
+    pub fn live_count(&self) -> usize {
+        self.live_counts.iter().sum()
+    }
+
+    pub fn count_live_slots_of_kind(&self, kind: EmbeddingKind) -> usize {
+        self.live_counts[kind as usize]
+    }
+
+    pub(super) fn winner_count(&self) -> usize {
+        self.winner_count
+    }
+
+    pub(super) fn iter_winners(&self) -> impl Iterator<Item = Record<'_>> {
+        let data = self.chunk.data();
+        self.winners.iter().map(move |index| data.get_record(index))
+    }
+
+    pub(super) fn has_excess_garbage(&self) -> bool {
+        self.garbage_count > 0 && self.garbage_count * GARBAGE_RATIO > self.chunk.data().slots.len()
+    }
+
+    /// Derives the live slots from the winners and the assistant's latest `erase`.
+    pub(super) fn mark_live_slots(&mut self, erase: Timestamp) {
+        let data = self.chunk.data();
+        let live = self.winners.filter(|index| data.slots[index].is_live(erase));
+        let select_kind = |slots: Bitmap, kind| {
+            slots.filter(|index| data.slots[index].embedding_kind == kind as u16)
+        };
+        let client = select_kind(live, EmbeddingKind::Client);
+        let built_in = select_kind(live - client, EmbeddingKind::BuiltIn);
+        self.live = [live - client - built_in, built_in, client];
+        self.live_counts = self.live.map(|slots| slots.len());
+        let erased = (self.winners - live).filter(|index| {
+            let record = data.get_record(index);
+            !record.code.is_empty() || !record.metadata.is_empty()
+        });
+        self.garbage_count = data.slots.len() - self.winner_count + erased.len();
+    }
+
+    fn remove_winner(&mut self, index: usize) {
+        self.winners.remove(index);
+        self.winner_count -= 1;
+        self.garbage_count += 1;
+        for (slots, count) in self.live.iter_mut().zip(&mut self.live_counts) {
+            *count -= usize::from(slots.contains(index));
+            slots.remove(index);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub chunks: Vec<ViewChunk>,
+}
+
+impl Segment {
+    pub(super) fn new(chunks: Vec<Arc<Chunk>>, erase: Timestamp) -> Self {
+        Self { chunks: chunks.into_iter().map(|chunk| ViewChunk::new(chunk, erase)).collect() }
+    }
+
+    pub(super) fn winner_count(&self) -> usize {
+        self.chunks.iter().map(ViewChunk::winner_count).sum()
+    }
+
+    /// Returns the first slot whose id is at least `id`, whether it wins or not.
+    pub fn seek_id(&self, id: &[u8]) -> Option<SegmentCursor<'_>> {
+        let data = self.chunks.first()?.chunk.data();
+        let mut cursor = SegmentCursor { segment: self, chunk_index: 0, slot_index: 0, data };
+        cursor.seek_id(0, id).map(|()| cursor)
+    }
+
+    /// For each id that wins in both segments, unmarks the lower version. Of equal versions,
+    /// which are one entry that was loaded twice, the one in `self` stays.
+    pub(super) fn resolve_conflicts(&mut self, other: &mut Self) {
+        let mut losers = [Vec::new(), Vec::new()];
+        visit_common_ids([self, other], |cursors| {
+            if cursors.iter().all(|cursor| cursor.get_chunk().winners.contains(cursor.slot_index)) {
+                let versions = cursors.map(|cursor| cursor.data.slots[cursor.slot_index].version);
+                let loser = usize::from(versions[0] >= versions[1]);
+                losers[loser].push((cursors[loser].chunk_index, cursors[loser].slot_index));
+            }
+        });
+        for (segment, losers) in [self, other].into_iter().zip(losers) {
+            for (chunk_index, slot_index) in losers {
+                segment.chunks[chunk_index].remove_winner(slot_index);
+            }
+        }
+    }
+}
+
+/// Each cursor seeks the other's id, so the cost follows the size of the smaller segment.
+/// It returns when either segment ends.
+fn visit_common_ids(
+    segments: [&Segment; 2],
+    mut visit_pair: impl FnMut([&SegmentCursor<'_>; 2]),
+) -> Option<std::convert::Infallible> {
+    let (mut left, mut right) = (segments[0].seek_id(b"")?, segments[1].seek_id(b"")?);
+    loop {
+        let order = left.get_id().cmp(right.get_id());
+        if order.is_eq() {
+            visit_pair([&left, &right]);
+        }
+        if order.is_lt() {
+            left.seek_id(1, right.get_id())?;
+        } else {
+            right.seek_id(1, left.get_id())?;
+        }
+    }
+}
+
+/// Points at one slot of a segment.
+pub(crate) struct SegmentCursor<'a> {
+    segment: &'a Segment,
+    pub chunk_index: usize,
+    pub slot_index: usize,
+    pub data: ChunkData<'a>,
+}
+
+impl<'a> SegmentCursor<'a> {
+    pub fn get_chunk(&self) -> &'a ViewChunk {
+        &self.segment.chunks[self.chunk_index]
+    }
+
+    #[inline]
+    pub fn get_id(&self) -> &'a [u8] {
+        self.data.get_id(self.slot_index)
+    }
+
+    /// Advances by `skip_count` slots (0 or 1), and then to the first id that is at least `id`.
+    /// Returns `None`, leaving the cursor unusable, at the end of the segment.
+    #[inline]
+    fn seek_id(&mut self, skip_count: usize, id: &[u8]) -> Option<()> {
+        let mut start = self.slot_index + skip_count;
+        loop {
+            let end = self.data.slots.len();
+            self.slot_index =
+                find_partition_point(start..end, |index| self.data.get_id(index) < id);
+            if self.slot_index < end {
+                return Some(());
+            }
+            let chunks = &self.segment.chunks;
+            self.chunk_index = find_partition_point(self.chunk_index + 1..chunks.len(), |index| {
+                let data = chunks[index].chunk.data();
+                data.get_id(data.slots.len() - 1) < id
+            });
+            self.data = chunks.get(self.chunk_index)?.chunk.data();
+            start = 0;
+        }
+    }
+}
