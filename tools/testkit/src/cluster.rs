@@ -1,0 +1,265 @@
+//! A cluster in a temporary directory, and the network between its replicas.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::ops::Index;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::ports::PortBlock;
+use crate::proxy::Proxy;
+use crate::{DEFAULT_TIMEOUT, ReplicaProcess, try_wait_until, wait_until};
+
+#[derive(Clone, Debug)]
+pub struct ClusterBuilder {
+    binary: PathBuf,
+    parent_directory: PathBuf,
+    region_count: usize,
+    replicas_per_region: usize,
+    dimension: usize,
+    has_proxies: bool,
+    tuning: Vec<(String, u64)>,
+}
+
+impl ClusterBuilder {
+    /// The default is 3 regions of 2 replicas with dimension 384, connected directly.
+    pub fn new(binary: impl Into<PathBuf>) -> Self {
+        Self {
+            binary: binary.into(),
+            parent_directory: std::env::temp_dir(),
+            region_count: 3,
+            replicas_per_region: 2,
+            dimension: 384,
+            has_proxies: false,
+            tuning: Vec::new(),
+        }
+    }
+
+    pub fn with_topology(self, region_count: usize, replicas_per_region: usize) -> Self {
+        Self { region_count, replicas_per_region, ..self }
+    }
+
+    pub fn with_dimension(self, dimension: usize) -> Self {
+        Self { dimension, ..self }
+    }
+
+    /// Sets where the temporary directory is created, and so which disk is used.
+    pub fn with_parent_directory(self, directory: impl Into<PathBuf>) -> Self {
+        Self { parent_directory: directory.into(), ..self }
+    }
+
+    /// Routes peer links through proxies, which partitions, delays and byte counts need.
+    pub fn with_proxies(self) -> Self {
+        Self { has_proxies: true, ..self }
+    }
+
+    /// Sets `key` in the `[tuning]` table of every replica.
+    pub fn with_tuning(mut self, key: &str, value: u64) -> Self {
+        self.tuning.push((key.to_owned(), value));
+        self
+    }
+
+    /// Starts every replica, and waits until each is ready and sees all its peers as ready.
+    pub fn start(&self) -> Result<Cluster> {
+        let cluster = self.create_stopped()?;
+        cluster.replicas.iter().try_for_each(ReplicaProcess::try_start)?;
+        cluster.try_wait_until_connected()?;
+        Ok(cluster)
+    }
+
+    /// Runs `cluster init` and edits the configuration files, but starts no replica.
+    pub fn create_stopped(&self) -> Result<Cluster> {
+        let directory = TempDir::with_prefix_in("recallstore-", &self.parent_directory)?;
+        let ports = PortBlock::reserve(2 * self.region_count * self.replicas_per_region)?;
+        self.run_init(directory.path(), ports.base_port)?;
+        let admin_key = fs::read_to_string(directory.path().join("admin.key"))?.trim().to_owned();
+        let replicas = self.read_members(directory.path(), &admin_key)?;
+        let mut proxies = BTreeMap::new();
+        for (dialer, replica) in replicas.iter().enumerate() {
+            for (key, value) in &self.tuning {
+                replica.set_tuning(key, Some(*value));
+            }
+            for target in (0..replicas.len()).filter(|index| self.has_proxies && *index != dialer) {
+                let proxy = Proxy::start(replicas[target].peer_address)?;
+                replica.set_member_field(target, "peer_address", proxy.address);
+                proxies.insert((dialer, target), proxy);
+            }
+        }
+        Ok(Cluster { replicas, proxies, admin_key, directory, _ports: ports })
+    }
+
+    fn run_init(&self, directory: &Path, base_port: u16) -> Result<()> {
+        let mut command = Command::new(&self.binary);
+        command.args(["cluster", "init", "--dir"]).arg(directory);
+        command.args(["--regions", &self.region_count.to_string()]);
+        command.args(["--replicas-per-region", &self.replicas_per_region.to_string()]);
+        command.args(["--base-port", &base_port.to_string()]);
+        command.args(["--dimension", &self.dimension.to_string()]);
+        let output = command.output().with_context(|| format!("{command:?} failed"))?;
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "{command:?} failed: {stderr}");
+        Ok(())
+    }
+
+    fn read_members(&self, directory: &Path, admin_key: &str) -> Result<Vec<ReplicaProcess>> {
+        let config: toml::Table =
+            fs::read_to_string(directory.join("r1-1/replica.toml"))?.parse()?;
+        let parse_member = |member: &toml::Value| {
+            let get_field = |key: &str| {
+                let value = member.get(key).and_then(toml::Value::as_str);
+                value.with_context(|| format!("member has no {key}"))
+            };
+            Ok(ReplicaProcess {
+                name: get_field("name")?.to_owned(),
+                region: get_field("region")?.to_owned(),
+                url: get_field("url")?.to_owned(),
+                address: get_field("url")?.trim_start_matches("http://").parse()?,
+                peer_address: get_field("peer_address")?.parse()?,
+                directory: directory.join(get_field("name")?),
+                binary: self.binary.clone(),
+                admin_key: admin_key.to_owned(),
+                child: Default::default(),
+            })
+        };
+        let members = config["members"].as_array().context("members is not an array")?;
+        members.iter().map(parse_member).collect()
+    }
+}
+
+/// Dropping it kills the processes and deletes the directory. `cluster["r1-1"]` is a replica.
+///
+/// A *selector* is the name of a replica or of a region.
+pub struct Cluster {
+    // Declared first, so that the processes end before their directory and ports are released.
+    replicas: Vec<ReplicaProcess>,
+    /// By the indexes of the dialing replica and of its target.
+    proxies: BTreeMap<(usize, usize), Proxy>,
+    admin_key: String,
+    directory: TempDir,
+    _ports: PortBlock,
+}
+
+impl Cluster {
+    /// The replicas, in the order `r1-1`, `r1-2`, ..., `r2-1`, ...
+    pub fn replicas(&self) -> &[ReplicaProcess] {
+        &self.replicas
+    }
+
+    pub fn admin_key(&self) -> &str {
+        &self.admin_key
+    }
+
+    pub fn directory(&self) -> &Path {
+        self.directory.path()
+    }
+
+    /// Waits until every replica is ready and sees all its peers as ready.
+    #[track_caller]
+    pub fn wait_until_connected(&self) {
+        self.try_wait_until_connected().unwrap();
+    }
+
+    fn try_wait_until_connected(&self) -> Result<()> {
+        self.replicas.iter().try_for_each(ReplicaProcess::try_wait_until_ready)?;
+        let is_connected = |replica: &ReplicaProcess| {
+            let status = replica.get_status();
+            status["peers"].as_array().into_iter().flatten().all(|peer| peer["state"] == "ready")
+        };
+        try_wait_until("all replicas are connected", DEFAULT_TIMEOUT, || {
+            Ok(self.replicas.iter().all(is_connected))
+        })
+    }
+
+    /// Waits until every running replica is ready and has published all that any of them holds.
+    #[track_caller]
+    pub fn wait_until_converged(&self) {
+        self.iter_running().for_each(ReplicaProcess::wait_until_ready);
+        wait_until("all running replicas have the same watermark", || {
+            let statuses: Vec<Value> =
+                self.iter_running().map(ReplicaProcess::get_status).collect();
+            statuses.iter().all(|status| {
+                status["state"] == "ready"
+                    && status["watermark"] == status["durable"]
+                    && status["watermark"] == statuses[0]["watermark"]
+            })
+        });
+    }
+
+    pub fn iter_running(&self) -> impl Iterator<Item = &ReplicaProcess> {
+        self.replicas.iter().filter(|replica| replica.get_process_id().is_some())
+    }
+
+    /// Stops all traffic between the selected replicas and the others. Partitions accumulate.
+    pub fn partition_network(&self, selectors: &[&str]) {
+        let side: Vec<usize> =
+            selectors.iter().flat_map(|selector| self.select_indexes(selector)).collect();
+        for ((dialer, target), proxy) in self.get_proxies() {
+            if side.contains(dialer) != side.contains(target) {
+                proxy.modify_conditions(|conditions| conditions.is_partitioned = true);
+            }
+        }
+    }
+
+    /// Stops the traffic between two selections only.
+    pub fn partition_links(&self, first: &str, second: &str) {
+        for proxy in self.select_proxies(first, second).chain(self.select_proxies(second, first)) {
+            proxy.modify_conditions(|conditions| conditions.is_partitioned = true);
+        }
+    }
+
+    /// Ends all partitions. Delays stay.
+    pub fn heal_network(&self) {
+        for proxy in self.get_proxies().values() {
+            proxy.modify_conditions(|conditions| conditions.is_partitioned = false);
+        }
+    }
+
+    /// Delays the traffic between two selections by `one_way_delay` in each direction.
+    pub fn set_delay(&self, first: &str, second: &str, one_way_delay: Duration) {
+        for proxy in self.select_proxies(first, second).chain(self.select_proxies(second, first)) {
+            proxy.modify_conditions(|conditions| conditions.one_way_delay = one_way_delay);
+        }
+    }
+
+    /// Counts the bytes delivered so far from one selection to another, TLS overhead included.
+    pub fn count_delivered_bytes(&self, sender: &str, receiver: &str) -> u64 {
+        let as_dialer = self.select_proxies(sender, receiver).map(Proxy::get_bytes_to_target);
+        let as_target = self.select_proxies(receiver, sender).map(Proxy::get_bytes_from_target);
+        as_dialer.chain(as_target).sum()
+    }
+
+    fn get_proxies(&self) -> &BTreeMap<(usize, usize), Proxy> {
+        assert!(!self.proxies.is_empty(), "the cluster was built without with_proxies");
+        &self.proxies
+    }
+
+    fn select_proxies(&self, dialer: &str, target: &str) -> impl Iterator<Item = &Proxy> {
+        let (dialers, targets) = (self.select_indexes(dialer), self.select_indexes(target));
+        self.get_proxies().iter().filter_map(move |((dialer, target), proxy)| {
+            (dialers.contains(dialer) && targets.contains(target)).then_some(proxy)
+        })
+    }
+
+    fn select_indexes(&self, selector: &str) -> Vec<usize> {
+        let is_selected = |index: &usize| {
+            self.replicas[*index].name == selector || self.replicas[*index].region == selector
+        };
+        let indexes: Vec<usize> = (0..self.replicas.len()).filter(is_selected).collect();
+        assert!(!indexes.is_empty(), "selector {selector:?} names no replica or region");
+        indexes
+    }
+}
+
+impl Index<&str> for Cluster {
+    type Output = ReplicaProcess;
+
+    fn index(&self, name: &str) -> &ReplicaProcess {
+        let replica = self.replicas.iter().find(|replica| replica.name == name);
+        replica.unwrap_or_else(|| panic!("the cluster has no replica {name:?}"))
+    }
+}

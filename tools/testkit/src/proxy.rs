@@ -1,0 +1,134 @@
+//! A TCP proxy that can stop or delay the traffic between two replicas.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{mpsc, watch};
+use tokio::task::{JoinHandle, JoinSet};
+use tokio::time::Instant;
+
+use crate::RUNTIME;
+
+const CHUNK_BYTES: usize = 64 << 10;
+const MAX_QUEUED_CHUNKS: usize = 1024;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Conditions {
+    /// Nothing is delivered and no connection is reset, so only a timeout detects the partition.
+    pub is_partitioned: bool,
+    pub one_way_delay: Duration,
+}
+
+#[derive(Default)]
+struct Shared {
+    conditions: watch::Sender<Conditions>,
+    bytes_to_target: AtomicU64,
+    bytes_from_target: AtomicU64,
+}
+
+pub(crate) struct Proxy {
+    pub address: SocketAddr,
+    shared: Arc<Shared>,
+    task: JoinHandle<io::Result<()>>,
+}
+
+impl Proxy {
+    pub fn start(target: SocketAddr) -> io::Result<Self> {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
+        listener.set_nonblocking(true)?;
+        let (address, shared) = (listener.local_addr()?, Arc::<Shared>::default());
+        let task = RUNTIME.spawn(shared.clone().accept_connections(listener, target));
+        Ok(Self { address, shared, task })
+    }
+
+    pub fn modify_conditions(&self, modify: impl FnOnce(&mut Conditions)) {
+        self.shared.conditions.send_modify(modify);
+    }
+
+    pub fn get_bytes_to_target(&self) -> u64 {
+        self.shared.bytes_to_target.load(Ordering::Relaxed)
+    }
+
+    pub fn get_bytes_from_target(&self) -> u64 {
+        self.shared.bytes_from_target.load(Ordering::Relaxed)
+    }
+}
+
+impl Drop for Proxy {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+impl Shared {
+    async fn accept_connections(
+        self: Arc<Self>,
+        listener: std::net::TcpListener,
+        target: SocketAddr,
+    ) -> io::Result<()> {
+        let listener = TcpListener::from_std(listener)?;
+        let mut connections = JoinSet::new();
+        loop {
+            let (client, _) = listener.accept().await?;
+            connections.spawn(self.clone().relay_connection(client, target));
+            while connections.try_join_next().is_some() {}
+        }
+    }
+
+    async fn relay_connection(
+        self: Arc<Self>,
+        mut client: TcpStream,
+        target: SocketAddr,
+    ) -> io::Result<()> {
+        let mut server = TcpStream::connect(target).await?;
+        client.set_nodelay(true)?;
+        server.set_nodelay(true)?;
+        let (client_reader, client_writer) = client.split();
+        let (server_reader, server_writer) = server.split();
+        tokio::try_join!(
+            self.forward_bytes(client_reader, server_writer, &self.bytes_to_target),
+            self.forward_bytes(server_reader, client_writer, &self.bytes_from_target),
+        )?;
+        Ok(())
+    }
+
+    /// Reads ahead of the writer, so that a delay does not limit the throughput.
+    async fn forward_bytes(
+        &self,
+        mut reader: ReadHalf<'_>,
+        mut writer: WriteHalf<'_>,
+        byte_count: &AtomicU64,
+    ) -> io::Result<()> {
+        let (sender, mut receiver) = mpsc::channel::<(Instant, Bytes)>(MAX_QUEUED_CHUNKS);
+        let read_chunks = async move {
+            let mut buffer = BytesMut::with_capacity(CHUNK_BYTES);
+            while let Ok(1..) = reader.read_buf(&mut buffer).await {
+                let chunk = (Instant::now(), buffer.split().freeze());
+                sender.send(chunk).await.map_err(io::Error::other)?;
+                buffer.reserve(CHUNK_BYTES / 4);
+            }
+            Ok(())
+        };
+        let write_chunks = async {
+            let mut conditions = self.conditions.subscribe();
+            while let Some((arrival, chunk)) = receiver.recv().await {
+                let healed = conditions.wait_for(|conditions| !conditions.is_partitioned);
+                let delay = healed.await.map_err(io::Error::other)?.one_way_delay;
+                if !delay.is_zero() {
+                    tokio::time::sleep_until(arrival + delay).await;
+                }
+                writer.write_all(&chunk).await?;
+                byte_count.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+            }
+            writer.shutdown().await
+        };
+        tokio::try_join!(read_chunks, write_chunks).map(drop)
+    }
+}
