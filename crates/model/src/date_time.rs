@@ -1,0 +1,32 @@
+//! The `created_at` and `updated_at` values of a memory. They never affect conflicts.
+
+use std::fmt;
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::Timestamp;
+
+/// An instant in microseconds since the Unix epoch, displayed as RFC 3339 in UTC.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct DateTime(pub i64);
+
+impl DateTime {
+    /// Parses an RFC 3339 timestamp, truncating it to microseconds.
+    pub fn parse(text: &str) -> Option<Self> {
+        text.parse::<jiff::Timestamp>().ok().map(|instant| Self(instant.as_microsecond()))
+    }
+}
+
+impl From<Timestamp> for DateTime {
+    fn from(timestamp: Timestamp) -> Self {
+        Self((timestamp.0 / 1000) as i64)
+    }
+}
+
+impl fmt::Display for DateTime {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let instant = jiff::Timestamp::from_microsecond(self.0).unwrap_or(jiff::Timestamp::MAX);
+        fmt::Display::fmt(&instant, formatter)
+    }
+}

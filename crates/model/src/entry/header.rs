@@ -1,0 +1,114 @@
+//! The fixed-size header of a log entry.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterId, DateTime, Incarnation, RequestKey, Sequence, Timestamp};
+
+pub(super) const HEADER_BYTES: usize = size_of::<Header>();
+pub(super) const CHECKSUM_BYTES: usize = size_of::<u32>();
+
+pub(super) const FLAG_ENDS_FRAME: u8 = 1;
+/// Set on a delete by filter that left matches, so that a replay gives the same answer.
+pub(super) const FLAG_HAS_MORE: u8 = 2;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct Header {
+    /// CRC-32 of all later bytes of the entry.
+    pub checksum: u32,
+    /// Marks the start of an entry when recovery searches past damage. Clients never learn it,
+    /// so they cannot embed a false entry in their content.
+    pub cluster_id: ClusterId,
+    pub operation: u8,
+    pub embedding_kind: u8,
+    pub flags: u8,
+    pub replica_bytes: u8,
+    pub assistant_bytes: u16,
+    pub id_bytes: u16,
+    pub embedding_bytes: u32,
+    pub text_bytes: u32,
+    pub metadata_bytes: u32,
+    pub incarnation: Incarnation,
+    pub sequence: Sequence,
+    pub timestamp: Timestamp,
+    pub generation: Timestamp,
+    pub creation: Timestamp,
+    pub created_at: DateTime,
+    pub updated_at: DateTime,
+    /// All zero if the request had no idempotency key.
+    pub request_key: RequestKey,
+    pub request_fingerprint: u64,
+}
+
+/// The variable-length fields, in stored order.
+#[derive(Clone, Copy)]
+pub(super) enum Field {
+    Embedding,
+    Replica,
+    Assistant,
+    Id,
+    Text,
+    Metadata,
+}
+
+impl Header {
+    #[inline]
+    pub fn locate_field(&self, field: Field) -> std::ops::Range<usize> {
+        let lengths = [
+            self.embedding_bytes as usize,
+            self.replica_bytes as usize,
+            self.assistant_bytes as usize,
+            self.id_bytes as usize,
+            self.text_bytes as usize,
+            self.metadata_bytes as usize,
+        ];
+        let start = HEADER_BYTES + lengths[..field as usize].iter().sum::<usize>();
+        start..start + lengths[field as usize]
+    }
+
+    #[inline]
+    pub fn entry_byte_count(&self) -> usize {
+        self.locate_field(Field::Metadata).end
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[repr(u8)]
+pub enum OperationKind {
+    Add = 1,
+    Put = 2,
+    Update = 3,
+    Delete = 4,
+    /// Hides every memory of the assistant that was created earlier. Its id is empty.
+    Erase = 5,
+}
+
+impl OperationKind {
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        let kinds = [Self::Add, Self::Put, Self::Update, Self::Delete, Self::Erase];
+        kinds.into_iter().find(|kind| *kind as u8 == byte)
+    }
+
+    /// Whether entries of this kind hold a memory's text, metadata and embedding.
+    pub fn has_content(self) -> bool {
+        matches!(self, Self::Add | Self::Put | Self::Update)
+    }
+}
+
+/// Who computed an embedding. Built-in and client embeddings are not comparable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[repr(u8)]
+pub enum EmbeddingKind {
+    #[default]
+    None = 0,
+    BuiltIn = 1,
+    Client = 2,
+}
+
+impl EmbeddingKind {
+    pub fn from_byte(byte: u8) -> Option<Self> {
+        [Self::None, Self::BuiltIn, Self::Client].get(usize::from(byte)).copied()
+    }
+}

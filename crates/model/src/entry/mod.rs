@@ -1,0 +1,12 @@
+//! The log entry: one operation with its whole row, in the form that is stored and shipped.
+//!
+//! An entry is a fixed header, then the embedding, replica name, assistant, id, text and
+//! metadata. A *frame* is the consecutive entries of one request, and commits as a unit.
+
+mod builder;
+mod header;
+mod view;
+
+pub use builder::{Ancestor, Content, EntryDraft, FrameBuilder, RequestIdentity, Stamp};
+pub use header::{EmbeddingKind, OperationKind};
+pub use view::{Entries, Entry, EntryError, OwnedEntry};

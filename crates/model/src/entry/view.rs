@@ -1,0 +1,332 @@
+//! Verified, zero-copy access to encoded entries.
+
+use std::fmt;
+
+use bytemuck::Zeroable;
+use bytes::Bytes;
+
+use super::builder::{Ancestor, Content, RequestIdentity};
+use super::header::{
+    CHECKSUM_BYTES, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, Field, HEADER_BYTES, Header,
+    OperationKind,
+};
+use crate::limits::MAX_ENTRY_BYTES;
+use crate::{
+    ClusterId, DateTime, EntityTag, Incarnation, Origin, ReplicaName, RequestKey, Sequence,
+    Timestamp, VectorId, Version,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EntryError {
+    #[error("entry is truncated: it needs {required_bytes} bytes")]
+    Truncated { required_bytes: usize },
+    #[error("entry checksum does not match")]
+    ChecksumMismatch,
+    #[error("entry has an invalid field")]
+    InvalidField,
+}
+
+/// A borrowed entry whose checksum and fields were verified.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Entry<'a>(&'a [u8]);
+
+impl<'a> Entry<'a> {
+    /// Verifies the entry at the start of `bytes`, which may continue past it.
+    pub fn parse(bytes: &'a [u8]) -> Result<Self, EntryError> {
+        let take_prefix = |required_bytes: usize| {
+            bytes.get(..required_bytes).ok_or(EntryError::Truncated { required_bytes })
+        };
+        let header: &Header = bytemuck::from_bytes(take_prefix(HEADER_BYTES)?);
+        let (Some(operation), Some(embedding_kind), ..=MAX_ENTRY_BYTES) = (
+            OperationKind::from_byte(header.operation),
+            EmbeddingKind::from_byte(header.embedding_kind),
+            header.entry_byte_count(),
+        ) else {
+            return Err(EntryError::InvalidField);
+        };
+        let bytes = take_prefix(header.entry_byte_count())?;
+        if crc32fast::hash(&bytes[CHECKSUM_BYTES..]) != header.checksum {
+            return Err(EntryError::ChecksumMismatch);
+        }
+        let decode_text = |field| str::from_utf8(&bytes[header.locate_field(field)]);
+        let is_valid = decode_text(Field::Replica)
+            .is_ok_and(|name| name.parse::<ReplicaName>().is_ok())
+            && [Field::Assistant, Field::Id, Field::Text, Field::Metadata]
+                .into_iter()
+                .all(|field| decode_text(field).is_ok())
+            && (header.id_bytes == 0) == (operation == OperationKind::Erase)
+            && (header.embedding_bytes == 0) == (embedding_kind == EmbeddingKind::None)
+            && header.embedding_bytes.is_multiple_of(4);
+        if is_valid { Ok(Self(bytes)) } else { Err(EntryError::InvalidField) }
+    }
+
+    /// Returns the first offset in `bytes` at which an entry of `cluster_id` may start.
+    pub fn find_start(bytes: &[u8], cluster_id: ClusterId) -> Option<usize> {
+        memchr::memmem::find(bytes.get(CHECKSUM_BYTES..)?, bytemuck::bytes_of(&cluster_id))
+    }
+
+    /// `bytes` must start with an entry that `parse` accepted or that `FrameBuilder` encoded.
+    #[inline]
+    fn from_verified(bytes: &'a [u8]) -> Self {
+        Self(&bytes[..Self(bytes).header().entry_byte_count()])
+    }
+
+    #[inline]
+    fn header(self) -> &'a Header {
+        bytemuck::from_bytes(&self.0[..HEADER_BYTES])
+    }
+
+    #[inline]
+    fn get_text_field(self, field: Field) -> &'a str {
+        // SAFETY: `parse` checked that each text field is UTF-8, `FrameBuilder` copies them from
+        // `&str` values, and no other code constructs an `Entry`.
+        unsafe { str::from_utf8_unchecked(&self.0[self.header().locate_field(field)]) }
+    }
+
+    pub fn as_bytes(self) -> &'a [u8] {
+        self.0
+    }
+
+    pub fn byte_count(self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn operation(self) -> OperationKind {
+        OperationKind::from_byte(self.header().operation).expect("verified by parse")
+    }
+
+    pub fn cluster_id(self) -> ClusterId {
+        self.header().cluster_id
+    }
+
+    pub fn origin(self) -> Origin {
+        let replica = self.get_text_field(Field::Replica).parse().expect("verified by parse");
+        Origin { incarnation: self.incarnation(), replica }
+    }
+
+    #[inline]
+    pub fn incarnation(self) -> Incarnation {
+        self.header().incarnation
+    }
+
+    #[inline]
+    pub fn sequence(self) -> Sequence {
+        self.header().sequence
+    }
+
+    /// The hybrid logical timestamp that the origin gave to the entry's frame.
+    #[inline]
+    pub fn timestamp(self) -> Timestamp {
+        self.header().timestamp
+    }
+
+    /// The timestamp of the put or add that this version descends from.
+    #[inline]
+    pub fn creation(self) -> Timestamp {
+        self.header().creation
+    }
+
+    #[inline]
+    pub fn version(self) -> Version {
+        let is_add = self.operation() == OperationKind::Add;
+        Version {
+            generation: self.header().generation,
+            revision: if is_add { Timestamp(0) } else { self.timestamp() },
+            incarnation: self.incarnation(),
+            sequence: self.sequence(),
+        }
+    }
+
+    #[inline]
+    pub fn assistant(self) -> &'a str {
+        self.get_text_field(Field::Assistant)
+    }
+
+    #[inline]
+    pub fn id(self) -> &'a str {
+        self.get_text_field(Field::Id)
+    }
+
+    #[inline]
+    pub fn text(self) -> &'a str {
+        self.get_text_field(Field::Text)
+    }
+
+    /// The metadata as JSON text: `{}` if there is none.
+    #[inline]
+    pub fn metadata(self) -> &'a str {
+        Some(self.get_text_field(Field::Metadata)).filter(|json| !json.is_empty()).unwrap_or("{}")
+    }
+
+    #[inline]
+    pub fn embedding_kind(self) -> EmbeddingKind {
+        EmbeddingKind::from_byte(self.header().embedding_kind).expect("verified by parse")
+    }
+
+    /// The embedding as little-endian f32 values, with no alignment guarantee.
+    #[inline]
+    pub fn embedding_bytes(self) -> &'a [u8] {
+        &self.0[self.header().locate_field(Field::Embedding)]
+    }
+
+    #[inline]
+    pub fn created_at(self) -> DateTime {
+        self.header().created_at
+    }
+
+    #[inline]
+    pub fn updated_at(self) -> DateTime {
+        self.header().updated_at
+    }
+
+    #[inline]
+    pub fn ends_frame(self) -> bool {
+        self.header().flags & FLAG_ENDS_FRAME != 0
+    }
+
+    /// Whether the delete by filter that wrote this entry left further matches.
+    pub fn has_more_matches(self) -> bool {
+        self.header().flags & FLAG_HAS_MORE != 0
+    }
+
+    /// The request that wrote this entry, if it had an idempotency key.
+    pub fn request(self) -> Option<RequestIdentity> {
+        let &Header { request_key: key, request_fingerprint: fingerprint, .. } = self.header();
+        (key != RequestKey::zeroed()).then_some(RequestIdentity { key, fingerprint })
+    }
+
+    pub fn vector_id(self) -> VectorId {
+        VectorId::new(self.assistant(), self.id())
+    }
+
+    pub fn entity_tag(self) -> EntityTag {
+        EntityTag::new(self.vector_id(), self.version())
+    }
+
+    pub fn to_content(self) -> Content<'a> {
+        Content {
+            text: self.text(),
+            metadata: self.get_text_field(Field::Metadata),
+            embedding_kind: self.embedding_kind(),
+            embedding_bytes: self.embedding_bytes(),
+            created_at: Some(self.created_at()),
+            updated_at: Some(self.updated_at()),
+        }
+    }
+
+    /// What an update of this version inherits.
+    pub fn to_ancestor(self) -> Ancestor {
+        Ancestor { generation: self.header().generation, creation: self.creation() }
+    }
+
+    pub fn to_owned_entry(self) -> OwnedEntry {
+        OwnedEntry(Bytes::copy_from_slice(self.0))
+    }
+}
+
+/// Omits the content, so that memory text cannot reach a diagnostic log.
+impl fmt::Debug for Entry<'_> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (origin, sequence, operation) = (self.origin(), self.sequence(), self.operation());
+        write!(
+            formatter,
+            "{origin}#{sequence} {operation:?} {:?}/{:?}",
+            self.assistant(),
+            self.id()
+        )
+    }
+}
+
+/// One verified entry that owns its bytes.
+#[derive(Clone, PartialEq, Eq)]
+pub struct OwnedEntry(Bytes);
+
+impl OwnedEntry {
+    /// Verifies the entry at the start of `bytes` and drops what follows it.
+    pub fn parse(mut bytes: Bytes) -> Result<Self, EntryError> {
+        bytes.truncate(Entry::parse(&bytes)?.byte_count());
+        Ok(Self(bytes))
+    }
+
+    #[inline]
+    pub fn as_entry(&self) -> Entry<'_> {
+        Entry(&self.0)
+    }
+}
+
+impl fmt::Debug for OwnedEntry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.as_entry().fmt(formatter)
+    }
+}
+
+/// Verified entries that are adjacent in one buffer.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Entries(pub(super) Bytes);
+
+impl Entries {
+    /// Returns the whole frames at the start of `bytes`. If bytes remain after them, it also
+    /// returns the offset of the first entry that is invalid or missing, and the cause.
+    pub fn parse_frames(mut bytes: Bytes) -> (Self, Option<(usize, EntryError)>) {
+        let (mut offset, mut frame_end, mut failure) = (0, 0, None);
+        while frame_end < bytes.len() && failure.is_none() {
+            match Entry::parse(&bytes[offset..]) {
+                Ok(entry) => {
+                    offset += entry.byte_count();
+                    frame_end = if entry.ends_frame() { offset } else { frame_end };
+                }
+                Err(error) => failure = Some((offset, error)),
+            }
+        }
+        bytes.truncate(frame_end);
+        (Self(bytes), failure)
+    }
+
+    /// Concatenates `parts`, without copying if there is only one.
+    pub fn concat(parts: &[Self]) -> Self {
+        match parts {
+            [part] => part.clone(),
+            _ => Self(parts.iter().map(|part| &*part.0).collect::<Vec<_>>().concat().into()),
+        }
+    }
+
+    /// Returns the entries that satisfy `predicate`, without copying if all do.
+    pub fn filter_entries(&self, predicate: impl Fn(Entry<'_>) -> bool) -> Self {
+        if self.iter().all(&predicate) {
+            return self.clone();
+        }
+        let parts: Vec<_> =
+            self.iter().filter(|entry| predicate(*entry)).map(Entry::as_bytes).collect();
+        Self(parts.concat().into())
+    }
+
+    pub fn as_bytes(&self) -> &Bytes {
+        &self.0
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Entry<'_>> {
+        self.iter_with_offsets().map(|(_, entry)| entry)
+    }
+
+    /// Yields each entry with its byte offset in the buffer.
+    pub fn iter_with_offsets(&self) -> impl Iterator<Item = (usize, Entry<'_>)> {
+        let mut next_offset = 0;
+        std::iter::from_fn(move || {
+            let offset = next_offset;
+            let entry = (offset < self.0.len()).then(|| Entry::from_verified(&self.0[offset..]))?;
+            next_offset += entry.byte_count();
+            Some((offset, entry))
+        })
+    }
+}
+
+impl fmt::Debug for Entries {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.iter()).finish()
+    }
+}

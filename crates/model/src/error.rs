@@ -1,0 +1,88 @@
+//! The errors that clients see.
+
+use serde::{Deserialize, Serialize};
+
+/// Machine-readable cause of a failed request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    InvalidRequest,
+    InvalidToken,
+    Unauthorized,
+    Forbidden,
+    NotFound,
+    MethodNotAllowed,
+    IdempotencyConflict,
+    PreconditionFailed,
+    BodyTooLarge,
+    EmbeddingMismatch,
+    PreconditionRequired,
+    IndexBacklog,
+    Overloaded,
+    NoPeer,
+    DiskFull,
+    CatchingUp,
+    BehindToken,
+    /// The write's timestamp would exceed `Recall-Not-After`.
+    NotAfterExceeded,
+    /// The process was suspended while the request may have been waiting.
+    Stalled,
+    /// The request needs stored data that is unreadable and is being repaired.
+    Repairing,
+    /// No second copy was confirmed in time. The only code whose outcome is unknown.
+    ReplicationTimeout,
+}
+
+impl ErrorCode {
+    pub fn to_http_status(self) -> u16 {
+        match self {
+            Self::InvalidRequest | Self::InvalidToken => 400,
+            Self::Unauthorized => 401,
+            Self::Forbidden => 403,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::IdempotencyConflict => 409,
+            Self::PreconditionFailed => 412,
+            Self::BodyTooLarge => 413,
+            Self::EmbeddingMismatch => 422,
+            Self::PreconditionRequired => 428,
+            Self::IndexBacklog | Self::Overloaded => 429,
+            Self::NoPeer
+            | Self::DiskFull
+            | Self::CatchingUp
+            | Self::BehindToken
+            | Self::NotAfterExceeded
+            | Self::Stalled
+            | Self::Repairing => 503,
+            Self::ReplicationTimeout => 504,
+        }
+    }
+
+    /// Whether the same request can succeed later or on another replica.
+    pub fn is_retryable(self) -> bool {
+        matches!(self.to_http_status(), 429 | 503 | 504)
+    }
+
+    /// Whether the request is certain to have written nothing.
+    pub fn is_refusal(self) -> bool {
+        self != Self::ReplicationTimeout
+    }
+}
+
+/// A failed request. The message names the field and the value.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct StoreError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+impl StoreError {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    pub fn invalid_request(message: impl Into<String>) -> Self {
+        Self::new(ErrorCode::InvalidRequest, message)
+    }
+}

@@ -1,0 +1,33 @@
+//! Identifiers, log entries, version order, tokens and filters. Nothing here does I/O.
+
+mod date_time;
+mod entry;
+mod error;
+pub mod filter;
+mod ids;
+pub mod limits;
+pub mod metadata;
+mod token;
+mod version;
+mod version_vector;
+
+pub use date_time::DateTime;
+pub use entry::{
+    Ancestor, Content, EmbeddingKind, Entries, Entry, EntryDraft, EntryError, FrameBuilder,
+    OperationKind, OwnedEntry, RequestIdentity, Stamp,
+};
+pub use error::{ErrorCode, StoreError};
+pub use ids::{
+    ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
+    Timestamp, VectorId, hash_parts,
+};
+pub use token::{Token, TokenKey};
+pub use version::{EntityTag, Version, is_erased};
+pub use version_vector::VersionVector;
+
+/// Version of the file formats and of the peer protocol.
+pub const FORMAT_VERSION: u32 = 1;
+
+// Stored structures are cast from bytes, and stored lengths are summed in `usize`.
+#[cfg(not(all(target_endian = "little", target_pointer_width = "64")))]
+compile_error!("recallstore supports only 64-bit little-endian targets");

@@ -1,0 +1,66 @@
+//! The documented input limits.
+
+use crate::StoreError;
+
+pub const MAX_ASSISTANT_BYTES: usize = 256;
+pub const MAX_ID_BYTES: usize = 512;
+pub const MAX_TEXT_BYTES: usize = 64 << 10;
+pub const MAX_METADATA_BYTES: usize = 64 << 10;
+pub const MAX_METADATA_DEPTH: usize = 16;
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+pub const MAX_BATCH_OPERATIONS: usize = 1000;
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+pub const MAX_K: usize = 1000;
+pub const MAX_LIST_LIMIT: usize = 10_000;
+pub const MAX_DELETE_MATCHES: usize = 10_000;
+pub const MAX_NAMED_ASSISTANTS: usize = 100;
+pub const MAX_FILTER_CONDITIONS: usize = 1000;
+pub const MAX_FILTER_VALUES: usize = 10_000;
+pub const MAX_FILTER_DEPTH: usize = 16;
+pub const MAX_DIMENSION: usize = 4096;
+
+/// Upper bound of one encoded entry; 2 KiB covers the header, the assistant and the id.
+pub const MAX_ENTRY_BYTES: usize = MAX_TEXT_BYTES + MAX_METADATA_BYTES + 4 * MAX_DIMENSION + 2048;
+/// Upper bound of one frame. It exceeds the body limit because updates store whole records.
+pub const MAX_FRAME_BYTES: usize = MAX_BATCH_OPERATIONS * MAX_ENTRY_BYTES;
+
+/// Refuses a `value` outside `minimum..=maximum`. `subject` names what was counted.
+pub fn check_range(
+    subject: &str,
+    value: usize,
+    minimum: usize,
+    maximum: usize,
+) -> Result<(), StoreError> {
+    if (minimum..=maximum).contains(&value) {
+        return Ok(());
+    }
+    Err(StoreError::invalid_request(format!(
+        "{subject} is {value}, but must be from {minimum} to {maximum}"
+    )))
+}
+
+pub fn check_assistant(assistant: &str) -> Result<(), StoreError> {
+    check_range("assistant length in bytes", assistant.len(), 1, MAX_ASSISTANT_BYTES)
+}
+
+pub fn check_id(id: &str) -> Result<(), StoreError> {
+    check_range("id length in bytes", id.len(), 1, MAX_ID_BYTES)
+}
+
+/// Refuses an embedding of the wrong dimension, or one whose cosine is undefined.
+pub fn check_embedding(embedding: &[f32], dimension: usize) -> Result<(), StoreError> {
+    let message = if embedding.len() != dimension {
+        format!(
+            "embedding has dimension {}, but the cluster has dimension {dimension} \
+             (set by `cluster init --dimension`)",
+            embedding.len()
+        )
+    } else if let Some(index) = embedding.iter().position(|value| !value.is_finite()) {
+        format!("embedding[{index}] is {}, but must be a finite f32", embedding[index])
+    } else if embedding.iter().all(|value| *value == 0.0) {
+        "embedding is all zero, so its cosine is undefined".to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(StoreError::invalid_request(message))
+}

@@ -1,0 +1,105 @@
+//! Session tokens: what a client has written, signed so that every replica can trust it.
+
+use base64_simd::URL_SAFE_NO_PAD;
+use smallvec::SmallVec;
+
+use crate::{ErrorCode, Incarnation, Sequence, StoreError, Timestamp, VersionVector};
+
+const SIGNATURE_BYTES: usize = 16;
+
+/// The cluster-wide secret that signs tokens.
+#[derive(Clone)]
+pub struct TokenKey(pub [u8; 32]);
+
+impl TokenKey {
+    fn sign_payload(&self, payload: &[u8]) -> [u8; SIGNATURE_BYTES] {
+        let hash = blake3::keyed_hash(&self.0, payload);
+        *hash.as_bytes().first_chunk().expect("a BLAKE3 hash has 32 bytes")
+    }
+}
+
+/// A session's causal state. The default is a new session.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Token {
+    /// The session's next write is stamped later than this.
+    pub timestamp: Timestamp,
+    /// The session's last acknowledged write on each origin, oldest first.
+    writes: SmallVec<[(Incarnation, Sequence); 4]>,
+}
+
+impl Token {
+    pub fn record_write(&mut self, incarnation: Incarnation, mut sequence: Sequence) {
+        if let Some(index) = self.writes.iter().position(|write| write.0 == incarnation) {
+            sequence = sequence.max(self.writes.remove(index).1);
+        }
+        self.writes.push((incarnation, sequence));
+    }
+
+    pub fn merge_token(&mut self, other: &Self) {
+        self.timestamp = self.timestamp.max(other.timestamp);
+        for &(incarnation, sequence) in &other.writes {
+            self.record_write(incarnation, sequence);
+        }
+    }
+
+    /// Whether merging `other` into this token would add nothing.
+    pub fn includes_token(&self, other: &Self) -> bool {
+        let includes_write = |write: &(Incarnation, Sequence)| {
+            self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
+        };
+        self.timestamp >= other.timestamp && other.writes.iter().all(includes_write)
+    }
+
+    /// Returns a write of the session that `watermark` lacks.
+    pub fn find_missing_write(&self, watermark: &VersionVector) -> Option<(Incarnation, Sequence)> {
+        self.writes.iter().copied().find(|write| !watermark.contains(write.0, write.1))
+    }
+
+    /// Drops the writes that every member holds. The newest stays, to detect old disks.
+    pub fn prune_writes(&mut self, held_by_all: &VersionVector) {
+        let newest = self.writes.pop();
+        self.writes.retain(|write| !held_by_all.contains(write.0, write.1));
+        self.writes.extend(newest);
+    }
+
+    pub fn encode(&self, key: &TokenKey) -> String {
+        let content = (self.timestamp, self.writes.as_slice());
+        let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
+            .expect("integers always serialize");
+        bytes.extend(key.sign_payload(&bytes));
+        URL_SAFE_NO_PAD.encode_to_string(bytes)
+    }
+
+    /// Decodes and merges the comma-separated tokens of a `Recall-Token` header.
+    pub fn decode(header: &str, key: &TokenKey) -> Result<Self, StoreError> {
+        let mut merged = Self::default();
+        for text in header.split(',').map(str::trim).filter(|text| !text.is_empty()) {
+            merged.merge_token(&Self::decode_one(text, key).ok_or_else(|| {
+                let prefix: String = text.chars().take(64).collect();
+                let message = format!("Recall-Token {prefix:?} was not issued by this cluster");
+                StoreError::new(ErrorCode::InvalidToken, message)
+            })?);
+        }
+        Ok(merged)
+    }
+
+    fn decode_one(text: &str, key: &TokenKey) -> Option<Self> {
+        let bytes = URL_SAFE_NO_PAD.decode_to_vec(text).ok()?;
+        let (payload, signature) = bytes.split_last_chunk::<SIGNATURE_BYTES>()?;
+        if !constant_time_eq::constant_time_eq_16(&key.sign_payload(payload), signature) {
+            return None;
+        }
+        Self::decode_payload(payload)
+    }
+
+    /// Decodes one token without checking its signature. For clients, which have no key.
+    pub fn decode_unverified(text: &str) -> Option<Self> {
+        let bytes = URL_SAFE_NO_PAD.decode_to_vec(text).ok()?;
+        Self::decode_payload(bytes.split_last_chunk::<SIGNATURE_BYTES>()?.0)
+    }
+
+    fn decode_payload(payload: &[u8]) -> Option<Self> {
+        let (timestamp, writes): (_, Vec<_>) = postcard::from_bytes(payload).ok()?;
+        Some(Self { timestamp, writes: writes.into() })
+    }
+}

@@ -1,0 +1,155 @@
+//! Random filters on random metadata, compared with the reference evaluator.
+
+use fastrand::Rng;
+use recallstore_model::filter::{Bitmap, Filter};
+use recallstore_model::metadata::validate_metadata;
+use recallstore_model::{Content, DateTime, OwnedEntry};
+use serde_json::Value;
+
+use crate::{Rows, build_entry, evaluate_filter, reference};
+
+const KEYS: [&str; 5] = ["a", "b", "c", r"\u0061", "é"];
+const FIELDS: [&str; 10] =
+    ["a", "a", "b", "c", "a.b", "b.a.c", r"\u00e9", "$text", "$created_at", "$updated_at"];
+const LITERALS: &str = "true false 0 -0.0 2 2.0 2e0 2.5 -1 1e30 9007199254740992 9007199254740993 \
+    9007199254740992.0 18446744073709551615 18446744073709551614 18446744073709551616 \
+    -9223372036854775808 -9223372036854775807";
+const WORDS: &str = r#",x,xy,XY,\u0078,É,é],\"},\\,ΟΣ,σ,2024-01-01,2024-02-30T00:00:00Z"#;
+const INSTANTS: [&str; 7] = [
+    "2024-01-01T00:00:00Z",
+    "2024-01-01T02:00:00+02:00",
+    "2023-12-31T23:30:00-01:00",
+    "2024-01-01T00:00:00.5Z",
+    "2024-01-01T00:00:00.0000005Z",
+    "2024-01-01T00:00:00.000001Z",
+    "1969-12-31T23:59:59.9999985Z",
+];
+
+fn join_items(rng: &mut Rng, max_count: usize, generate: impl Fn(&mut Rng) -> String) -> String {
+    let items: Vec<_> = (0..rng.usize(..=max_count)).map(|_| generate(rng)).collect();
+    if rng.bool() { items.join(",") } else { format!(" {}\n", items.join("\t, ")) }
+}
+
+fn choose_item(rng: &mut Rng, list: &str, separator: char) -> String {
+    rng.choice(list.split(separator).collect::<Vec<_>>()).unwrap().to_owned()
+}
+
+fn generate_string(rng: &mut Rng) -> String {
+    let instant = rng.choice(INSTANTS).unwrap().to_owned();
+    format!("\"{}\"", if rng.bool() { instant } else { choose_item(rng, WORDS, ',') })
+}
+
+fn generate_scalar(rng: &mut Rng) -> String {
+    if rng.bool() { generate_string(rng) } else { choose_item(rng, LITERALS, ' ') }
+}
+
+fn generate_object(rng: &mut Rng, depth: usize) -> String {
+    let members = join_items(rng, depth + 2, |rng| {
+        format!("\"{}\" : {}", rng.choice(KEYS).unwrap(), generate_value(rng, depth))
+    });
+    format!("{{{members}}}")
+}
+
+fn generate_value(rng: &mut Rng, depth: usize) -> String {
+    match rng.usize(..10) {
+        0 => "null".to_owned(),
+        1 | 2 if depth > 0 => format!("[{}]", join_items(rng, 3, |rng| generate_value(rng, depth - 1))),
+        3 | 4 if depth > 0 => generate_object(rng, depth - 1),
+        _ => generate_scalar(rng),
+    }
+}
+
+fn generate_test(rng: &mut Rng) -> String {
+    let operators = "$eq $ne $gt $gte $lt $lte $in $nin $exists $contains $icontains";
+    let operator = choose_item(rng, operators, ' ');
+    let operand = match operator.as_str() {
+        "$eq" if rng.bool() => return generate_value(rng, 1),
+        "$eq" | "$ne" | "$contains" => generate_value(rng, 1),
+        "$in" | "$nin" => format!("[{}]", join_items(rng, 8, |rng| generate_value(rng, 1))),
+        "$exists" => rng.bool().to_string(),
+        "$icontains" => generate_string(rng),
+        "$gt" if rng.bool() => format!("{},\"$lte\":{}", generate_scalar(rng), generate_scalar(rng)),
+        _ => generate_scalar(rng),
+    };
+    format!("{{\"{operator}\":{operand}}}")
+}
+
+fn generate_filter(rng: &mut Rng, depth: usize) -> String {
+    let condition = format!("\"{}\":{}", rng.choice(FIELDS).unwrap(), generate_test(rng));
+    let generate_list = |rng: &mut Rng| join_items(rng, 3, |rng| generate_filter(rng, depth - 1));
+    let nested = match rng.usize(..5) {
+        0 if depth > 0 => format!("\"$not\":{}", generate_filter(rng, depth - 1)),
+        1 if depth > 0 => format!("\"$and\":[{}]", generate_list(rng)),
+        2 if depth > 0 => format!("\"$or\":[{}]", generate_list(rng)),
+        _ => return format!("{{{condition}}}"),
+    };
+    if rng.bool() { format!("{{{nested}}}") } else { format!("{{{nested},{condition}}}") }
+}
+
+fn generate_entry(rng: &mut Rng) -> OwnedEntry {
+    let text: String = serde_json::from_str(&generate_string(rng)).unwrap();
+    let metadata = &generate_object(rng, 3);
+    validate_metadata(metadata).unwrap();
+    let [created_at, updated_at] = [(); 2].map(|()| DateTime::parse(rng.choice(INSTANTS).unwrap()));
+    build_entry(Content { text: &text, metadata, created_at, updated_at, ..Content::default() })
+}
+
+fn decode_memory(entry: &OwnedEntry) -> Value {
+    let entry = entry.as_entry();
+    let mut memory: Value = serde_json::from_str(entry.metadata()).unwrap();
+    memory["$text"] = entry.text().into();
+    memory["$created_at"] = entry.created_at().to_string().into();
+    memory["$updated_at"] = entry.updated_at().to_string().into();
+    memory
+}
+
+fn corrupt_text(text: String, rng: &mut Rng) -> String {
+    let mut characters: Vec<char> = text.chars().collect();
+    let index = rng.usize(..characters.len());
+    match rng.usize(..3) {
+        0 => characters.truncate(index),
+        1 => drop(characters.remove(index)),
+        _ => characters[index] = char::from(rng.choice(*b"\"\\{}[],:$0e-").unwrap()),
+    }
+    characters.into_iter().collect()
+}
+
+#[test]
+fn entries_and_columns_agree_with_the_reference() {
+    for seed in 0..60 {
+        let rng = &mut Rng::with_seed(seed);
+        let entries: Vec<_> = (0..rng.usize(1..130)).map(|_| generate_entry(rng)).collect();
+        let memories: Vec<_> = entries.iter().map(decode_memory).collect();
+        for _ in 0..100 {
+            let json = generate_filter(rng, 3);
+            let (filter, parsed) = (Filter::parse(&json).unwrap(), json.parse().unwrap());
+            let selected = evaluate_filter(&filter, &entries);
+            for (row, memory) in memories.iter().enumerate() {
+                let expected = reference::matches_filter(&parsed, memory);
+                assert_eq!(selected.contains(row), expected, "{json} on {memory}");
+            }
+
+            let unknown_rows = Bitmap::from_count(entries.len()).filter(|_| rng.bool());
+            let superset = Rows { entries: &entries, unknown_rows }.select_rows(&filter);
+            assert!((selected - superset).is_empty(), "{json}");
+            assert!(filter.has_text_condition() || (superset - selected - unknown_rows).is_empty());
+        }
+    }
+}
+
+#[test]
+fn malformed_metadata_and_filters_do_not_panic() {
+    let rng = &mut Rng::with_seed(0);
+    let mut texts: Vec<_> = (0..300).map(|_| corrupt_text(generate_object(rng, 3), rng)).collect();
+    texts.push(format!("{{\"a\":{}{}}}", "[".repeat(5000), "]".repeat(5000)));
+    texts.push(r#"{"a":NaN,"b":"\ud800","c":1e999}"#.to_owned());
+    let entries: Vec<_> =
+        texts.iter().map(|metadata| build_entry(Content { metadata, ..Content::default() })).collect();
+    for _ in 0..400 {
+        let json = generate_filter(rng, 2);
+        evaluate_filter(&Filter::parse(&json).unwrap(), &entries);
+        if let Ok(filter) = Filter::parse(&corrupt_text(json, rng)) {
+            evaluate_filter(&filter, &entries);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! Tests of filters and of metadata validation.
+
+mod differential;
+mod reference;
+mod semantics;
+mod validation;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use recallstore_model::filter::{Bitmap, Column, DateField, Filter, RowGroup};
+use recallstore_model::{
+    ClusterId, Content, DateTime, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
+    Sequence, Stamp, Timestamp,
+};
+
+fn build_entry(content: Content<'_>) -> OwnedEntry {
+    let origin = Origin { incarnation: Incarnation(1), replica: "r1-1".parse().unwrap() };
+    let mut builder = FrameBuilder::new(origin, None);
+    let operation = OperationKind::Put;
+    builder.push_entry(EntryDraft { operation, assistant: "a", id: "m", content, ancestor: None });
+    let frame = builder.finish_frame(Stamp { cluster_id: ClusterId(1), first_sequence: Sequence(1), timestamp: Timestamp(1) });
+    frame.iter().next().unwrap().to_owned_entry()
+}
+
+struct Rows<'a> {
+    entries: &'a [OwnedEntry],
+    /// The rows whose metadata is withheld from the columns.
+    unknown_rows: Bitmap,
+}
+
+impl Rows<'_> {
+    fn select_rows(mut self, filter: &Filter) -> Bitmap {
+        filter.select_rows(Bitmap::from_count(self.entries.len()), &mut self).unwrap()
+    }
+}
+
+impl RowGroup for Rows<'_> {
+    type Error = Infallible;
+
+    fn get_column(&mut self, path: &Arc<str>) -> Result<Arc<Column>, Infallible> {
+        let rows = self.entries.iter().enumerate().map(|(row, entry)| {
+            (!self.unknown_rows.contains(row)).then(|| entry.as_entry().metadata().as_bytes())
+        });
+        Ok(Arc::new(Column::build(path, rows)))
+    }
+
+    fn get_date(&self, field: DateField, row: usize) -> DateTime {
+        let entry = self.entries[row].as_entry();
+        if field == DateField::CreatedAt { entry.created_at() } else { entry.updated_at() }
+    }
+
+    fn record_work(&mut self, _value_count: usize) -> Result<(), Infallible> {
+        Ok(())
+    }
+}
+
+/// Returns the matching rows, after checking that entries and columns give the same answer.
+fn evaluate_filter(filter: &Filter, entries: &[OwnedEntry]) -> Bitmap {
+    let all_rows = Bitmap::from_count(entries.len());
+    let matching = all_rows.filter(|row| filter.matches_entry(entries[row].as_entry()));
+    let selected = Rows { entries, unknown_rows: Bitmap::default() }.select_rows(filter);
+    let decided = if filter.has_text_condition() { selected & matching } else { selected };
+    assert_eq!(decided, matching, "{}", filter.as_json());
+    matching
+}

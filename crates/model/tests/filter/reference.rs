@@ -1,0 +1,88 @@
+//! A plain evaluator over `serde_json::Value` that shares no code with the product's.
+
+use std::cmp::Ordering;
+
+use serde_json::Value;
+
+/// `memory` is the metadata with the members `$text`, `$created_at` and `$updated_at` added.
+pub fn matches_filter(filter: &Value, memory: &Value) -> bool {
+    let is_match = |filter| matches_filter(filter, memory);
+    filter.as_object().unwrap().iter().all(|(key, argument)| match key.as_str() {
+        "$and" => argument.as_array().unwrap().iter().all(is_match),
+        "$or" => argument.as_array().unwrap().iter().any(is_match),
+        "$not" => !is_match(argument),
+        path => {
+            let field = path.split('.').try_fold(memory, |value, key| value.get(key));
+            match argument.as_object() {
+                Some(tests) if tests.keys().any(|key| key.starts_with('$')) => {
+                    tests.iter().all(|(operator, operand)| test_field(field, operator, operand))
+                }
+                _ => test_field(field, "$eq", argument),
+            }
+        }
+    })
+}
+
+fn test_field(field: Option<&Value>, operator: &str, operand: &Value) -> bool {
+    let elements = field.and_then(Value::as_array).into_iter().flatten();
+    let mut values = field.into_iter().chain(elements.clone());
+    let mut orders = values.clone().filter_map(|value| compare_scalars(value, operand));
+    let text = field.and_then(Value::as_str);
+    match operator {
+        "$exists" => field.is_some() == *operand,
+        "$eq" => values.any(|value| are_equal(value, operand)),
+        "$ne" => !test_field(field, "$eq", operand),
+        "$in" => operand.as_array().unwrap().iter().any(|item| test_field(field, "$eq", item)),
+        "$nin" => !test_field(field, "$in", operand),
+        "$gt" => orders.any(Ordering::is_gt),
+        "$gte" => orders.any(Ordering::is_ge),
+        "$lt" => orders.any(Ordering::is_lt),
+        "$lte" => orders.any(Ordering::is_le),
+        "$contains" => {
+            elements.clone().any(|element| are_equal(element, operand))
+                || text.zip(operand.as_str()).is_some_and(|(text, part)| text.contains(part))
+        }
+        "$icontains" => {
+            let part = operand.as_str().unwrap().to_uppercase();
+            elements.filter_map(Value::as_str).any(|element| element.to_uppercase() == part)
+                || text.is_some_and(|text| text.to_uppercase().contains(&part))
+        }
+        _ => panic!("unknown operator {operator}"),
+    }
+}
+
+fn are_equal(left: &Value, right: &Value) -> bool {
+    match (left, right) {
+        (Value::Null, Value::Null) => true,
+        (Value::Array(left), Value::Array(right)) => {
+            left.len() == right.len()
+                && left.iter().zip(right).all(|(left, right)| are_equal(left, right))
+        }
+        (Value::Object(left), Value::Object(right)) => {
+            left.len() == right.len()
+                && left.keys().all(|key| right.contains_key(key) && are_equal(&left[key], &right[key]))
+        }
+        _ => compare_scalars(left, right) == Some(Ordering::Equal),
+    }
+}
+
+fn compare_scalars(left: &Value, right: &Value) -> Option<Ordering> {
+    match (left, right) {
+        (Value::Bool(left), Value::Bool(right)) => Some(left.cmp(right)),
+        (Value::Number(left), Value::Number(right)) => {
+            // Every generated number is a multiple of one half.
+            let [left, right] = [left, right].map(|number| match number.as_i128() {
+                Some(integer) => integer * 2,
+                None => (number.as_f64().unwrap() * 2.0) as i128,
+            });
+            Some(left.cmp(&right))
+        }
+        (Value::String(left), Value::String(right)) => {
+            match [left, right].map(|text| text.parse::<jiff::Timestamp>()) {
+                [Ok(left), Ok(right)] => Some(left.as_nanosecond().cmp(&right.as_nanosecond())),
+                _ => Some(left.cmp(right)),
+            }
+        }
+        _ => None,
+    }
+}

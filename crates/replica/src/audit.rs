@@ -1,0 +1,150 @@
+//! Reads the log, the rows and the index independently at one snapshot, and compares them.
+
+use std::collections::BTreeMap;
+
+use recallstore_model::{Entry, LogLocation, LogPosition, VersionVector};
+use recallstore_storage::{ReadMode, RowBatch, RowKey, StorageResult};
+
+use crate::snapshot::Snapshot;
+use crate::{Replica, RequestResult};
+
+const MAX_VIOLATION_COUNT: usize = 100;
+
+#[derive(Clone, Debug)]
+pub struct AuditReport {
+    /// The number of live memories.
+    pub row_count: u64,
+    /// Covers the whole entry of each live memory. Equal watermarks give equal digests.
+    pub digest: String,
+    pub watermark: VersionVector,
+    pub violations: Vec<String>,
+}
+
+/// Hash of a multiset. Equal hashes show inclusion in both directions, in constant memory.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct SetHash {
+    count: u64,
+    sum: u128,
+}
+
+impl SetHash {
+    fn insert(&mut self, element: &[u8]) {
+        self.count += 1;
+        self.sum = self.sum.wrapping_add(xxhash_rust::xxh3::xxh3_128(element));
+    }
+}
+
+struct Audit<'a> {
+    snapshot: &'a Snapshot,
+    expected_rows: SetHash,
+    /// Each assistant's live entries according to the log and the rows.
+    live_entries: BTreeMap<String, SetHash>,
+    violations: Vec<String>,
+}
+
+impl Replica {
+    pub fn run_audit(&self) -> RequestResult<AuditReport> {
+        let snapshot = self.load_ready_snapshot()?;
+        let mut audit = Audit {
+            snapshot: &snapshot,
+            expected_rows: SetHash::default(),
+            live_entries: BTreeMap::new(),
+            violations: Vec::new(),
+        };
+        let steps = [Audit::check_log, Audit::check_rows, Audit::check_index];
+        if let Err(error) = steps.into_iter().try_for_each(|step| step(&mut audit)) {
+            self.report_storage_error(&error);
+            audit.violations.push(error.to_string());
+        }
+        let live = audit.live_entries.values();
+        Ok(AuditReport {
+            row_count: live.clone().map(|hash| hash.count).sum(),
+            digest: format!("{:032x}", live.fold(0, |sum, hash| hash.sum.wrapping_add(sum))),
+            watermark: snapshot.watermark.clone(),
+            violations: audit.violations,
+        })
+    }
+}
+
+impl Audit<'_> {
+    fn add_violation(&mut self, violation: String) {
+        if self.violations.len() < MAX_VIOLATION_COUNT {
+            self.violations.push(violation);
+        }
+    }
+
+    fn check_log(&mut self) -> StorageResult<()> {
+        let snapshot = self.snapshot;
+        let mut logged = VersionVector::default();
+        for result in snapshot.log.scan_frames(snapshot.log_range()) {
+            let (position, frames) = result?;
+            for row in RowBatch::new(&frames).iter_at(position).filter(|row| !row.is_request()) {
+                self.expected_rows.insert(bytemuck::bytes_of(&row));
+            }
+            for (offset, entry) in frames.iter_with_offsets() {
+                let previous = logged.get(entry.incarnation());
+                if entry.sequence() != previous.next() {
+                    self.add_violation(format!("log entry {entry:?} follows sequence {previous}"));
+                }
+                logged.advance_to(entry.origin(), entry.sequence());
+                if self.is_live(entry, position + offset)? {
+                    let live = self.live_entries.entry(entry.assistant().to_owned()).or_default();
+                    live.insert(entry.as_bytes());
+                }
+            }
+        }
+        if logged != snapshot.watermark {
+            self.add_violation(format!("the log holds {logged:?}, which is not the watermark"));
+        }
+        Ok(())
+    }
+
+    fn is_live(&self, entry: Entry<'_>, position: LogPosition) -> StorageResult<bool> {
+        let key = RowKey::for_memory(entry.assistant(), entry.id());
+        let winner = self.snapshot.rows().find_winner(key, ReadMode::Blocking)?;
+        Ok(winner.is_some_and(|row| row.position == position && row.has_content())
+            && self.snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.is_none())
+    }
+
+    fn check_rows(&mut self) -> StorageResult<()> {
+        let mut rows = SetHash::default();
+        for row in self.snapshot.rows().scan_entry_rows(self.snapshot.log_range()) {
+            rows.insert(bytemuck::bytes_of(&row?));
+        }
+        if rows != self.expected_rows {
+            let (row_count, entry_count) = (rows.count, self.expected_rows.count);
+            self.add_violation(format!(
+                "the {row_count} rows differ from the {entry_count} log entries"
+            ));
+        }
+        Ok(())
+    }
+
+    fn check_index(&mut self) -> StorageResult<()> {
+        let index = self.snapshot.index();
+        let mut live_entries = self.live_entries.clone();
+        for assistant in index.list_assistants("", None, usize::MAX) {
+            live_entries.entry(assistant).or_default();
+        }
+        for (assistant, expected) in live_entries {
+            let view = index.build_view(&assistant)?;
+            let mut indexed = SetHash::default();
+            for location @ LogLocation { position, .. } in view.iter_live() {
+                let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?;
+                indexed.insert(entry.as_entry().as_bytes());
+                if !view.matches_entry(entry.as_entry(), location) {
+                    self.add_violation(format!(
+                        "the index entry of {entry:?} at {position} differs"
+                    ));
+                }
+            }
+            if indexed != expected {
+                self.add_violation(format!(
+                    "the {} index entries of assistant {assistant:?} differ from its {} live rows",
+                    indexed.count, expected.count
+                ));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! A replica's identity and tuning parameters.
+
+use std::time::Duration;
+
+use recallstore_model::{ClusterId, Origin};
+use recallstore_replication::{Member, ProtocolSettings};
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    pub cluster_id: ClusterId,
+    /// This replica's name, with an incarnation drawn at random for this start.
+    pub origin: Origin,
+    /// Every replica of the cluster, this one included.
+    pub members: Vec<Member>,
+    pub dimension: usize,
+    pub settings: Settings,
+}
+
+impl ReplicaConfig {
+    /// Seeds the maps whose keys clients choose. Clients never learn the cluster id.
+    pub(crate) fn hash_seed(&self) -> u64 {
+        self.cluster_id.0 ^ self.origin.incarnation.0
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub protocol: ProtocolSettings,
+    /// How long a write waits for its second copy before its outcome is `unknown`.
+    pub acknowledgement_timeout: Duration,
+    /// Size at which a log segment is closed.
+    pub segment_bytes: u64,
+    /// Log bytes after which the tail is flushed to runs. It bounds the replay after a crash.
+    pub tail_bytes: u64,
+    /// Capacity of the cache of assistants' index data.
+    pub cache_bytes: u64,
+    /// Bytes of local writes that may wait for a commit before more are refused as `overloaded`.
+    pub write_queue_bytes: usize,
+    /// Bytes of a backlog in one commit. It bounds the delay that a replay adds to local writes.
+    pub backlog_commit_bytes: usize,
+    /// Free disk space below which writes are refused. Flushes and merges may use it.
+    pub reserved_disk_bytes: u64,
+    pub scrub_bytes_per_second: u64,
+}
+
+impl Settings {
+    /// Divides `budget_bytes` of resident memory between the cache, the tails and the queues.
+    pub fn for_memory_budget(budget_bytes: u64) -> Self {
+        let get_share = |divisor: u64, minimum: u64, maximum: u64| {
+            (budget_bytes / divisor).clamp(minimum, maximum)
+        };
+        Self {
+            protocol: ProtocolSettings {
+                stream_window_bytes: get_share(128, 1 << 20, 32 << 20),
+                recent_frame_bytes: get_share(64, 1 << 20, 64 << 20),
+                ..ProtocolSettings::default()
+            },
+            acknowledgement_timeout: Duration::from_secs(2),
+            segment_bytes: get_share(8, 8 << 20, 128 << 20),
+            tail_bytes: get_share(16, 1 << 20, 256 << 20),
+            cache_bytes: budget_bytes / 2,
+            write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
+            backlog_commit_bytes: get_share(64, 256 << 10, 8 << 20) as usize,
+            reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
+            scrub_bytes_per_second: 4 << 20,
+        }
+    }
+}

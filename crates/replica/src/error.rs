@@ -1,0 +1,34 @@
+//! The result of one attempt to execute a request.
+
+use recallstore_model::StoreError;
+use recallstore_storage::{ReadMode, StorageError};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RequestError {
+    /// Only with `ReadMode::NonBlocking`: repeat the call on a thread that may block.
+    #[error("the request needs a thread that may block")]
+    WouldBlock,
+    #[error(transparent)]
+    Failed(#[from] StoreError),
+}
+
+pub type RequestResult<T> = Result<T, RequestError>;
+
+/// Why a step of a request did not finish. `Replica::convert_failure` makes it public.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum Failure {
+    #[error(transparent)]
+    Refused(#[from] StoreError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    /// Another request advanced a cached view past this request's snapshot.
+    #[error("the snapshot is older than a cached view")]
+    StaleSnapshot,
+}
+
+pub(crate) fn require_blocking(mode: ReadMode) -> Result<(), StorageError> {
+    match mode {
+        ReadMode::Blocking => Ok(()),
+        ReadMode::NonBlocking => Err(StorageError::WouldBlock),
+    }
+}

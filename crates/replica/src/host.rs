@@ -1,0 +1,57 @@
+//! What a replica needs from the process that runs it: clocks, connections and threads.
+
+use std::time::Duration;
+
+use recallstore_model::Timestamp;
+use recallstore_replication::{Channel, Link, Message};
+
+/// A kind of blocking work. The host calls `Replica::run_worker` for each kind until it returns
+/// `false`, and again after each `Host::wake_worker`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Worker {
+    /// Appends, syncs and publishes one group of writes.
+    Commit,
+    /// Reads the log for peers that are behind.
+    Ship,
+    /// Writes a full tail to runs.
+    Flush,
+    /// Merges runs.
+    Merge,
+    /// Derives missing or damaged runs from the log.
+    Rebuild,
+    /// Verifies stored data at a low rate, and repairs the log from peers.
+    Scrub,
+}
+
+impl Worker {
+    pub const ALL: [Self; 6] =
+        [Self::Commit, Self::Ship, Self::Flush, Self::Merge, Self::Rebuild, Self::Scrub];
+
+    /// The number of threads that this kind of work can use on `core_count` cores.
+    pub fn get_thread_count(self, core_count: usize) -> usize {
+        match self {
+            Self::Commit | Self::Flush | Self::Scrub => 1,
+            // At least two, so that a long merge or read does not delay the short ones.
+            Self::Ship | Self::Merge => core_count.clamp(2, 4),
+            Self::Rebuild => (core_count / 2).clamp(1, 8),
+        }
+    }
+}
+
+/// The replica calls these methods while it holds locks, so they must return at once and must
+/// not call the replica.
+pub trait Host: Send + Sync {
+    /// Time since an arbitrary start. It never decreases, and advances during a process pause.
+    fn get_monotonic_time(&self) -> Duration;
+    /// The wall clock, which may be wrong or jump.
+    fn get_wall_time(&self) -> Timestamp;
+    /// Queues `message` for in-order delivery on one channel, or drops it if `link` is closed.
+    /// The protocol's flow control bounds the queue.
+    fn send_message(&self, link: Link, channel: Channel, message: Message);
+    /// Closes both channels. The host then establishes a new link to the same peer.
+    fn close_link(&self, link: Link);
+    /// Makes at least one thread of this kind call `Replica::run_worker` again.
+    fn wake_worker(&self, worker: Worker);
+    /// Signals that the watermark advanced, so a request refused as `behind_token` may now pass.
+    fn notify_watermark(&self);
+}

@@ -1,0 +1,42 @@
+//! One replica: admission, the commit pipeline, snapshots, recovery and maintenance.
+//!
+//! This crate has no threads, sockets or clocks of its own. The server and the simulator each
+//! provide them through [`Host`] and [`Disk`], and so run the same code.
+
+mod audit;
+mod clock;
+mod config;
+mod error;
+mod host;
+mod maintenance;
+mod peers;
+mod read;
+mod recovery;
+mod replica;
+mod snapshot;
+mod status;
+mod write;
+
+pub use audit::AuditReport;
+pub use config::{ReplicaConfig, Settings};
+pub use error::{RequestError, RequestResult};
+pub use host::{Host, Worker};
+pub use read::request::{
+    AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,
+    SearchRequest, Trace,
+};
+pub use recallstore_index::{ListCursor, ListOrder, ListPage, SearchHit, SearchResults};
+pub use recallstore_replication::{
+    Channel, ClusterView, Durability, Link, MAX_MESSAGE_BYTES, Member, Message, MessageError,
+    PeerStatus, ProtocolSettings, ReplicaState,
+};
+pub use recallstore_storage::{
+    Directory, Disk, File, ReadMode, StorageError, StorageResult, SystemDisk,
+};
+pub use replica::{Replica, TICK_INTERVAL};
+pub use status::{Counters, IndexStatus, Progress, Status};
+pub use write::PreparedWrite;
+pub use write::request::{
+    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, Receipt, WriteAction,
+    WriteCallback, WriteOptions, WriteRequest, WriteResponse,
+};

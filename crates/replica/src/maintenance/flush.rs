@@ -1,0 +1,33 @@
+//! Writes the oldest full tail to one row run and one index run.
+
+use std::sync::Arc;
+
+use recallstore_storage::{Directory, LogRange, RunWriter, StorageResult};
+
+use crate::Replica;
+
+impl Replica {
+    pub(crate) fn flush_tail(&self) -> StorageResult<bool> {
+        let snapshot = self.snapshot.load_full();
+        let ([rows, next, ..], [index, ..]) =
+            (&snapshot.layout.row_tails[..], &snapshot.layout.index_tails[..])
+        else {
+            return Ok(false);
+        };
+        let range = LogRange { start: rows.start(), end: next.start() };
+        let create_writer = |directory| {
+            RunWriter::create(&self.volume, directory, snapshot.log.get_coverage(range))
+        };
+        // The index first: after a crash in between, recovery derives the rows and leaves no gap.
+        let index_run = Arc::new(index.write_run(create_writer(Directory::Index)?)?);
+        let row_run = Arc::new(rows.write_run(create_writer(Directory::Rows)?)?);
+        self.publish_layout(|layout| {
+            layout.row_runs = layout.row_runs.replace_range(range, Some(row_run));
+            layout.index_runs = layout.index_runs.replace_range(range, Some(index_run));
+            layout.row_tails.remove(0);
+            layout.index_tails.remove(0);
+        });
+        tracing::debug!(%range, "flushed a tail");
+        Ok(true)
+    }
+}

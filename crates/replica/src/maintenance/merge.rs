@@ -1,0 +1,68 @@
+//! Merges adjacent runs, so that a lookup reads few files.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use recallstore_storage::{
+    Directory, LogRange, Run, RunSet, RunWriter, StorageError, StorageResult, remove_run_file,
+};
+
+use crate::snapshot::Layout;
+use crate::{Replica, Worker};
+
+impl Replica {
+    pub(crate) fn merge_runs(&self) -> StorageResult<bool> {
+        let busy = &self.maintenance;
+        let rows =
+            self.merge_in(Directory::Rows, &busy.busy_row_ranges, |layout| &mut layout.row_runs);
+        let index = self
+            .merge_in(Directory::Index, &busy.busy_index_ranges, |layout| &mut layout.index_runs);
+        Ok(self.tolerate_failure(Worker::Merge, rows) | index?)
+    }
+
+    fn merge_in<R: Run>(
+        &self,
+        directory: Directory,
+        busy_ranges: &Mutex<Vec<LogRange>>,
+        select_runs: fn(&mut Layout) -> &mut RunSet<R>,
+    ) -> StorageResult<bool> {
+        let damaged = self.maintenance.damage.lock().list_damaged_runs(directory);
+        let Some((claim, inputs)) = self.claim_range(busy_ranges, |snapshot, busy| {
+            let mut layout = Layout::clone(&snapshot.layout);
+            let (range, inputs) =
+                select_runs(&mut layout).plan_merge(&[busy, &damaged].concat())?;
+            Some((range, inputs.to_vec()))
+        }) else {
+            return Ok(false);
+        };
+        let output = self.write_merged_run(directory, claim.range, &inputs)?;
+        self.publish_layout(|layout| {
+            let runs = select_runs(layout);
+            *runs = runs.replace_range(claim.range, Some(output));
+        });
+        tracing::debug!(directory = directory.as_str(), range = %claim.range, "merged runs");
+        Ok(true)
+    }
+
+    /// Writes the union of `inputs` and removes their files, which open snapshots can still read.
+    pub(super) fn write_merged_run<R: Run>(
+        &self,
+        directory: Directory,
+        range: LogRange,
+        inputs: &[Arc<R>],
+    ) -> StorageResult<Arc<R>> {
+        let input_bytes: u64 = inputs.iter().map(|input| input.file().byte_count()).sum();
+        if self.volume.disk.get_free_bytes()? < input_bytes {
+            return Err(StorageError::DiskFull);
+        }
+        // Another thread can take the next merge meanwhile.
+        self.host.wake_worker(Worker::Merge);
+        self.remove_dropped_index_files();
+        let coverage = self.snapshot.load().log.get_coverage(range);
+        let output = R::merge_runs(inputs, RunWriter::create(&self.volume, directory, coverage)?)?;
+        for input in inputs {
+            remove_run_file(&self.volume, directory, input.file().range());
+        }
+        Ok(Arc::new(output))
+    }
+}

@@ -1,0 +1,100 @@
+//! Background work on stored data. None of it changes an answer, and all of it can be repeated.
+
+mod damage;
+mod flush;
+mod merge;
+mod rebuild;
+mod repair;
+mod salvage;
+mod scrub;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use recallstore_storage::{LogRange, StorageResult, Volume};
+
+pub(crate) use rebuild::derive_row_run;
+
+use crate::snapshot::{Layout, Snapshot};
+use crate::{Replica, Worker};
+
+pub(crate) struct Maintenance {
+    /// The ranges that running jobs will replace, in the row table and in the index.
+    busy_row_ranges: Mutex<Vec<LogRange>>,
+    busy_index_ranges: Mutex<Vec<LogRange>>,
+    damage: Mutex<damage::DamageRegistry>,
+    scrub: Mutex<scrub::ScrubState>,
+    salvage: Mutex<salvage::SalvageState>,
+    /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
+    retired_layouts: Mutex<Vec<Arc<Layout>>>,
+}
+
+impl Maintenance {
+    pub fn open(volume: &Volume, snapshot: &Snapshot) -> StorageResult<Self> {
+        let salvage = salvage::SalvageState::open(volume)?;
+        Ok(Self {
+            busy_row_ranges: Mutex::default(),
+            busy_index_ranges: Mutex::default(),
+            damage: Mutex::new(damage::DamageRegistry::new(salvage.file_count())),
+            scrub: Mutex::new(scrub::ScrubState::new(snapshot)),
+            salvage: Mutex::new(salvage),
+            retired_layouts: Mutex::default(),
+        })
+    }
+}
+
+/// Keeps other jobs away from `range` until it is dropped.
+struct RangeClaim<'a> {
+    busy_ranges: &'a Mutex<Vec<LogRange>>,
+    range: LogRange,
+}
+
+impl Drop for RangeClaim<'_> {
+    fn drop(&mut self) {
+        self.busy_ranges.lock().retain(|range| *range != self.range);
+    }
+}
+
+impl Replica {
+    /// A failed job has published nothing, so it is safe to try it again later.
+    pub(crate) fn tolerate_failure(&self, worker: Worker, result: StorageResult<bool>) -> bool {
+        result.unwrap_or_else(|error| {
+            tracing::debug!(?worker, "a background job failed and will be repeated");
+            self.report_storage_error(&error);
+            false
+        })
+    }
+
+    pub(crate) fn scrub_and_repair(&self) -> StorageResult<bool> {
+        let is_unused = |layout: &mut Arc<Layout>| Arc::strong_count(layout) == 1;
+        let unused: Vec<_> =
+            self.maintenance.retired_layouts.lock().extract_if(.., is_unused).collect();
+        drop(unused);
+        self.repair_log()?;
+        let salvaged = self.tolerate_failure(Worker::Scrub, self.salvage_frames());
+        Ok(self.scrub_step() || salvaged)
+    }
+
+    /// Lets `plan` choose a job from the current snapshot and the busy ranges, and claims the
+    /// job's range atomically.
+    fn claim_range<'a, T>(
+        &self,
+        busy_ranges: &'a Mutex<Vec<LogRange>>,
+        plan: impl FnOnce(&Snapshot, &[LogRange]) -> Option<(LogRange, T)>,
+    ) -> Option<(RangeClaim<'a>, T)> {
+        let mut busy = busy_ranges.lock();
+        let (range, job) = plan(&self.snapshot.load(), &busy)?;
+        busy.push(range);
+        Some((RangeClaim { busy_ranges, range }, job))
+    }
+
+    fn publish_layout(&self, update: impl FnOnce(&mut Layout)) {
+        self.publish_snapshot(|next| {
+            self.maintenance.retired_layouts.lock().push(next.layout.clone());
+            update(Arc::make_mut(&mut next.layout));
+        });
+        for worker in [Worker::Commit, Worker::Merge, Worker::Rebuild, Worker::Scrub] {
+            self.host.wake_worker(worker);
+        }
+    }
+}

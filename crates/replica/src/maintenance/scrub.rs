@@ -1,0 +1,110 @@
+//! Verifies all stored data at a low rate, so that damage is repaired while other copies exist.
+
+use std::time::Duration;
+
+use recallstore_model::LogPosition;
+use recallstore_storage::{LogRange, Run, RunSet, StorageResult};
+
+use crate::Replica;
+use crate::snapshot::Snapshot;
+
+/// Each pass is charged this much extra, so that a small store is not read continuously.
+const PASS_OVERHEAD_BYTES: u64 = 32 << 20;
+/// Unused budget accumulates for at most this long.
+const MAX_BURST: Duration = Duration::from_millis(500);
+
+pub(super) struct ScrubState {
+    cursor: Cursor,
+    next_step_at: Duration,
+}
+
+enum Cursor {
+    /// The part of the log that this pass has yet to verify. Its end is fixed when the pass
+    /// starts, since the log may grow faster than the scrub reads.
+    Log(LogRange),
+    Rows(RunCursor),
+    Index(RunCursor),
+}
+
+/// Addresses runs by log position, which stays meaningful when a merge replaces them.
+#[derive(Default)]
+struct RunCursor {
+    position: LogPosition,
+    block_index: usize,
+}
+
+impl ScrubState {
+    pub fn new(snapshot: &Snapshot) -> Self {
+        Self { cursor: Cursor::Log(snapshot.log_range()), next_step_at: Duration::ZERO }
+    }
+}
+
+impl Replica {
+    pub(super) fn scrub_step(&self) -> bool {
+        let state = &mut *self.maintenance.scrub.lock();
+        let now = self.host.get_monotonic_time();
+        if now < state.next_step_at {
+            return false;
+        }
+        let snapshot = self.snapshot.load_full();
+        let result = match &mut state.cursor {
+            Cursor::Log(remaining) => scrub_log(&snapshot, remaining),
+            Cursor::Rows(cursor) => scrub_runs(&snapshot.layout.row_runs, cursor),
+            Cursor::Index(cursor) => scrub_runs(&snapshot.layout.index_runs, cursor),
+        };
+        let byte_count = match (result, &state.cursor) {
+            (Ok(Some(byte_count)), _) => byte_count,
+            (Err(error), _) => {
+                self.report_storage_error(&error);
+                0
+            }
+            (Ok(None), Cursor::Log(_)) => {
+                state.cursor = Cursor::Rows(RunCursor::default());
+                0
+            }
+            (Ok(None), Cursor::Rows(_)) => {
+                state.cursor = Cursor::Index(RunCursor::default());
+                0
+            }
+            (Ok(None), Cursor::Index(_)) => {
+                state.cursor = Cursor::Log(snapshot.log_range());
+                self.update_core(|core, _| core.counters.scrub_pass_count += 1);
+                PASS_OVERHEAD_BYTES
+            }
+        };
+        let seconds = byte_count as f64 / self.config.settings.scrub_bytes_per_second.max(1) as f64;
+        state.next_step_at = state.next_step_at.max(now.saturating_sub(MAX_BURST))
+            + Duration::from_secs_f64(seconds);
+        true
+    }
+}
+
+/// Verifies the next frames, and returns their size, or `None` at the end.
+fn scrub_log(snapshot: &Snapshot, remaining: &mut LogRange) -> StorageResult<Option<u64>> {
+    let Some(range) = snapshot.log.split_by_segment(*remaining).next() else { return Ok(None) };
+    // After damage the scrub skips to the next segment, because the repair checks the rest.
+    remaining.start = range.end;
+    snapshot.log.evict_frames(range.start);
+    let byte_count = snapshot.log.read_frames(range)?.byte_count();
+    remaining.start = range.start + byte_count;
+    Ok(Some(byte_count as u64))
+}
+
+/// Verifies the next blocks or a footer, and returns their size, or `None` after the last run.
+fn scrub_runs<R: Run>(runs: &RunSet<R>, cursor: &mut RunCursor) -> StorageResult<Option<u64>> {
+    const STEP_BYTES: u64 = 512 << 10;
+    let Some(run) = runs.iter().find(|run| run.file().range().end > cursor.position) else {
+        return Ok(None);
+    };
+    let next_run = RunCursor { position: run.file().range().end, block_index: 0 };
+    let RunCursor { position, block_index } = std::mem::replace(cursor, next_run);
+    let Some(first) = run.get_block(block_index) else {
+        return Ok(Some(run.file().read_footer()?.len() as u64));
+    };
+    let blocks: Vec<_> = ((block_index..).map_while(|index| run.get_block(index)))
+        .take_while(|block| block.offset - first.offset < STEP_BYTES)
+        .collect();
+    let byte_count = run.file().verify_stored_blocks(&blocks)?;
+    *cursor = RunCursor { position, block_index: block_index + blocks.len() };
+    Ok(Some(byte_count))
+}

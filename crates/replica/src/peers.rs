@@ -1,0 +1,119 @@
+//! Connects the protocol to the log: verifies incoming frames, and reads outgoing ones.
+
+use bytes::Bytes;
+use recallstore_model::{Entries, Entry, Incarnation, Sequence};
+use recallstore_replication::{Channel, FrameSpan, Link, LogRead, Message, Stream};
+use recallstore_storage::{ReadMode, RowKey, StorageResult};
+
+use crate::snapshot::DerivedBatch;
+use crate::{Replica, Worker};
+
+/// A repair request is dropped above this queue length; its sender asks again.
+const MAX_SHIP_JOB_COUNT: usize = 4096;
+
+pub(crate) enum ShipJob {
+    Stream(LogRead),
+    Repair { link: Link, key: RowKey, entry: (Incarnation, Sequence) },
+}
+
+impl Replica {
+    pub fn handle_connect(&self, link: Link) {
+        let wall_time = self.host.get_wall_time();
+        self.update_core(|core, now| core.replicator.handle_connect(link, now, wall_time));
+    }
+
+    pub fn handle_disconnect(&self, link: Link) {
+        self.update_core(|core, _| core.replicator.handle_disconnect(link));
+    }
+
+    pub fn handle_message(&self, link: Link, message: Message) {
+        self.update_core(|core, now| {
+            core.replicator.handle_message(link, &message, now);
+            match message {
+                Message::Heartbeat(_) | Message::Progress { .. } => {
+                    core.pending.acknowledge_confirmed_writes(&core.replicator);
+                }
+                Message::RepairRequest { row_key, incarnation, sequence }
+                    if core.ship_jobs.len() < MAX_SHIP_JOB_COUNT =>
+                {
+                    let (key, entry) = (bytemuck::cast(row_key), (incarnation, sequence));
+                    core.ship_jobs.push_back(ShipJob::Repair { link, key, entry });
+                    self.host.wake_worker(Worker::Ship);
+                }
+                _ => {}
+            }
+        });
+        match message {
+            Message::Frames { stream, payload } => match self.verify_frames(stream, payload) {
+                Some(span) => self.enqueue_foreign_span(Some(stream), span),
+                None => {
+                    tracing::warn!(peer = %link.peer, "closing a link that delivered invalid frames");
+                    self.update_core(|core, _| core.replicator.close_link(link));
+                }
+            },
+            Message::RepairResponse { payload } => self.accept_repair_copy(payload),
+            _ => {}
+        }
+    }
+
+    /// Queues `span` for a commit if it is next for its origin.
+    pub(crate) fn enqueue_foreign_span(&self, stream: Option<Stream>, span: FrameSpan) {
+        // Derived on the caller's thread, so that a catch-up uses one core per connection.
+        let derived = DerivedBatch::new(span.frames(), self.config.dimension);
+        self.update_core(|core, _| {
+            core.counters.received_frame_bytes += span.byte_count();
+            if core.replicator.accept_frames(stream, &span) {
+                core.queue.push_foreign_span(span, derived);
+                self.host.wake_worker(Worker::Commit);
+            }
+        });
+    }
+
+    fn verify_frames(&self, stream: Stream, payload: Bytes) -> Option<FrameSpan> {
+        let (frames, None) = Entries::parse_frames(payload) else { return None };
+        let is_valid = |entry: Entry<'_>| {
+            entry.cluster_id() == self.config.cluster_id
+                && [0, 4 * self.config.dimension].contains(&entry.embedding_bytes().len())
+        };
+        FrameSpan::new(frames)
+            .filter(|span| span.origin() == stream.origin && span.frames().iter().all(is_valid))
+    }
+
+    pub(crate) fn ship_entries(&self) -> bool {
+        let Some(job) = self.update_core(|core, _| core.ship_jobs.pop_front()) else {
+            return false;
+        };
+        let result = match job {
+            ShipJob::Stream(read) => {
+                let result =
+                    self.snapshot.load_full().read_span(read.stream.origin.incarnation, read.after);
+                let span = result.as_ref().ok().and_then(Option::as_ref);
+                self.update_core(|core, now| core.replicator.handle_log_read(read, span, now));
+                result.map(drop)
+            }
+            ShipJob::Repair { link, key, entry } => self.send_repair_copy(link, key, entry),
+        };
+        if let Err(error) = result {
+            self.report_storage_error(&error);
+        }
+        true
+    }
+
+    fn send_repair_copy(
+        &self,
+        link: Link,
+        key: RowKey,
+        entry: (Incarnation, Sequence),
+    ) -> StorageResult<()> {
+        let snapshot = self.snapshot.load_full();
+        let rows = snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking)?;
+        if let Some(row) =
+            rows.iter().find(|row| (row.version.incarnation, row.version.sequence) == entry)
+        {
+            let copy = snapshot.read_row_entry(row, ReadMode::Blocking)?;
+            let payload = Bytes::copy_from_slice(copy.as_entry().as_bytes());
+            self.host.send_message(link, Channel::Bulk, Message::RepairResponse { payload });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,90 @@
+//! Reads that need only the rows and the log: get, trace, and a page of an origin's entries.
+
+use recallstore_model::limits::{
+    MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
+};
+use recallstore_model::{Entry, Origin, OwnedEntry, Sequence, Token};
+use recallstore_storage::{ReadMode, RowKey, StorageResult};
+
+use super::ReadAttempt;
+use crate::error::require_blocking;
+use crate::{LogPage, ReadResponse, Replica, RequestResult, Trace};
+
+const MAX_TRACE_ENTRY_COUNT: usize = 1000;
+
+impl Replica {
+    pub fn get_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        token: &Token,
+        mode: ReadMode,
+    ) -> RequestResult<ReadResponse<Option<OwnedEntry>>> {
+        check_assistant(assistant)?;
+        check_id(id)?;
+        self.execute_read(token, |attempt| {
+            Ok(attempt.snapshot.find_live_entry(assistant, id, mode)?)
+        })
+    }
+
+    pub fn trace_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        token: &Token,
+        mode: ReadMode,
+    ) -> RequestResult<ReadResponse<Option<Trace>>> {
+        check_assistant(assistant)?;
+        check_id(id)?;
+        self.execute_read(token, |ReadAttempt { snapshot, .. }| {
+            require_blocking(mode)?;
+            let key = RowKey::for_memory(assistant, id);
+            let Some(winner) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
+            let mut rows = snapshot.rows().list_rows(key, MAX_TRACE_ENTRY_COUNT + 1, mode)?;
+            let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
+            rows.truncate(MAX_TRACE_ENTRY_COUNT);
+            let mut history = (rows.iter().filter(|row| **row != winner))
+                .map(|row| snapshot.read_row_entry(row, mode))
+                .collect::<StorageResult<Vec<_>>>()?;
+            let mut current = snapshot.read_row_entry(&winner, mode)?;
+            if let Some(erase) = snapshot.find_hiding_erase(current.as_entry(), mode)? {
+                history.insert(0, current);
+                current = snapshot.read_row_entry(&erase, mode)?;
+            }
+            let (incarnation, sequence) =
+                (current.as_entry().incarnation(), current.as_entry().sequence());
+            let holders =
+                self.update_core(|core, _| core.replicator.list_holders(incarnation, sequence));
+            let mut held_by: Vec<_> = holders.into_iter().map(|(name, _)| name).collect();
+            held_by.push(self.config.origin.replica);
+            held_by.sort_unstable();
+            Ok(Some(Trace { current, history, is_truncated, held_by }))
+        })
+    }
+
+    /// Returns up to `limit` entries of `origin`, starting at `from`. It blocks.
+    pub fn read_log(&self, origin: Origin, from: Sequence, limit: usize) -> RequestResult<LogPage> {
+        check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
+        let response =
+            self.execute_read(&Token::default(), |ReadAttempt { snapshot, .. }| {
+                let (mut entries, mut byte_count) = (Vec::<OwnedEntry>::new(), 0);
+                let mut after = Sequence(from.0.saturating_sub(1));
+                while entries.len() < limit && byte_count < MAX_BODY_BYTES as u64 {
+                    let span = snapshot.read_span(origin.incarnation, after)?;
+                    let Some(span) = span.filter(|span| span.origin() == origin) else {
+                        return Ok(LogPage { entries, next_sequence: None });
+                    };
+                    let selected = span.frames().iter().take(limit - entries.len());
+                    entries.extend(
+                        selected
+                            .inspect(|entry| after = entry.sequence())
+                            .map(Entry::to_owned_entry),
+                    );
+                    byte_count += span.byte_count();
+                }
+                let has_more = snapshot.watermark.contains(origin.incarnation, after.next());
+                Ok(LogPage { entries, next_sequence: has_more.then(|| after.next()) })
+            })?;
+        Ok(response.value)
+    }
+}

@@ -1,0 +1,71 @@
+//! Reads. Each one answers from a single snapshot, and reports that snapshot's watermark.
+
+mod lookup;
+pub(crate) mod request;
+mod scan;
+
+use recallstore_model::{ErrorCode, StoreError, Token};
+use recallstore_storage::{Damage, Directory, StorageError};
+
+use crate::error::Failure;
+use crate::snapshot::Snapshot;
+use crate::{ReadContext, ReadResponse, Replica, RequestResult};
+
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// One attempt at a read.
+#[derive(Clone, Copy)]
+pub(crate) struct ReadAttempt<'a> {
+    pub snapshot: &'a Snapshot,
+    /// The last attempt builds private views instead of failing with `StaleSnapshot`.
+    pub is_last: bool,
+}
+
+impl Replica {
+    /// Runs `read` on a snapshot that covers `token`. It starts again on a newer snapshot if a
+    /// cached view is newer, or after dropping a damaged index run.
+    pub(crate) fn execute_read<T>(
+        &self,
+        token: &Token,
+        read: impl Fn(ReadAttempt<'_>) -> Result<T, Failure>,
+    ) -> RequestResult<ReadResponse<T>> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            let is_last = attempt_count == MAX_ATTEMPT_COUNT;
+            let snapshot = self.load_ready_snapshot()?;
+            check_token(&snapshot, token)?;
+            match read(ReadAttempt { snapshot: &snapshot, is_last }) {
+                Ok(value) => {
+                    return Ok(ReadResponse { value, context: build_context(&snapshot, token) });
+                }
+                Err(Failure::StaleSnapshot) if !is_last => {}
+                Err(Failure::Storage(
+                    error @ StorageError::Damaged(Damage::Run {
+                        directory: Directory::Index, ..
+                    }),
+                )) if !is_last => self.report_storage_error(&error),
+                Err(failure) => return Err(self.convert_failure(failure)),
+            }
+        }
+    }
+}
+
+pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
+    let Some((incarnation, sequence)) = token.find_missing_write(&snapshot.watermark) else {
+        return Ok(());
+    };
+    let message = format!(
+        "Recall-Token needs sequence {sequence} of incarnation {incarnation}, but the watermark is {}",
+        snapshot.watermark.get(incarnation)
+    );
+    Err(StoreError::new(ErrorCode::BehindToken, message))
+}
+
+pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
+    let mut token = token.clone();
+    // The session's next write then supersedes what it read, on any replica.
+    token.timestamp = token.timestamp.max(snapshot.max_timestamp);
+    token.prune_writes(&snapshot.cluster.held_by_all);
+    ReadContext { token, watermark: snapshot.watermark.clone(), cluster: snapshot.cluster.clone() }
+}

@@ -1,0 +1,90 @@
+//! Reads and their answers. The `Replica` methods check every limit.
+
+use std::sync::Arc;
+
+use recallstore_index::{ListCursor, ListOrder};
+use recallstore_model::filter::Filter;
+use recallstore_model::{Origin, OwnedEntry, ReplicaName, Sequence, Token, VersionVector};
+use recallstore_replication::ClusterView;
+
+/// The assistants that a search or list covers.
+#[derive(Clone, Debug)]
+pub enum Scope {
+    Named(Vec<String>),
+    /// Every assistant whose name starts with this. An empty prefix means all.
+    Prefix(String),
+}
+
+#[derive(Clone, Debug)]
+pub enum QueryInput {
+    Text(String),
+    Embedding(Vec<f32>),
+}
+
+#[derive(Clone, Debug)]
+pub struct SearchRequest {
+    pub scope: Scope,
+    pub query: QueryInput,
+    pub k: usize,
+    pub filter: Option<Filter>,
+    pub min_score: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ListRequest {
+    pub scope: Scope,
+    pub filter: Option<Filter>,
+    pub limit: usize,
+    pub order: ListOrder,
+    /// The last memory of the previous page.
+    pub cursor: Option<ListCursor>,
+}
+
+/// The snapshot that a read was answered from.
+#[derive(Clone, Debug)]
+pub struct ReadContext {
+    /// The request's token, advanced to the snapshot's timestamp.
+    pub token: Token,
+    pub watermark: VersionVector,
+    pub cluster: Arc<ClusterView>,
+}
+
+impl ReadContext {
+    /// The watermark without the finished origins on which all reachable members agree.
+    pub fn iter_active_watermark(&self) -> impl Iterator<Item = (Origin, Sequence)> + '_ {
+        let origins = self.cluster.active_origins.iter();
+        origins
+            .map(|origin| (*origin, self.watermark.get(origin.incarnation)))
+            .filter(|(_, sequence)| *sequence > Sequence(0))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ReadResponse<T> {
+    pub value: T,
+    pub context: ReadContext,
+}
+
+#[derive(Clone, Debug)]
+pub struct AssistantPage {
+    pub assistants: Vec<String>,
+    pub has_more: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Trace {
+    /// The entry that decides the memory's state: its winning version, or the erase that hides it.
+    pub current: OwnedEntry,
+    /// The other entries, greatest version first.
+    pub history: Vec<OwnedEntry>,
+    /// Whether older entries were left out of `history`.
+    pub is_truncated: bool,
+    /// The replicas that are known to hold `current`.
+    pub held_by: Vec<ReplicaName>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LogPage {
+    pub entries: Vec<OwnedEntry>,
+    pub next_sequence: Option<Sequence>,
+}

@@ -1,0 +1,216 @@
+//! Reads that scan assistants' index views: search, list, and the list of assistants.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use recallstore_index::{AssistantView, ListOrder, ListPage, Listing, Search, SearchResults};
+use recallstore_model::limits::{
+    MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
+    check_assistant, check_embedding, check_range,
+};
+use recallstore_model::{EmbeddingKind, Entry, ErrorCode, StoreError, Token};
+use recallstore_storage::{ReadMode, StorageResult};
+use recallstore_vector::{Query, embed_text};
+
+use super::ReadAttempt;
+use crate::error::{Failure, require_blocking};
+use crate::snapshot::Snapshot;
+use crate::{
+    AssistantPage, ListRequest, QueryInput, ReadResponse, Replica, RequestResult, Scope,
+    SearchRequest,
+};
+
+/// Assistant names that a prefix scan takes from the index at a time.
+const NAME_PAGE_SIZE: usize = 1024;
+/// A prefix scan reads at most this much log to find the assistants in index gaps.
+const MAX_GAP_SCAN_BYTES: u64 = 256 << 20;
+
+impl Replica {
+    pub fn search_memories(
+        &self,
+        request: &SearchRequest,
+        token: &Token,
+        mode: ReadMode,
+    ) -> RequestResult<ReadResponse<SearchResults>> {
+        let SearchRequest { scope, k, filter, min_score, .. } = request;
+        check_scope(scope)?;
+        check_range("k", *k, 1, MAX_K)?;
+        let (query, kind) = match &request.query {
+            QueryInput::Text(text) => {
+                check_range("text length in bytes", text.len(), 0, MAX_TEXT_BYTES)?;
+                (Query::new(&embed_text(text, self.config.dimension)), EmbeddingKind::BuiltIn)
+            }
+            QueryInput::Embedding(embedding) => {
+                check_embedding(embedding, self.config.dimension)?;
+                (Query::new(embedding), EmbeddingKind::Client)
+            }
+        };
+        self.execute_read(token, |attempt| {
+            let mut search =
+                Search::new(&query, kind, *k, filter.as_ref(), *min_score, attempt.snapshot, mode);
+            self.visit_views(attempt, scope, None, mode, |_, view| {
+                search.scan_view(view).map(ControlFlow::Continue)
+            })?;
+            let results = search.finish();
+            if results.comparable_count == 0 && results.skipped_count > 0 {
+                return Err(build_mismatch_error(kind, results.skipped_count).into());
+            }
+            Ok(results)
+        })
+    }
+
+    pub fn list_memories(
+        &self,
+        request: &ListRequest,
+        token: &Token,
+        mode: ReadMode,
+    ) -> RequestResult<ReadResponse<ListPage>> {
+        let ListRequest { scope, filter, limit, order, cursor } = request;
+        check_scope(scope)?;
+        check_range("limit", *limit, 1, MAX_LIST_LIMIT)?;
+        let is_by_id = matches!(order, ListOrder::Id);
+        let start = cursor.as_ref().filter(|_| is_by_id).map(|cursor| cursor.assistant.as_str());
+        self.execute_read(token, |attempt| {
+            let mut listing = Listing::new(
+                *order,
+                cursor.as_ref(),
+                *limit,
+                filter.as_ref(),
+                attempt.snapshot,
+                mode,
+            );
+            self.visit_views(attempt, scope, start, mode, |_, view| {
+                listing.scan_view(view)?;
+                Ok(stop_if(is_by_id && listing.is_full()))
+            })?;
+            Ok(listing.finish()?)
+        })
+    }
+
+    /// Lists the assistants that have a live memory, in ascending order.
+    pub fn list_assistants(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        token: &Token,
+        mode: ReadMode,
+    ) -> RequestResult<ReadResponse<AssistantPage>> {
+        let scope = Scope::Prefix(prefix.to_owned());
+        check_scope(&scope)?;
+        check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
+        self.execute_read(token, |attempt| {
+            let mut assistants = Vec::new();
+            self.visit_views(attempt, &scope, after, mode, |assistant, view| {
+                if view.live_count() > 0 && Some(assistant) != after {
+                    assistants.push(assistant.to_owned());
+                }
+                Ok(stop_if(assistants.len() > limit))
+            })?;
+            let has_more = assistants.len() > limit;
+            assistants.truncate(limit);
+            Ok(AssistantPage { assistants, has_more })
+        })
+    }
+
+    /// Calls `visit` for each assistant of `scope` in ascending order, from `start` inclusive.
+    fn visit_views(
+        &self,
+        ReadAttempt { snapshot, is_last }: ReadAttempt<'_>,
+        scope: &Scope,
+        start: Option<&str>,
+        mode: ReadMode,
+        mut visit: impl FnMut(&str, &AssistantView) -> StorageResult<ControlFlow<()>>,
+    ) -> Result<(), Failure> {
+        let index = snapshot.index();
+        let mut visited_count = 0;
+        let mut visit_assistant = |assistant: &str| -> Result<ControlFlow<()>, Failure> {
+            // A wide scan must not evict the views of active assistants.
+            let uses_cache = visited_count < MAX_NAMED_ASSISTANTS;
+            let cached =
+                if uses_cache { self.views.get_view(&index, assistant, mode)? } else { None };
+            let view = match cached {
+                Some(view) => view,
+                None if visited_count == 0 && !is_last => return Err(Failure::StaleSnapshot),
+                None => require_blocking(mode).and_then(|()| index.build_view(assistant))?,
+            };
+            visited_count += 1;
+            Ok(visit(assistant, &view)?)
+        };
+        match scope {
+            Scope::Named(assistants) => {
+                let mut names: Vec<&str> = assistants.iter().map(String::as_str).collect();
+                names.sort_unstable();
+                names.dedup();
+                for name in names.into_iter().filter(|name| Some(*name) >= start) {
+                    if visit_assistant(name)?.is_break() {
+                        break;
+                    }
+                }
+            }
+            Scope::Prefix(prefix) => {
+                require_blocking(mode)?;
+                for name in iter_assistants(snapshot, prefix, start)? {
+                    if visit_assistant(&name)?.is_break() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Yields, in ascending order from `start`, a superset of the assistants that have `prefix`.
+fn iter_assistants<'a>(
+    snapshot: &'a Snapshot,
+    prefix: &'a str,
+    start: Option<&str>,
+) -> Result<impl Iterator<Item = String> + 'a, Failure> {
+    let gaps = snapshot.layout.list_index_gaps();
+    if gaps.iter().map(|gap| gap.byte_count()).sum::<u64>() > MAX_GAP_SCAN_BYTES {
+        let message = "the index is being rebuilt; name the assistants, or try another replica";
+        return Err(StoreError::new(ErrorCode::Repairing, message).into());
+    }
+    let is_selected = |name: &&str| name.starts_with(prefix) && Some(*name) >= start;
+    let mut unindexed: BTreeSet<String> =
+        start.filter(is_selected).map(str::to_owned).into_iter().collect();
+    for result in gaps.into_iter().flat_map(|gap| snapshot.log.scan_frames(gap)) {
+        unindexed
+            .extend(result?.1.iter().map(Entry::assistant).filter(is_selected).map(str::to_owned));
+    }
+    let list_page =
+        move |after: Option<&str>| snapshot.index().list_assistants(prefix, after, NAME_PAGE_SIZE);
+    let pages = std::iter::successors(Some(list_page(start)), move |page| {
+        page.get(NAME_PAGE_SIZE - 1).map(|last| list_page(Some(last)))
+    });
+    Ok(itertools::Itertools::dedup(itertools::merge(pages.flatten(), unindexed)))
+}
+
+fn stop_if(condition: bool) -> ControlFlow<()> {
+    if condition { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+}
+
+fn check_scope(scope: &Scope) -> Result<(), StoreError> {
+    match scope {
+        Scope::Named(assistants) => {
+            check_range("the number of assistants", assistants.len(), 1, MAX_NAMED_ASSISTANTS)?;
+            assistants.iter().try_for_each(|assistant| check_assistant(assistant))
+        }
+        Scope::Prefix(prefix) => {
+            check_range("assistant_prefix length in bytes", prefix.len(), 0, MAX_ASSISTANT_BYTES)
+        }
+    }
+}
+
+fn build_mismatch_error(query_kind: EmbeddingKind, skipped_count: usize) -> StoreError {
+    let (given, stored, required) = match query_kind {
+        EmbeddingKind::Client => ("embedding", "built-in", "text"),
+        _ => ("text", "client", "embedding"),
+    };
+    let message = format!(
+        "the search is by `{given}`, but all {skipped_count} searchable memories have {stored} \
+         embeddings; search by `{required}`"
+    );
+    StoreError::new(ErrorCode::EmbeddingMismatch, message)
+}

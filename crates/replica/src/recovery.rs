@@ -1,0 +1,76 @@
+//! Restores a consistent snapshot from whatever a crash left on the disk.
+//!
+//! The log is the only source of truth. Runs that do not match it are dropped, missing row runs
+//! are derived again before the replica starts, and missing index runs in the background.
+
+use std::sync::Arc;
+
+use recallstore_index::IndexRun;
+use recallstore_model::{LogPosition, Timestamp, VersionVector};
+use recallstore_storage::{
+    Damage, Directory, LogRange, LogReader, LogSummary, RowRun, Run, RunSet, StorageError,
+    StorageResult, Volume, open_log, truncate_log,
+};
+
+use crate::ReplicaConfig;
+use crate::maintenance::derive_row_run;
+use crate::snapshot::{DerivedBatch, Layout, Snapshot};
+
+pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Snapshot> {
+    let mut log = open_log(volume)?;
+    let layout = loop {
+        match recover_layout(volume, config, &log) {
+            Err(StorageError::Damaged(Damage::LogEntry(position))) => {
+                log = truncate_log(volume, &log, position)?;
+            }
+            result => break result?,
+        }
+    };
+    let (mut watermark, mut max_timestamp) = (VersionVector::default(), Timestamp(0));
+    let mut add_summary = |summary: &LogSummary| {
+        watermark.extend(summary.iter_last_sequences());
+        max_timestamp = max_timestamp.max(summary.max_timestamp());
+    };
+    layout.row_runs.iter().for_each(|run| add_summary(run.summary()));
+    layout.row_tails.iter().for_each(|tail| add_summary(&tail.summary()));
+    Ok(Snapshot {
+        log,
+        layout: Arc::new(layout),
+        watermark,
+        max_timestamp,
+        cluster: Arc::default(),
+    })
+}
+
+fn recover_layout(
+    volume: &Volume,
+    config: &ReplicaConfig,
+    log: &LogReader,
+) -> StorageResult<Layout> {
+    let mut row_runs = RunSet::<RowRun>::open(volume, Directory::Rows, log)?;
+    let index_runs = RunSet::<IndexRun>::open(volume, Directory::Index, log)?;
+    let mut tail_start = get_end(&row_runs).max(get_end(&index_runs));
+    if log.end() - tail_start > 2 * config.settings.tail_bytes {
+        // Too much for memory: write its rows now, and leave its index to the rebuild.
+        tail_start = log.end();
+    }
+    for gap in row_runs.list_gaps(LogRange { start: LogPosition(0), end: tail_start }) {
+        tracing::info!(%gap, "deriving missing rows from the log");
+        for range in log.split_by_segment(gap) {
+            let run = derive_row_run(volume, config, log, range)?;
+            row_runs = row_runs.replace_range(range, Some(Arc::new(run)));
+        }
+    }
+    let mut layout =
+        Layout { row_runs, index_runs, row_tails: Vec::new(), index_tails: Vec::new() };
+    layout.start_tail(tail_start, config);
+    for result in log.scan_frames(LogRange { start: tail_start, end: log.end() }) {
+        let (position, frames) = result?;
+        layout.append_batch(DerivedBatch::new(&frames, config.dimension), &frames, position);
+    }
+    Ok(layout)
+}
+
+fn get_end<R: Run>(runs: &RunSet<R>) -> LogPosition {
+    runs.last().map_or(LogPosition(0), |run| run.file().range().end)
+}

@@ -1,0 +1,210 @@
+//! The replica's shared state, its timer, and the dispatch of blocking work.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use recallstore_index::ViewCache;
+use recallstore_model::{ErrorCode, StoreError, Timestamp};
+use recallstore_replication::{Action, Message, ReplicaState, Replicator};
+use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
+
+use crate::clock::{LogicalClock, StallDetector};
+use crate::error::Failure;
+use crate::maintenance::Maintenance;
+use crate::peers::ShipJob;
+use crate::recovery::recover_snapshot;
+use crate::snapshot::Snapshot;
+use crate::write::{CommitQueue, PendingWrites};
+use crate::{Counters, Host, ReplicaConfig, RequestError, Worker};
+
+pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
+/// Interval at which background workers look for paced or previously failed work.
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
+
+/// One replica of the store.
+///
+/// The host calls `handle_tick` every [`TICK_INTERVAL`], `run_worker` as [`Worker`] describes,
+/// and the link and request methods from any thread.
+///
+/// Locks are taken in the order `log_writer`, a maintenance lock, `core`, `publish_lock`. The
+/// last two are never held during disk I/O, so a slow disk delays no heartbeat and no timeout.
+pub struct Replica {
+    pub(crate) config: ReplicaConfig,
+    pub(crate) host: Arc<dyn Host>,
+    pub(crate) volume: Volume,
+    pub(crate) snapshot: ArcSwap<Snapshot>,
+    publish_lock: Mutex<()>,
+    core: Mutex<Core>,
+    pub(crate) log_writer: Mutex<LogWriter>,
+    pub(crate) views: ViewCache,
+    pub(crate) clock: LogicalClock,
+    pub(crate) stalls: StallDetector,
+    pub(crate) maintenance: Maintenance,
+    /// Makes the ids of adds without an idempotency key unique within this origin.
+    pub(crate) anonymous_request_count: std::sync::atomic::AtomicU64,
+}
+
+/// The in-memory state that requests, peers and workers all change.
+pub(crate) struct Core {
+    pub replicator: Replicator,
+    pub queue: CommitQueue,
+    pub pending: PendingWrites,
+    pub ship_jobs: VecDeque<ShipJob>,
+    pub counters: Counters,
+    next_maintenance_at: Duration,
+}
+
+impl Replica {
+    /// Recovers the stored state. The replica then catches up with its peers before it serves.
+    pub fn open(
+        config: ReplicaConfig,
+        disk: Arc<dyn Disk>,
+        host: Arc<dyn Host>,
+    ) -> StorageResult<Self> {
+        let volume = Volume { disk, cluster_id: config.cluster_id };
+        let snapshot = recover_snapshot(&volume, &config)?;
+        let maintenance = Maintenance::open(&volume, &snapshot)?;
+        let ReplicaConfig { origin, members, settings, .. } = &config;
+        let now = host.get_monotonic_time();
+        let durable = snapshot.watermark.clone();
+        let core = Core {
+            replicator: Replicator::new(settings.protocol.clone(), *origin, members, durable, now),
+            queue: CommitQueue::default(),
+            pending: PendingWrites::default(),
+            ship_jobs: VecDeque::new(),
+            counters: Counters::default(),
+            next_maintenance_at: now,
+        };
+        let log = snapshot.log.clone();
+        let writer =
+            LogWriter::new(volume.clone(), log, origin.incarnation, settings.segment_bytes);
+        Ok(Self {
+            views: ViewCache::new(settings.cache_bytes, config.hash_seed()),
+            clock: LogicalClock::new(snapshot.max_timestamp),
+            stalls: StallDetector::new(now),
+            snapshot: ArcSwap::from_pointee(snapshot),
+            publish_lock: Mutex::new(()),
+            core: Mutex::new(core),
+            log_writer: Mutex::new(writer),
+            anonymous_request_count: 0.into(),
+            maintenance,
+            volume,
+            host,
+            config,
+        })
+    }
+
+    pub fn config(&self) -> &ReplicaConfig {
+        &self.config
+    }
+
+    pub fn handle_tick(&self) {
+        let now = self.update_core(|core, now| {
+            if self.stalls.get_time_since_tick(now) > self.config.settings.protocol.peer_timeout {
+                core.replicator.restart_catch_up(now);
+            }
+            core.replicator.handle_tick(now, self.host.get_wall_time());
+            core.queue.refuse_expired_writes(now);
+            core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);
+            if !core.queue.is_empty() {
+                self.host.wake_worker(Worker::Commit);
+            }
+            if now >= core.next_maintenance_at {
+                core.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+                for worker in [Worker::Flush, Worker::Merge, Worker::Rebuild, Worker::Scrub] {
+                    self.host.wake_worker(worker);
+                }
+            }
+            now
+        });
+        // Last, so that requests see either the stall or the state that results from it.
+        self.stalls.record_tick(now);
+    }
+
+    /// Does one step of blocking work, and returns whether to call again. After an error the
+    /// process must exit, and recovery at the next start restores a consistent state.
+    pub fn run_worker(&self, worker: Worker) -> StorageResult<bool> {
+        match worker {
+            Worker::Commit => self.commit_group(),
+            Worker::Ship => Ok(self.ship_entries()),
+            Worker::Flush => Ok(self.tolerate_failure(worker, self.flush_tail())),
+            Worker::Merge => Ok(self.tolerate_failure(worker, self.merge_runs())),
+            Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
+            Worker::Scrub => self.scrub_and_repair(),
+        }
+    }
+
+    /// The time from which clients derive `Recall-Not-After`.
+    pub fn get_time(&self) -> Timestamp {
+        self.clock.get_client_time(self.get_physical_time())
+    }
+
+    pub fn check_ready(&self) -> Result<(), StoreError> {
+        self.load_ready_snapshot().map(drop)
+    }
+
+    pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
+        let pause = self.stalls.get_time_since_tick(self.host.get_monotonic_time());
+        let snapshot = self.snapshot.load_full();
+        let was_paused = pause > self.config.settings.protocol.peer_timeout;
+        if snapshot.cluster.state == ReplicaState::Ready && !was_paused {
+            return Ok(snapshot);
+        }
+        let message =
+            format!("replica {} is catching up with its peers", self.config.origin.replica);
+        Err(StoreError::new(ErrorCode::CatchingUp, message))
+    }
+
+    pub(crate) fn get_physical_time(&self) -> Timestamp {
+        let (wall_time, now) = (self.host.get_wall_time(), self.host.get_monotonic_time());
+        self.snapshot.load().cluster.clocks.correct_wall_time(wall_time, now)
+    }
+
+    /// Runs `update` with the monotonic time, then executes the protocol's resulting actions.
+    pub(crate) fn update_core<T>(&self, update: impl FnOnce(&mut Core, Duration) -> T) -> T {
+        let core = &mut *self.core.lock();
+        let result = update(core, self.host.get_monotonic_time());
+        while let Some(action) = core.replicator.poll_action() {
+            match action {
+                Action::Send { link, channel, message } => {
+                    if let Message::Frames { payload, .. } = &message {
+                        core.counters.sent_frame_bytes += payload.len() as u64;
+                    }
+                    self.host.send_message(link, channel, message);
+                }
+                Action::CloseLink(link) => self.host.close_link(link),
+                Action::ReadLog(read) => {
+                    core.ship_jobs.push_back(ShipJob::Stream(read));
+                    self.host.wake_worker(Worker::Ship);
+                }
+                Action::PublishView(view) => self.publish_snapshot(|next| next.cluster = view),
+            }
+        }
+        result
+    }
+
+    pub(crate) fn publish_snapshot(&self, update: impl FnOnce(&mut Snapshot)) {
+        let _guard = self.publish_lock.lock();
+        let mut next = Snapshot::clone(&self.snapshot.load());
+        update(&mut next);
+        self.snapshot.store(Arc::new(next));
+    }
+
+    /// Converts `failure` for the client, and starts the repair of any damage that caused it.
+    pub(crate) fn convert_failure(&self, failure: impl Into<Failure>) -> RequestError {
+        match failure.into() {
+            Failure::Refused(error) => error.into(),
+            Failure::StaleSnapshot | Failure::Storage(StorageError::WouldBlock) => {
+                RequestError::WouldBlock
+            }
+            Failure::Storage(error) => {
+                self.report_storage_error(&error);
+                StoreError::new(ErrorCode::Repairing, format!("{error}; try another replica"))
+                    .into()
+            }
+        }
+    }
+}

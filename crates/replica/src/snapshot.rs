@@ -1,0 +1,169 @@
+//! The immutable state that a request reads: the log, the rows, the index and the watermark.
+
+use std::sync::Arc;
+
+use recallstore_index::{EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail};
+use recallstore_model::{
+    Entries, Entry, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence, Timestamp,
+    VersionVector, is_erased,
+};
+use recallstore_replication::{ClusterView, FrameSpan, TARGET_MESSAGE_BYTES};
+use recallstore_storage::{
+    Damage, LogRange, LogReader, ReadMode, Row, RowBatch, RowKey, RowRun, RowTable, RowTail,
+    RunSet, StorageResult,
+};
+
+use crate::ReplicaConfig;
+
+/// Published by one pointer swap, so a row, its index entry, its log entry and the watermark
+/// become visible together.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub log: LogReader,
+    pub layout: Arc<Layout>,
+    pub watermark: VersionVector,
+    pub max_timestamp: Timestamp,
+    pub cluster: Arc<ClusterView>,
+}
+
+/// The structures that are derived from the log.
+#[derive(Clone)]
+pub(crate) struct Layout {
+    /// Cover the flushed range without gaps.
+    pub row_runs: RunSet<RowRun>,
+    /// Cover the flushed range, except for the gaps that are being rebuilt.
+    pub index_runs: RunSet<IndexRun>,
+    /// Both lists have the same boundaries. Only the last tail of each grows.
+    pub row_tails: Vec<Arc<RowTail>>,
+    pub index_tails: Vec<Arc<IndexTail>>,
+}
+
+/// The rows and index slots of some frames, computed before the frames reach the commit thread.
+pub(crate) struct DerivedBatch {
+    rows: RowBatch,
+    index: IndexBatch,
+}
+
+impl DerivedBatch {
+    pub fn new(frames: &Entries, dimension: usize) -> Self {
+        Self { rows: RowBatch::new(frames), index: IndexBatch::new(frames, dimension) }
+    }
+}
+
+impl Layout {
+    pub fn start_tail(&mut self, start: LogPosition, config: &ReplicaConfig) {
+        self.row_tails.push(Arc::new(RowTail::new(start, config.hash_seed())));
+        self.index_tails.push(Arc::new(IndexTail::new(
+            start,
+            config.dimension,
+            config.hash_seed(),
+        )));
+    }
+
+    /// Applies synced `frames`. It cannot fail, so no log entry is ever without its row and slot.
+    pub fn append_batch(&self, batch: DerivedBatch, frames: &Entries, position: LogPosition) {
+        let last = self.row_tails.len() - 1;
+        self.row_tails[last].append_batch(&batch.rows, frames, position);
+        self.index_tails[last].append_batch(batch.index, position);
+    }
+
+    pub fn flushed_range(&self) -> LogRange {
+        LogRange { start: LogPosition(0), end: self.row_tails[0].start() }
+    }
+
+    pub fn growing_tail_start(&self) -> LogPosition {
+        self.row_tails[self.row_tails.len() - 1].start()
+    }
+
+    pub fn list_index_gaps(&self) -> Vec<LogRange> {
+        self.index_runs.list_gaps(self.flushed_range())
+    }
+}
+
+impl Snapshot {
+    pub fn rows(&self) -> RowTable<'_> {
+        RowTable { runs: &self.layout.row_runs, tails: &self.layout.row_tails, end: self.log.end() }
+    }
+
+    pub fn index(&self) -> IndexSnapshot<'_> {
+        let Layout { index_runs, index_tails, .. } = &*self.layout;
+        IndexSnapshot { runs: index_runs, tails: index_tails, end: self.log.end(), source: self }
+    }
+
+    pub fn log_range(&self) -> LogRange {
+        LogRange { start: LogPosition(0), end: self.log.end() }
+    }
+
+    /// Reads the entry that `row` points to, and checks that the two agree.
+    pub fn read_row_entry(&self, row: &Row, mode: ReadMode) -> StorageResult<OwnedEntry> {
+        let entry = self.log.read_entry(row.location(), mode)?;
+        let is_match = entry.as_entry().version() == row.version;
+        if is_match { Ok(entry) } else { Err(Damage::LogEntry(row.position).into()) }
+    }
+
+    /// Returns the memory's winning version, unless that is deleted or erased.
+    pub fn find_live_entry(
+        &self,
+        assistant: &str,
+        id: &str,
+        mode: ReadMode,
+    ) -> StorageResult<Option<OwnedEntry>> {
+        let winner = self.rows().find_winner(RowKey::for_memory(assistant, id), mode)?;
+        let Some(row) = winner.filter(Row::has_content) else { return Ok(None) };
+        let entry = self.read_row_entry(&row, mode)?;
+        Ok(self.find_hiding_erase(entry.as_entry(), mode)?.is_none().then_some(entry))
+    }
+
+    pub fn find_hiding_erase(
+        &self,
+        winner: Entry<'_>,
+        mode: ReadMode,
+    ) -> StorageResult<Option<Row>> {
+        let erase = self.rows().find_winner(RowKey::for_erase(winner.assistant()), mode)?;
+        Ok(erase.filter(|erase| is_erased(winner.creation(), erase.version.revision)))
+    }
+
+    /// Reads the next entries of an origin, about one message's worth. If it meets damage after
+    /// some entries, it returns those, and the next call reports the damage.
+    pub fn read_span(
+        &self,
+        origin: Incarnation,
+        after: Sequence,
+    ) -> StorageResult<Option<FrameSpan>> {
+        let (mut parts, mut byte_count, mut next) = (Vec::new(), 0, after.next());
+        'extents: while byte_count < TARGET_MESSAGE_BYTES
+            && self.watermark.contains(origin, next)
+            && let Some(range) = self.rows().locate_sequence(origin, next)
+        {
+            for result in self.log.scan_frames(range) {
+                if result.is_err() && byte_count > 0 {
+                    break 'extents;
+                }
+                let part = (result?.1).filter_entries(|entry| {
+                    entry.incarnation() == origin && entry.sequence() >= next
+                });
+                if let Some(last) = part.iter().last() {
+                    next = last.sequence().next();
+                    byte_count += part.byte_count();
+                    parts.push(part);
+                }
+            }
+        }
+        Ok(FrameSpan::new(Entries::concat(&parts)))
+    }
+}
+
+impl EntrySource for Snapshot {
+    fn read_entry(&self, location: LogLocation, mode: ReadMode) -> StorageResult<OwnedEntry> {
+        self.log.read_entry(location, mode)
+    }
+
+    fn prefetch_entry(&self, location: LogLocation) {
+        self.log.prefetch_entry(location);
+    }
+
+    fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
+        tracing::debug!("building an assistant from rows during a rebuild");
+        self.rows().locate_entries(assistant, range)
+    }
+}

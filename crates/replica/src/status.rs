@@ -1,0 +1,93 @@
+//! The replica's report on itself.
+
+use recallstore_model::VersionVector;
+use recallstore_replication::{PeerStatus, ReplicaState};
+use recallstore_storage::Run;
+
+use crate::Replica;
+use crate::write::IndexBacklog;
+
+#[derive(Clone, Debug)]
+pub struct Status {
+    pub state: ReplicaState,
+    /// The entries that are synced.
+    pub durable: VersionVector,
+    /// The entries that reads reflect.
+    pub watermark: VersionVector,
+    /// The entries that index files reflect.
+    pub index_checkpoint: VersionVector,
+    pub is_safe_to_wipe: bool,
+    /// Entries that reachable peers hold and this replica lacks.
+    pub lag: u64,
+    pub peers: Vec<PeerStatus>,
+    pub rebuild: Option<Progress>,
+    pub index: IndexStatus,
+    pub counters: Counters,
+}
+
+/// Progress through the log.
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    pub done_bytes: u64,
+    pub total_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct IndexStatus {
+    /// Pending index work relative to its limit. At 1, writes are refused.
+    pub backlog: f64,
+    pub unflushed_bytes: u64,
+    pub run_count: usize,
+    pub cache_bytes: u64,
+    pub kernel: &'static str,
+}
+
+/// Totals since the process started, except `log_bytes` and `damage_pending_count`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Counters {
+    pub log_bytes: u64,
+    pub sent_frame_bytes: u64,
+    pub received_frame_bytes: u64,
+    pub scrub_pass_count: u64,
+    pub damage_found_count: u64,
+    pub damage_pending_count: u64,
+}
+
+impl Replica {
+    pub fn get_status(&self) -> Status {
+        let is_ready = self.check_ready().is_ok();
+        let snapshot = self.snapshot.load_full();
+        let flushed = snapshot.layout.flushed_range();
+        let gaps = snapshot.layout.list_index_gaps();
+        let checkpoint = gaps.first().map_or(flushed.end, |gap| gap.start);
+        let mut index_checkpoint = VersionVector::default();
+        for run in
+            snapshot.layout.row_runs.iter().filter(|run| run.file().range().end <= checkpoint)
+        {
+            index_checkpoint.extend(run.summary().iter_last_sequences());
+        }
+        let total_bytes = flushed.byte_count();
+        let done_bytes = total_bytes - gaps.iter().map(|gap| gap.byte_count()).sum::<u64>();
+        let index = IndexStatus {
+            backlog: IndexBacklog::measure(&snapshot, &self.config.settings).0,
+            unflushed_bytes: snapshot.log.end() - flushed.end,
+            run_count: snapshot.layout.index_runs.len(),
+            cache_bytes: self.views.byte_count(),
+            kernel: recallstore_vector::get_kernel_name(),
+        };
+        let (log_bytes, damage_pending_count) = (snapshot.log.end().0, self.count_pending_damage());
+        self.update_core(|core, _| Status {
+            state: if is_ready { ReplicaState::Ready } else { ReplicaState::CatchingUp },
+            // A commit publishes its entries directly after the sync.
+            durable: snapshot.watermark.clone(),
+            watermark: snapshot.watermark.clone(),
+            index_checkpoint,
+            is_safe_to_wipe: core.replicator.is_safe_to_wipe() && damage_pending_count == 0,
+            lag: core.replicator.count_missing_entries(),
+            peers: core.replicator.list_peer_statuses(),
+            rebuild: (!gaps.is_empty()).then_some(Progress { done_bytes, total_bytes }),
+            index,
+            counters: Counters { log_bytes, damage_pending_count, ..core.counters },
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! Backpressure from the index: the one number that slows replays, then writes, then refuses.
+
+use std::time::Duration;
+
+use recallstore_model::{ErrorCode, StoreError};
+
+use crate::Settings;
+use crate::snapshot::Snapshot;
+
+const MAX_UNFLUSHED_TAIL_COUNT: u64 = 4;
+const MAX_RUN_COUNT: usize = 64;
+/// Replays and rebuilds stop here, which reserves the remaining capacity for local writes.
+const BACKGROUND_LIMIT: f64 = 0.55;
+const DELAY_THRESHOLD: f64 = 0.7;
+const MAX_DELAY: Duration = Duration::from_millis(200);
+
+/// Pending flushes or merges, whichever is worse, as a fraction of their limit.
+#[derive(Clone, Copy)]
+pub(crate) struct IndexBacklog(pub f64);
+
+impl IndexBacklog {
+    pub fn measure(snapshot: &Snapshot, settings: &Settings) -> Self {
+        let layout = &snapshot.layout;
+        let unflushed_bytes = snapshot.log.end() - layout.flushed_range().end;
+        let flush_backlog =
+            unflushed_bytes as f64 / (MAX_UNFLUSHED_TAIL_COUNT * settings.tail_bytes) as f64;
+        let run_count = layout.row_runs.len().max(layout.index_runs.len());
+        Self(flush_backlog.max(run_count as f64 / MAX_RUN_COUNT as f64))
+    }
+
+    pub fn allows_background_work(self) -> bool {
+        self.0 < BACKGROUND_LIMIT
+    }
+
+    pub fn is_full(self) -> bool {
+        self.0 >= 1.0
+    }
+
+    pub fn compute_write_delay(self) -> Duration {
+        MAX_DELAY.mul_f64(((self.0 - DELAY_THRESHOLD) / (1.0 - DELAY_THRESHOLD)).clamp(0.0, 1.0))
+    }
+
+    pub fn check_capacity(self) -> Result<(), StoreError> {
+        if !self.is_full() {
+            return Ok(());
+        }
+        let message = format!(
+            "index compaction is behind: its backlog is {:.0}% of the limit",
+            self.0 * 100.0
+        );
+        Err(StoreError::new(ErrorCode::IndexBacklog, message))
+    }
+}

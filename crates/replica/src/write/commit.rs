@@ -1,0 +1,236 @@
+//! Admission and the group commit. One thread draws all sequences and appends all frames.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use recallstore_model::{Entries, Entry, ErrorCode, Stamp, StoreError};
+use recallstore_replication::{Durability, FrameSpan};
+use recallstore_storage::{LogWriter, StorageError, StorageResult};
+
+use super::pending::PendingWrite;
+use super::prepare::Plan;
+use super::queue::{DerivedSpan, LocalWrite};
+use super::{IndexBacklog, PreparedWrite};
+use crate::replica::Core;
+use crate::snapshot::{DerivedBatch, Snapshot};
+use crate::{Replica, Worker, WriteCallback};
+
+impl Replica {
+    /// Queues `write` for the next commit. It never blocks.
+    pub fn submit_write(&self, write: PreparedWrite, callback: WriteCallback) {
+        let snapshot = self.snapshot.load();
+        if write.byte_count() == 0 {
+            // A replay appends nothing, so it needs no admission and is never refused.
+            let pending = resolve_without_commit(write, callback, &snapshot);
+            return self.update_core(|core, now| {
+                core.pending.insert_writes([pending], &core.replicator, now)
+            });
+        }
+        let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
+        self.update_core(|core, now| {
+            let admission = (self.stalls.check_not_stalled(now))
+                .and_then(|()| check_second_copy(core, write.request.options.durability))
+                .and_then(|()| backlog.check_capacity())
+                .and_then(|()| core.queue.check_capacity(self.config.settings.write_queue_bytes));
+            if let Err(error) = admission {
+                return callback(Err(error));
+            }
+            let due_at = now + backlog.compute_write_delay();
+            core.queue.push_local_write(LocalWrite { write, callback, submitted_at: now, due_at });
+            self.host.wake_worker(Worker::Commit);
+        });
+    }
+
+    /// Commits the waiting local writes and some foreign frames with one write and one sync.
+    pub(crate) fn commit_group(&self) -> StorageResult<bool> {
+        let writer = &mut *self.log_writer.lock();
+        let snapshot = self.snapshot.load_full();
+        let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
+        let (local, foreign) = self.update_core(|core, now| {
+            let max_bytes = self.config.settings.backlog_commit_bytes;
+            let foreign = core.queue.take_foreign_spans(&core.replicator, backlog, max_bytes);
+            (core.queue.take_local_writes(now), foreign)
+        });
+        if local.is_empty() && foreign.is_empty() {
+            return Ok(false);
+        }
+        let (local, deferred) = self.resolve_conflicts(local, &snapshot);
+        let byte_count = local.iter().map(|local| local.write.byte_count()).sum::<usize>()
+            + foreign.iter().map(|(span, _)| span.frames().byte_count()).sum::<usize>();
+        match self.reserve_disk_space(writer, byte_count) {
+            Err(StorageError::DiskFull) => {
+                self.update_core(|core, _| core.queue.restore_items(deferred, foreign));
+                for local in local {
+                    let message =
+                        format!("the disk of replica {} is full", self.config.origin.replica);
+                    (local.callback)(Err(StoreError::new(ErrorCode::DiskFull, message)));
+                }
+                return Ok(false);
+            }
+            result => result?,
+        }
+        let (local_span, pending) = self.stamp_writes(local, &snapshot);
+        // Registered before the sync, so that the timeout also covers a disk that hangs.
+        self.update_core(|core, now| {
+            core.queue.restore_items(deferred, Vec::new());
+            core.pending.insert_writes(pending, &core.replicator, now);
+        });
+        let group: Vec<DerivedSpan> = local_span.into_iter().chain(foreign).collect();
+        if !group.is_empty() {
+            writer.append_frames(group.iter().map(|(span, _)| span.frames()))?;
+            let spans = self.publish_group(group, &snapshot, writer);
+            self.update_core(|core, now| core.replicator.handle_commit(spans, now));
+        }
+        Ok(true)
+    }
+
+    /// Plans again each write whose reads are outdated. Returns the writes of this group, and
+    /// those that must wait for the next one because they read what this group writes.
+    fn resolve_conflicts(
+        &self,
+        writes: Vec<LocalWrite>,
+        snapshot: &Snapshot,
+    ) -> (Vec<LocalWrite>, Vec<LocalWrite>) {
+        let (mut accepted, mut deferred) = (Vec::with_capacity(writes.len()), Vec::new());
+        let mut written_keys = BTreeSet::new();
+        for mut local in writes {
+            let PreparedWrite { plan, planned_at, .. } = &local.write;
+            let read_keys = if let Plan::Commit(draft) = plan { &draft.read_keys[..] } else { &[] };
+            if read_keys.iter().any(|key| written_keys.contains(key)) {
+                deferred.push(local);
+            } else if read_keys
+                .iter()
+                .any(|key| snapshot.rows().may_have_changed(*key, *planned_at))
+                && let Err(error) = self.replan_write(&mut local.write, snapshot)
+            {
+                (local.callback)(Err(error));
+            } else {
+                if let Plan::Commit(draft) = &local.write.plan {
+                    written_keys.extend(draft.written_keys.iter().copied());
+                }
+                accepted.push(local);
+            }
+        }
+        (accepted, deferred)
+    }
+
+    fn reserve_disk_space(&self, writer: &mut LogWriter, byte_count: usize) -> StorageResult<()> {
+        let required_bytes = self.config.settings.reserved_disk_bytes + byte_count as u64;
+        if self.volume.disk.get_free_bytes()? < required_bytes {
+            return Err(StorageError::DiskFull);
+        }
+        writer.reserve_space(byte_count)
+    }
+
+    /// Draws timestamps and sequences. The timestamp bound is the last cause of a refusal.
+    fn stamp_writes(
+        &self,
+        writes: Vec<LocalWrite>,
+        snapshot: &Snapshot,
+    ) -> (Option<DerivedSpan>, Vec<PendingWrite>) {
+        let (cluster_id, physical_time) = (self.config.cluster_id, self.get_physical_time());
+        let mut first_sequence = snapshot.watermark.get(self.config.origin.incarnation).next();
+        let (mut frames, mut pending) = (Vec::new(), Vec::with_capacity(writes.len()));
+        for LocalWrite { write, callback, .. } in writes {
+            let (request, draft, matches) = match write {
+                PreparedWrite { request, plan: Plan::Commit(draft), matches, .. } => {
+                    (request, draft, matches)
+                }
+                replay => {
+                    pending.push(resolve_without_commit(replay, callback, snapshot));
+                    continue;
+                }
+            };
+            match self.clock.draw_timestamp(&request.options, physical_time) {
+                Ok(timestamp) => {
+                    let frame =
+                        draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
+                    first_sequence.0 += frame.iter().count() as u64;
+                    let held_by_all = &snapshot.cluster.held_by_all;
+                    pending.push(PendingWrite::new(
+                        &frame,
+                        false,
+                        &request.options,
+                        matches,
+                        held_by_all,
+                        callback,
+                    ));
+                    frames.push(frame);
+                }
+                Err(error) => callback(Err(error)),
+            }
+        }
+        let span = FrameSpan::new(Entries::concat(&frames)).map(|span| {
+            let derived = DerivedBatch::new(span.frames(), self.config.dimension);
+            (span, derived)
+        });
+        (span, pending)
+    }
+
+    /// Applies a synced group to the tails, then publishes it together with the watermark.
+    fn publish_group(
+        &self,
+        group: Vec<DerivedSpan>,
+        previous: &Snapshot,
+        writer: &LogWriter,
+    ) -> Vec<FrameSpan> {
+        let (mut position, mut max_timestamp) = (previous.log.end(), previous.max_timestamp);
+        let mut watermark = previous.watermark.clone();
+        let mut spans = Vec::with_capacity(group.len());
+        for (span, derived) in group {
+            let expected = watermark.get(span.origin().incarnation).next();
+            assert_eq!(span.first(), expected, "frames of {} are out of order", span.origin());
+            previous.layout.append_batch(derived, span.frames(), position);
+            position = position + span.frames().byte_count();
+            watermark.advance_to(span.origin(), span.last());
+            max_timestamp =
+                span.frames().iter().map(Entry::timestamp).fold(max_timestamp, Ord::max);
+            spans.push(span);
+        }
+        self.clock.observe_timestamp(max_timestamp);
+        let is_tail_full =
+            position - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
+        self.publish_snapshot(|next| {
+            (next.log, next.watermark, next.max_timestamp) =
+                (writer.reader().clone(), watermark, max_timestamp);
+            if is_tail_full {
+                Arc::make_mut(&mut next.layout).start_tail(position, &self.config);
+            }
+        });
+        self.host.notify_watermark();
+        if is_tail_full {
+            self.host.wake_worker(Worker::Flush);
+        }
+        spans
+    }
+}
+
+fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {
+    if core.replicator.has_second_copy(durability) {
+        return Ok(());
+    }
+    let scope = if durability == Durability::Region { " in another region" } else { "" };
+    let message = format!("no ready peer{scope} is reachable to hold the second copy");
+    Err(StoreError::new(ErrorCode::NoPeer, message))
+}
+
+/// Answers a replay, or a delete by filter that found nothing.
+fn resolve_without_commit(
+    write: PreparedWrite,
+    callback: WriteCallback,
+    snapshot: &Snapshot,
+) -> PendingWrite {
+    let (frame, is_replay) = match write.plan {
+        Plan::Replay(frame) => (frame, true),
+        Plan::Commit(_) => (Entries::default(), false),
+    };
+    let held_by_all = &snapshot.cluster.held_by_all;
+    PendingWrite::new(
+        &frame,
+        is_replay,
+        &write.request.options,
+        write.matches,
+        held_by_all,
+        callback,
+    )
+}

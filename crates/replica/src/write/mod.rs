@@ -1,0 +1,20 @@
+//! The write path.
+//!
+//! ```text
+//! validate -> prepare -> queue -> admit -> stamp -> append, sync -> apply -> publish -> acknowledge
+//! |------ a refusal leaves nothing ------|  |------------- nothing can refuse -------------|
+//! ```
+
+mod backlog;
+mod commit;
+mod encode;
+mod pending;
+mod prepare;
+mod queue;
+pub(crate) mod request;
+mod validate;
+
+pub(crate) use backlog::IndexBacklog;
+pub(crate) use pending::PendingWrites;
+pub use prepare::PreparedWrite;
+pub(crate) use queue::CommitQueue;

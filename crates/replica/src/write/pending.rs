@@ -1,0 +1,97 @@
+//! Writes that have sequences and wait for their second copy. They can no longer be refused.
+
+use std::time::Duration;
+
+use recallstore_model::{Entries, ErrorCode, Origin, Sequence, StoreError, VersionVector};
+use recallstore_replication::{Durability, Replicator};
+
+use super::prepare::FilterMatches;
+use crate::{Receipt, WriteCallback, WriteOptions, WriteResponse};
+
+pub(super) struct PendingWrite {
+    /// The frame's last entry; `None` if a delete by filter had nothing to delete.
+    last_entry: Option<(Origin, Sequence)>,
+    durability: Durability,
+    response: WriteResponse,
+    callback: WriteCallback,
+}
+
+impl PendingWrite {
+    pub fn new(
+        frame: &Entries,
+        is_replay: bool,
+        options: &WriteOptions,
+        matches: Option<Box<FilterMatches>>,
+        held_by_all: &VersionVector,
+        callback: WriteCallback,
+    ) -> Self {
+        let mut token = options.token.clone();
+        let last = frame.iter().last();
+        if let Some(last) = last {
+            token.timestamp = token.timestamp.max(last.timestamp());
+            token.record_write(last.incarnation(), last.sequence());
+        }
+        token.prune_writes(held_by_all);
+        let receipts = frame.iter().map(|entry| Receipt {
+            id: entry.id().to_owned(),
+            origin: entry.origin(),
+            sequence: entry.sequence(),
+            entity_tag: entry.entity_tag(),
+        });
+        let response = WriteResponse {
+            receipts: receipts.collect(),
+            is_replay,
+            has_more: matches.as_ref().is_some_and(|matches| matches.has_more),
+            read_context: matches
+                .map(|matches| crate::ReadContext { token: token.clone(), ..matches.context }),
+            token,
+        };
+        let last_entry = last.map(|last| (last.origin(), last.sequence()));
+        Self { last_entry, durability: options.durability, response, callback }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PendingWrites {
+    /// Each with the time at which it began to wait, in ascending order.
+    writes: Vec<(Duration, PendingWrite)>,
+}
+
+impl PendingWrites {
+    pub(super) fn insert_writes(
+        &mut self,
+        writes: impl IntoIterator<Item = PendingWrite>,
+        replicator: &Replicator,
+        now: Duration,
+    ) {
+        self.writes.extend(writes.into_iter().map(|write| (now, write)));
+        self.acknowledge_confirmed_writes(replicator);
+    }
+
+    /// Only synced and published entries are shipped, so a peer's copy proves the local one too.
+    pub fn acknowledge_confirmed_writes(&mut self, replicator: &Replicator) {
+        // Nearly all writes have the same origin and durability, so one lookup serves them.
+        let mut cached = None;
+        let is_confirmed = |(_, write): &mut (Duration, PendingWrite)| {
+            let Some((origin, sequence)) = write.last_entry else { return true };
+            let key = (origin.incarnation, write.durability);
+            cached = cached.filter(|(cached_key, _)| *cached_key == key);
+            cached.get_or_insert_with(|| (key, replicator.get_confirmed_sequence(key.0, key.1))).1
+                >= Some(sequence)
+        };
+        for (_, write) in self.writes.extract_if(.., is_confirmed) {
+            (write.callback)(Ok(write.response));
+        }
+    }
+
+    pub fn fail_expired_writes(&mut self, now: Duration, timeout: Duration) {
+        let expired_count = self.writes.partition_point(|(since, _)| now >= *since + timeout);
+        for (_, write) in self.writes.drain(..expired_count) {
+            let message = format!(
+                "no second copy was confirmed within {timeout:?}; the write ends on all replicas \
+                 or on none, so retry it with the same Idempotency-Key"
+            );
+            (write.callback)(Err(StoreError::new(ErrorCode::ReplicationTimeout, message)));
+        }
+    }
+}

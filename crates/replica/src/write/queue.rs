@@ -1,0 +1,120 @@
+//! Local writes and foreign frames that wait for a commit, and the choice of the next group.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use recallstore_model::{ErrorCode, Origin, StoreError};
+use recallstore_replication::{FrameSpan, Replicator};
+
+use super::{IndexBacklog, PreparedWrite};
+use crate::WriteCallback;
+use crate::clock::STALL_THRESHOLD;
+use crate::snapshot::DerivedBatch;
+
+pub(crate) struct LocalWrite {
+    pub write: PreparedWrite,
+    pub callback: WriteCallback,
+    pub submitted_at: Duration,
+    /// Later than `submitted_at` while the index backlog slows writes down.
+    pub due_at: Duration,
+}
+
+pub(super) type DerivedSpan = (FrameSpan, DerivedBatch);
+
+#[derive(Default)]
+pub(crate) struct CommitQueue {
+    local: VecDeque<LocalWrite>,
+    local_bytes: usize,
+    /// Bounded by the protocol's credit. No list is empty.
+    foreign: BTreeMap<Origin, VecDeque<DerivedSpan>>,
+    /// The origin that was served last, so that a large backlog does not starve the others.
+    last_served: Option<Origin>,
+}
+
+impl CommitQueue {
+    pub fn is_empty(&self) -> bool {
+        self.local.is_empty() && self.foreign.is_empty()
+    }
+
+    pub fn count_foreign_bytes(&self) -> u64 {
+        self.foreign.values().flatten().map(|(span, _)| span.byte_count()).sum()
+    }
+
+    /// One write may exceed `max_bytes`, so that every valid request can be admitted.
+    pub(super) fn check_capacity(&self, max_bytes: usize) -> Result<(), StoreError> {
+        if self.local_bytes < max_bytes {
+            return Ok(());
+        }
+        let message = format!("{} bytes of writes are waiting for a commit", self.local_bytes);
+        Err(StoreError::new(ErrorCode::Overloaded, message))
+    }
+
+    pub(super) fn push_local_write(&mut self, local: LocalWrite) {
+        self.local_bytes += local.write.byte_count();
+        self.local.push_back(local);
+    }
+
+    pub fn push_foreign_span(&mut self, span: FrameSpan, derived: DerivedBatch) {
+        self.foreign.entry(span.origin()).or_default().push_back((span, derived));
+    }
+
+    /// Puts what a commit took but could not include back at the front.
+    pub(super) fn restore_items(&mut self, local: Vec<LocalWrite>, foreign: Vec<DerivedSpan>) {
+        for local in local.into_iter().rev() {
+            self.local_bytes += local.write.byte_count();
+            self.local.push_front(local);
+        }
+        for item in foreign.into_iter().rev() {
+            self.foreign.entry(item.0.origin()).or_default().push_front(item);
+        }
+    }
+
+    /// Refuses the writes whose clients may have given up.
+    pub fn refuse_expired_writes(&mut self, now: Duration) {
+        while let Some(local) =
+            self.pop_local_write(|local| now >= local.submitted_at + STALL_THRESHOLD)
+        {
+            let message = format!("the write waited {STALL_THRESHOLD:?} for a commit");
+            (local.callback)(Err(StoreError::new(ErrorCode::Overloaded, message)));
+        }
+    }
+
+    pub(super) fn take_local_writes(&mut self, now: Duration) -> Vec<LocalWrite> {
+        self.refuse_expired_writes(now);
+        std::iter::from_fn(|| self.pop_local_write(|local| local.due_at <= now)).collect()
+    }
+
+    /// Takes about `max_bytes` of frames that peers of this region wait for, and as much of the
+    /// other origins, as far as `backlog` allows.
+    pub(super) fn take_foreign_spans(
+        &mut self,
+        replicator: &Replicator,
+        backlog: IndexBacklog,
+        max_bytes: usize,
+    ) -> Vec<DerivedSpan> {
+        let get_budget = |is_allowed: bool| if is_allowed { max_bytes as u64 } else { 0 };
+        let mut urgent_bytes = get_budget(!backlog.is_full());
+        let mut other_bytes = get_budget(backlog.allows_background_work());
+        let mut queues: Vec<_> = self.foreign.iter_mut().collect();
+        let served_count = queues.partition_point(|(origin, _)| Some(**origin) <= self.last_served);
+        queues.rotate_left(served_count);
+        let mut taken = Vec::new();
+        for (&origin, queue) in queues {
+            let is_urgent = replicator.is_urgent(origin);
+            let budget = if is_urgent { &mut urgent_bytes } else { &mut other_bytes };
+            while let Some(item) = queue.pop_front_if(|_| *budget > 0) {
+                *budget = budget.saturating_sub(item.0.byte_count());
+                self.last_served = if is_urgent { self.last_served } else { Some(origin) };
+                taken.push(item);
+            }
+        }
+        self.foreign.retain(|_, queue| !queue.is_empty());
+        taken
+    }
+
+    fn pop_local_write(&mut self, predicate: impl Fn(&LocalWrite) -> bool) -> Option<LocalWrite> {
+        let local = self.local.pop_front_if(|local| predicate(local))?;
+        self.local_bytes -= local.write.byte_count();
+        Some(local)
+    }
+}

@@ -1,0 +1,121 @@
+//! A client's write, and its answer. `Replica::prepare_write` checks every limit.
+
+use recallstore_model::filter::Filter;
+use recallstore_model::{DateTime, EntityTag, Origin, Sequence, StoreError, Timestamp, Token};
+use recallstore_replication::Durability;
+
+use crate::ReadContext;
+
+#[derive(Clone, Debug)]
+pub struct WriteRequest {
+    pub assistant: String,
+    pub action: WriteAction,
+    pub options: WriteOptions,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct WriteOptions {
+    pub token: Token,
+    pub idempotency_key: Option<Vec<u8>>,
+    /// `Recall-After`: the write's timestamp exceeds this.
+    pub after: Option<Timestamp>,
+    /// `Recall-Not-After`: the write is refused if its timestamp would exceed this.
+    pub not_after: Option<Timestamp>,
+    /// `Recall-Replay-After`: a stored attempt with a timestamp up to this is written again
+    /// instead of replayed, because a later attempt may be committed on another replica.
+    pub replay_after: Option<Timestamp>,
+    pub durability: Durability,
+}
+
+#[derive(Clone, Debug)]
+pub enum WriteAction {
+    /// Operations that commit as a unit, in order. A single write is a batch of one.
+    Batch(Vec<Operation>),
+    DeleteMatching(Filter),
+    Erase,
+}
+
+#[derive(Clone, Debug)]
+pub enum Operation {
+    Add { memory: MemoryInput },
+    Put { id: String, memory: MemoryInput },
+    Update { id: String, precondition: Precondition, changes: MemoryChanges },
+    Delete { id: String },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct MemoryInput {
+    pub text: String,
+    /// JSON text of an object.
+    pub metadata: Option<String>,
+    pub embedding: EmbeddingInput,
+    pub created_at: Option<DateTime>,
+    pub updated_at: Option<DateTime>,
+}
+
+/// The fields that an update replaces. `None` keeps the stored value, except that `updated_at`
+/// becomes the time of the commit and a built-in embedding follows the text.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryChanges {
+    pub text: Option<String>,
+    pub metadata: Option<String>,
+    pub embedding: Option<EmbeddingInput>,
+    pub created_at: Option<DateTime>,
+    pub updated_at: Option<DateTime>,
+}
+
+/// The changes of a `PUT` with `If-Match`, which replaces the text, metadata and embedding.
+impl From<MemoryInput> for MemoryChanges {
+    fn from(memory: MemoryInput) -> Self {
+        Self {
+            text: Some(memory.text),
+            metadata: Some(memory.metadata.unwrap_or_else(|| "{}".to_owned())),
+            embedding: Some(memory.embedding),
+            created_at: memory.created_at,
+            updated_at: memory.updated_at,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub enum EmbeddingInput {
+    /// Computed from the text.
+    #[default]
+    BuiltIn,
+    Client(Vec<f32>),
+    /// The memory is listed but never searched.
+    None,
+}
+
+#[derive(Clone, Debug)]
+pub enum Precondition {
+    /// `If-Match: *`
+    Exists,
+    /// The current version has one of these tags. An empty list never matches.
+    Matches(Vec<EntityTag>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// Empty for an erase.
+    pub id: String,
+    pub origin: Origin,
+    pub sequence: Sequence,
+    pub entity_tag: EntityTag,
+}
+
+/// An acknowledged write.
+#[derive(Clone, Debug)]
+pub struct WriteResponse {
+    /// One for each operation, or for each memory that a delete by filter removed.
+    pub receipts: Vec<Receipt>,
+    pub token: Token,
+    pub is_replay: bool,
+    /// Whether a delete by filter left further matches.
+    pub has_more: bool,
+    /// Present for a delete by filter: the snapshot in which it found its matches.
+    pub read_context: Option<ReadContext>,
+}
+
+/// Receives a write's result exactly once. It must return at once and not call the replica.
+pub type WriteCallback = Box<dyn FnOnce(Result<WriteResponse, StoreError>) + Send>;

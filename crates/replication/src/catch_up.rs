@@ -1,0 +1,56 @@
+//! Decides when a replica that started, or was paused, may serve.
+//!
+//! A replica cannot tell whether its disk is old, so it first fetches what its peers held when
+//! it contacted them. That target is fixed, so continuing writes cannot postpone readiness.
+
+use std::time::Duration;
+
+use crate::peer::Peer;
+use crate::{ReplicaState, Replicator};
+
+impl Replicator {
+    /// Call after a pause longer than the peer timeout. Messages that waited in the sockets are
+    /// stale, so all links are closed, and the targets come from new ones.
+    pub fn restart_catch_up(&mut self, now: Duration) {
+        tracing::warn!("catching up after a pause");
+        for link in self.list_links() {
+            self.close_link(link);
+        }
+        self.state = ReplicaState::CatchingUp;
+        self.catch_up_started_at = now;
+        self.is_view_stale = true;
+    }
+
+    pub(crate) fn update_readiness(&mut self, now: Duration) {
+        let mut is_caught_up = true;
+        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
+            let target = &mut connection.catch_up_target;
+            while target.pop_if(|last| self.durable.contains(last.0.incarnation, last.1)).is_some()
+            {
+            }
+            is_caught_up &= target.is_empty();
+        }
+        if self.state == ReplicaState::CatchingUp && is_caught_up && self.has_enough_contacts(now) {
+            tracing::info!("ready");
+            self.state = ReplicaState::Ready;
+            self.is_view_stale = true;
+        }
+    }
+
+    fn has_enough_contacts(&self, now: Duration) -> bool {
+        if self.is_in_contact_with_all() {
+            return true;
+        }
+        // The delay lets every reachable peer contribute to the target.
+        now >= self.catch_up_started_at + self.settings.contact_timeout
+            && (self.peers.iter().any(Peer::is_ready) || self.has_region_majority())
+    }
+
+    /// Lets a cut-off region resume after all its replicas restarted.
+    fn has_region_majority(&self) -> bool {
+        let region = self.peers.iter().filter(|peer| peer.is_same_region);
+        let non_empty =
+            region.clone().filter(|peer| peer.is_in_contact() && !peer.durable.is_empty());
+        !self.durable.is_empty() && 2 * (non_empty.count() + 1) > region.count() + 1
+    }
+}

@@ -1,0 +1,52 @@
+//! Membership and protocol parameters.
+
+use std::time::Duration;
+
+use recallstore_model::ReplicaName;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub name: ReplicaName,
+    pub region: String,
+}
+
+/// Where a write's second copy must be before the write is acknowledged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Durability {
+    /// On any other replica.
+    #[default]
+    Replica,
+    /// On a replica of another region.
+    Region,
+}
+
+#[derive(Clone, Debug)]
+pub struct ProtocolSettings {
+    pub heartbeat_interval: Duration,
+    /// Silence after which a link is closed. A longer pause makes a replica catch up again.
+    pub peer_timeout: Duration,
+    /// How long a starting replica waits for all members before it settles for those in contact.
+    pub contact_timeout: Duration,
+    /// How long a source may deliver nothing while a peer holds more, before it is replaced.
+    pub stall_timeout: Duration,
+    /// Minimum time between small messages of a stream that no local acknowledgement waits for.
+    pub batch_interval: Duration,
+    /// Bytes of one origin that may be in flight or waiting for a commit.
+    pub stream_window_bytes: u64,
+    /// Bytes of recently committed frames that are shipped without reading the log.
+    pub recent_frame_bytes: u64,
+}
+
+impl Default for ProtocolSettings {
+    fn default() -> Self {
+        Self {
+            heartbeat_interval: Duration::from_millis(100),
+            peer_timeout: Duration::from_secs(2),
+            contact_timeout: Duration::from_secs(1),
+            stall_timeout: Duration::from_millis(400),
+            batch_interval: Duration::from_millis(20),
+            stream_window_bytes: 8 << 20,
+            recent_frame_bytes: 16 << 20,
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! The anti-entropy protocol. It does no I/O: messages, commits and the time go in, and
+//! [`Action`]s come out. [`Replicator`] states the calling order.
+
+mod catch_up;
+mod clock;
+mod config;
+mod message;
+mod peer;
+mod receiver;
+mod recent;
+mod replicator;
+mod sender;
+mod source;
+mod view;
+
+pub use clock::PeerClocks;
+pub use config::{Durability, Member, ProtocolSettings};
+pub use message::{Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, Stream};
+pub use recent::FrameSpan;
+pub use replicator::{Action, Replicator};
+pub use sender::{LogRead, TARGET_MESSAGE_BYTES};
+pub use view::{ClusterView, PeerStatus, ReplicaState};

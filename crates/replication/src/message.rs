@@ -1,0 +1,111 @@
+//! The messages between replicas, and their encoding.
+
+use bytes::Bytes;
+use recallstore_model::limits::MAX_FRAME_BYTES;
+use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::ReplicaState;
+
+/// A message can hold the largest frame and the smaller ones that were read with it.
+pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+
+/// One period of contact with a peer. `id` is unique within the process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Link {
+    pub peer: ReplicaName,
+    pub id: u64,
+}
+
+/// One of a link's two ordered connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Channel {
+    /// Everything that an acknowledgement waits for.
+    Control,
+    /// Relayed frames and frames for other regions, which may be a long backlog.
+    Bulk,
+}
+
+/// One subscription to one origin. The receiver numbers its streams in ascending order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stream {
+    pub origin: Origin,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heartbeat {
+    /// The sender's current incarnation.
+    pub incarnation: Incarnation,
+    pub state: ReplicaState,
+    pub wall_time: Timestamp,
+    /// The peers that the sender is in contact with.
+    pub contacts: Vec<ReplicaName>,
+    /// The sender's durable vector: whole in a link's first heartbeat, then only the changes.
+    pub durable: Vec<(Origin, Sequence)>,
+    /// Only in a link's first heartbeat: the origins that are known to have ended.
+    pub finished: Vec<Incarnation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Heartbeat(Heartbeat),
+    /// Requests the entries after `after`. `credit` is as in `Progress`.
+    Subscribe {
+        stream: Stream,
+        after: Sequence,
+        credit: u64,
+    },
+    /// The receiver has synced the origin up to `durable`. The source may start another message
+    /// while it has sent fewer than `credit` bytes on this stream.
+    Progress {
+        stream: Stream,
+        durable: Sequence,
+        credit: u64,
+    },
+    Unsubscribe {
+        stream: Stream,
+    },
+    /// Whole, consecutive frames of one origin, exactly as stored.
+    Frames {
+        stream: Stream,
+        #[serde(skip)]
+        payload: Bytes,
+    },
+    /// Requests a copy of an entry that is damaged on the sender's disk. The row key lets the peer
+    /// find it without scanning its own log, which may be damaged nearby.
+    RepairRequest {
+        row_key: [u64; 3],
+        incarnation: Incarnation,
+        sequence: Sequence,
+    },
+    RepairResponse {
+        #[serde(skip)]
+        payload: Bytes,
+    },
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed peer message: {0}")]
+pub struct MessageError(#[from] postcard::Error);
+
+impl Message {
+    /// Returns the encoding in two parts, so that the payload is not copied.
+    pub fn encode(&self) -> (Vec<u8>, Bytes) {
+        let head = postcard::to_stdvec(self).expect("a message always serializes");
+        match self {
+            Self::Frames { payload, .. } | Self::RepairResponse { payload } => {
+                (head, payload.clone())
+            }
+            _ => (head, Bytes::new()),
+        }
+    }
+
+    pub fn decode(bytes: Bytes) -> Result<Self, MessageError> {
+        let (mut message, remainder) = postcard::take_from_bytes(&bytes)?;
+        if let Self::Frames { payload, .. } | Self::RepairResponse { payload } = &mut message {
+            *payload = bytes.slice_ref(remainder);
+        }
+        Ok(message)
+    }
+}

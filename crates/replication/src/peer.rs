@@ -1,0 +1,94 @@
+//! What a replica knows about each other member.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVector};
+
+use crate::sender::Outbound;
+use crate::{Durability, Link, Member, ReplicaState};
+
+pub(crate) struct Peer {
+    pub member: Member,
+    pub is_same_region: bool,
+    /// The last reported durable vector. Each link starts it afresh, since a disk may be replaced.
+    pub durable: VersionVector,
+    /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
+    pub clock_offset: Option<i128>,
+    pub connection: Option<Connection>,
+}
+
+pub(crate) struct Connection {
+    pub link: Link,
+    pub opened_at: Duration,
+    pub last_received_at: Duration,
+    /// `None` until the first heartbeat arrives.
+    pub report: Option<Report>,
+    /// The durable vector that heartbeats on this link have conveyed; `None` before the first.
+    pub announced: Option<VersionVector>,
+    pub outbound: BTreeMap<Incarnation, Outbound>,
+    /// What the peer held at first contact and this replica still lacks.
+    pub catch_up_target: Vec<(Origin, Sequence)>,
+}
+
+/// The content of the latest heartbeat.
+pub(crate) struct Report {
+    pub incarnation: Incarnation,
+    pub state: ReplicaState,
+    pub contacts: Vec<ReplicaName>,
+}
+
+impl Connection {
+    pub fn new(link: Link, now: Duration) -> Self {
+        Self {
+            link,
+            opened_at: now,
+            last_received_at: now,
+            report: None,
+            announced: None,
+            outbound: BTreeMap::new(),
+            catch_up_target: Vec::new(),
+        }
+    }
+}
+
+impl Peer {
+    pub fn report(&self) -> Option<&Report> {
+        self.connection.as_ref()?.report.as_ref()
+    }
+
+    pub fn link(&self) -> Option<Link> {
+        self.connection.as_ref().map(|connection| connection.link)
+    }
+
+    pub fn is_in_contact(&self) -> bool {
+        self.report().is_some()
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.report().is_some_and(|report| report.state == ReplicaState::Ready)
+    }
+
+    pub fn current_origin(&self) -> Option<Origin> {
+        Some(Origin { incarnation: self.report()?.incarnation, replica: self.member.name })
+    }
+
+    /// Whether this peer's copy counts toward `durability`.
+    pub fn is_second_copy(&self, durability: Durability) -> bool {
+        self.is_ready() && (durability == Durability::Replica || !self.is_same_region)
+    }
+
+    /// Whether this peer can supply entries of `origin` after `sequence`.
+    pub fn has_entries_after(&self, origin: Origin, sequence: Sequence) -> bool {
+        self.is_in_contact() && self.durable.get(origin.incarnation) > sequence
+    }
+}
+
+/// Finds the peer whose open link is `link`. Events of closed links find nothing.
+pub(crate) fn find_peer(peers: &mut [Peer], link: Link) -> Option<&mut Peer> {
+    peers.iter_mut().find(|peer| peer.link() == Some(link))
+}
+
+pub(crate) fn find_connection(peers: &mut [Peer], link: Link) -> Option<&mut Connection> {
+    find_peer(peers, link)?.connection.as_mut()
+}

@@ -1,0 +1,218 @@
+//! Subscribes to origins, accepts each sequence exactly once, and grants credit.
+
+use std::time::Duration;
+
+use recallstore_model::{Origin, Sequence};
+
+use crate::{FrameSpan, Link, Message, Replicator, Stream};
+
+/// Bounds the memory of a replica that lacks thousands of finished origins.
+const MAX_EXTRA_STREAM_COUNT: usize = 16;
+/// Two of the largest frames.
+const MAX_URGENT_ENTRY_COUNT: u64 = 20_000;
+/// How long a replacement for a stalled source is kept before the preferred one is tried again.
+const REPLACEMENT_DURATION: Duration = Duration::from_secs(5);
+/// The stall timeout doubles up to this many times, so that a large frame can cross a slow link.
+const MAX_STALL_DOUBLINGS: u32 = 7;
+/// After this many consecutive stalls, a source that holds the entries loses its link.
+const STALLS_BEFORE_RECONNECT: u32 = 3;
+
+pub(crate) struct Inbound {
+    /// The last sequence that is committed or waiting for a commit.
+    accepted: Sequence,
+    queued_bytes: u64,
+    subscription: Option<Subscription>,
+    /// Since when a peer has held more while nothing arrived and nothing was queued.
+    waiting_since: Option<Duration>,
+    stall_count: u32,
+    replacement_until: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Subscription {
+    link: Link,
+    stream: Stream,
+    received_bytes: u64,
+    granted_credit: u64,
+}
+
+impl Inbound {
+    pub fn forget_link(&mut self, link: Link) {
+        if self.subscription.take_if(|subscription| subscription.link == link).is_some() {
+            self.waiting_since = None;
+        }
+    }
+
+    pub fn release_bytes(&mut self, committed_bytes: u64) {
+        self.queued_bytes -= committed_bytes;
+    }
+}
+
+impl Replicator {
+    /// Returns whether `span` is next for its origin, in which case the caller must commit it.
+    /// `stream` is `None` for frames from a salvage file.
+    pub fn accept_frames(&mut self, stream: Option<Stream>, span: &FrameSpan) -> bool {
+        let origin = span.origin();
+        if origin.incarnation == self.origin.incarnation {
+            return false;
+        }
+        let inbound = self.get_inbound(origin);
+        let is_next = span.first() == inbound.accepted.next();
+        if is_next {
+            inbound.accepted = span.last();
+            inbound.queued_bytes += span.byte_count();
+            (inbound.waiting_since, inbound.stall_count) = (None, 0);
+        } else {
+            tracing::debug!(%origin, "discarding frames that are not next");
+        }
+        let current =
+            inbound.subscription.as_mut().filter(|current| Some(current.stream) == stream);
+        if let Some(current) = current {
+            current.received_bytes += span.byte_count();
+            if !is_next {
+                // A former source delivered first, so this stream is at the wrong sequence.
+                let link = current.link;
+                self.subscribe_to_origin(origin, Some(link));
+            }
+        }
+        // Responses must list the origin from the moment at which its watermark moves.
+        if self.active_origins.insert(origin) {
+            self.publish_view();
+        }
+        is_next
+    }
+
+    /// The last sequence of `origin` that is committed or waiting for a commit.
+    pub fn get_accepted_sequence(&self, origin: Origin) -> Sequence {
+        let inbound = self.inbound.get(&origin);
+        inbound.map_or_else(|| self.durable.get(origin.incarnation), |inbound| inbound.accepted)
+    }
+
+    /// Whether a peer of this region may be waiting for this replica's copy of `origin`. A long
+    /// backlog is not urgent, so that replaying it leaves index capacity for local writes.
+    pub fn is_urgent(&self, origin: Origin) -> bool {
+        let backlog_start =
+            Sequence(self.durable.get(origin.incarnation).0 + MAX_URGENT_ENTRY_COUNT);
+        self.find_owner(origin).is_some_and(|owner| {
+            owner.is_same_region && !owner.has_entries_after(origin, backlog_start)
+        })
+    }
+
+    pub(crate) fn send_progress(&mut self, origin: Origin) {
+        let window_bytes = self.settings.stream_window_bytes;
+        let Some(Inbound { subscription: Some(current), queued_bytes, .. }) =
+            self.inbound.get_mut(&origin)
+        else {
+            return;
+        };
+        let credit = (current.received_bytes + window_bytes).saturating_sub(*queued_bytes);
+        // The origin's own replica needs every acknowledgement; a relay needs only credit.
+        if current.link.peer == origin.replica
+            || credit >= current.granted_credit + window_bytes / 4
+        {
+            current.granted_credit = credit;
+            let Subscription { link, stream, .. } = *current;
+            let durable = self.durable.get(origin.incarnation);
+            self.send_control(link, Message::Progress { stream, durable, credit });
+        }
+    }
+
+    pub(crate) fn update_subscriptions(&mut self, now: Duration) {
+        let max_stream_count = self.peers.len() + MAX_EXTRA_STREAM_COUNT;
+        let is_missing = |origin: &&Origin| {
+            **origin != self.origin
+                && !self.inbound.contains_key(origin)
+                && self.is_behind(**origin)
+        };
+        let missing = self.active_origins.iter().filter(is_missing).copied();
+        let mut origins: Vec<Origin> = (self.inbound.keys().copied())
+            .chain(self.peers.iter().filter_map(|peer| peer.current_origin()))
+            .chain(missing.take(max_stream_count.saturating_sub(self.inbound.len())))
+            .collect();
+        origins.sort_unstable();
+        origins.dedup();
+        for origin in origins {
+            self.update_subscription(origin, now);
+        }
+    }
+
+    fn update_subscription(&mut self, origin: Origin, now: Duration) {
+        let is_behind = self.is_behind(origin);
+        let stall_timeout = self.settings.stall_timeout;
+        let inbound = self.get_inbound(origin);
+        let is_idle = inbound.queued_bytes == 0;
+        let current = inbound.subscription.map(|subscription| subscription.link);
+        inbound.waiting_since =
+            (is_behind && is_idle).then(|| inbound.waiting_since.unwrap_or(now));
+        let timeout = stall_timeout * (1 << inbound.stall_count.min(MAX_STALL_DOUBLINGS));
+        if inbound.waiting_since.is_some_and(|since| now >= since + timeout) {
+            return self.replace_stalled_source(origin, current, now);
+        }
+        let is_replaced = current.is_some() && now < inbound.replacement_until;
+        if !is_behind && self.find_owner(origin).is_none() {
+            if is_idle {
+                self.subscribe_to_origin(origin, None);
+                self.inbound.remove(&origin);
+            }
+        } else if !is_replaced {
+            let preferred = self.choose_source(origin, current, now);
+            if preferred != current {
+                self.subscribe_to_origin(origin, preferred);
+            }
+        }
+    }
+
+    fn replace_stalled_source(&mut self, origin: Origin, current: Option<Link>, now: Duration) {
+        let replacement = self.choose_replacement(origin, current);
+        let inbound = self.get_inbound(origin);
+        inbound.stall_count += 1;
+        inbound.waiting_since = None;
+        inbound.replacement_until = now + REPLACEMENT_DURATION;
+        if replacement != current {
+            tracing::info!(%origin, "replacing a stalled source");
+            self.subscribe_to_origin(origin, replacement);
+        } else if let Some(link) =
+            current.filter(|_| inbound.stall_count >= STALLS_BEFORE_RECONNECT)
+        {
+            // Heartbeats cannot show that the bulk connection is broken.
+            tracing::warn!(%origin, peer = %link.peer, "closing the link of a stalled source");
+            self.close_link(link);
+        }
+    }
+
+    /// Ends the current stream of `origin`, and starts a new one from `source` if that is given.
+    fn subscribe_to_origin(&mut self, origin: Origin, source: Option<Link>) {
+        self.stream_count += 1;
+        let stream = Stream { origin, number: self.stream_count };
+        let window_bytes = self.settings.stream_window_bytes;
+        let inbound = self.get_inbound(origin);
+        let (after, credit) = (inbound.accepted, window_bytes.saturating_sub(inbound.queued_bytes));
+        let next = source.map(|link| Subscription {
+            link,
+            stream,
+            received_bytes: 0,
+            granted_credit: credit,
+        });
+        if let Some(previous) = std::mem::replace(&mut inbound.subscription, next) {
+            self.send_control(previous.link, Message::Unsubscribe { stream: previous.stream });
+        }
+        if let Some(link) = source {
+            self.send_control(link, Message::Subscribe { stream, after, credit });
+        }
+    }
+
+    fn is_behind(&self, origin: Origin) -> bool {
+        self.iter_holders(origin).next().is_some()
+    }
+
+    fn get_inbound(&mut self, origin: Origin) -> &mut Inbound {
+        self.inbound.entry(origin).or_insert_with(|| Inbound {
+            accepted: self.durable.get(origin.incarnation),
+            queued_bytes: 0,
+            subscription: None,
+            waiting_since: None,
+            stall_count: 0,
+            replacement_until: Duration::ZERO,
+        })
+    }
+}

@@ -1,0 +1,245 @@
+//! The protocol's state, its entry points, and the links and heartbeats that all parts share.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
+
+use crate::peer::{Connection, Peer, Report, find_connection, find_peer};
+use crate::receiver::Inbound;
+use crate::recent::RecentFrames;
+use crate::{
+    Channel, ClusterView, FrameSpan, Heartbeat, Link, LogRead, Member, Message, ProtocolSettings,
+    ReplicaState,
+};
+
+#[derive(Debug)]
+pub enum Action {
+    Send {
+        link: Link,
+        channel: Channel,
+        message: Message,
+    },
+    CloseLink(Link),
+    /// Read frames from the log and pass them to `Replicator::handle_log_read`.
+    ReadLog(LogRead),
+    /// Make this view visible to requests before the next commit.
+    PublishView(Arc<ClusterView>),
+}
+
+/// One replica's side of the protocol.
+///
+/// Each receiver pulls each origin from one source and accepts only the origin's next sequence,
+/// which gives exactly-once apply and rules out loops.
+///
+/// # Calling order
+///
+/// - Report links with `handle_connect` and `handle_disconnect`, and pass every message to
+///   `handle_message`. For `Frames`, also verify the payload and pass it to `accept_frames`;
+///   if that returns `true`, the frames must be committed, in that order.
+/// - Call `handle_commit` after local or accepted frames are synced and readable.
+/// - Call `handle_tick` about every 10 ms. `now` is a monotonic time.
+/// - After every call, drain `poll_action` and execute the actions in order.
+pub struct Replicator {
+    pub(crate) settings: ProtocolSettings,
+    pub(crate) origin: Origin,
+    /// Sorted by name.
+    pub(crate) peers: Vec<Peer>,
+    pub(crate) state: ReplicaState,
+    pub(crate) catch_up_started_at: Duration,
+    pub(crate) durable: VersionVector,
+    pub(crate) held_by_all: VersionVector,
+    /// Origins that may still grow or that some reachable member disagrees on. Periodic work
+    /// visits only these, so its cost does not grow with the number of past restarts.
+    pub(crate) active_origins: BTreeSet<Origin>,
+    /// Origins whose replica has since announced another incarnation.
+    pub(crate) finished: BTreeSet<Incarnation>,
+    pub(crate) inbound: BTreeMap<Origin, Inbound>,
+    pub(crate) stream_count: u64,
+    pub(crate) recent: RecentFrames,
+    pub(crate) actions: VecDeque<Action>,
+    /// Whether the state, the contacts or the active origins changed since the last view.
+    pub(crate) is_view_stale: bool,
+    next_heartbeat_at: Duration,
+}
+
+impl Replicator {
+    /// `members` includes this replica, and `durable` is what its recovered log holds.
+    pub fn new(
+        settings: ProtocolSettings,
+        origin: Origin,
+        members: &[Member],
+        durable: VersionVector,
+        now: Duration,
+    ) -> Self {
+        let (own, others): (Vec<_>, Vec<_>) =
+            members.iter().partition(|member| member.name == origin.replica);
+        let create_peer = |member: &Member| Peer {
+            member: member.clone(),
+            is_same_region: own.iter().any(|own| own.region == member.region),
+            durable: VersionVector::default(),
+            clock_offset: None,
+            connection: None,
+        };
+        let mut peers: Vec<_> = others.into_iter().map(create_peer).collect();
+        peers.sort_by_key(|peer| peer.member.name);
+        Self {
+            settings,
+            origin,
+            peers,
+            state: ReplicaState::CatchingUp,
+            catch_up_started_at: now,
+            active_origins: durable.iter().map(|(origin, _)| origin).chain([origin]).collect(),
+            durable,
+            held_by_all: VersionVector::default(),
+            finished: BTreeSet::new(),
+            inbound: BTreeMap::new(),
+            stream_count: 0,
+            recent: RecentFrames::default(),
+            actions: VecDeque::new(),
+            is_view_stale: true,
+            next_heartbeat_at: now,
+        }
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    /// Replaces any older link to the same peer.
+    pub fn handle_connect(&mut self, link: Link, now: Duration, wall_time: Timestamp) {
+        let Some(index) = self.peers.iter().position(|peer| peer.member.name == link.peer) else {
+            return self.actions.push_back(Action::CloseLink(link));
+        };
+        if let Some(older) = self.peers[index].link() {
+            self.close_link(older);
+        }
+        self.peers[index].connection = Some(Connection::new(link, now));
+        self.send_heartbeat(link, wall_time);
+    }
+
+    pub fn handle_disconnect(&mut self, link: Link) {
+        if let Some(peer) = find_peer(&mut self.peers, link) {
+            peer.connection = None;
+            self.inbound.values_mut().for_each(|inbound| inbound.forget_link(link));
+            self.is_view_stale = true;
+        }
+    }
+
+    pub fn close_link(&mut self, link: Link) {
+        self.handle_disconnect(link);
+        self.actions.push_back(Action::CloseLink(link));
+    }
+
+    pub fn handle_message(&mut self, link: Link, message: &Message, now: Duration) {
+        let Some(connection) = find_connection(&mut self.peers, link) else { return };
+        connection.last_received_at = now;
+        match *message {
+            Message::Heartbeat(ref heartbeat) => self.handle_heartbeat(link, heartbeat, now),
+            Message::Subscribe { stream, after, credit } => {
+                self.handle_subscribe(link, stream, after, credit, now);
+            }
+            Message::Progress { stream, durable, credit } => {
+                self.handle_progress(link, stream, durable, credit, now);
+            }
+            Message::Unsubscribe { stream } => self.handle_unsubscribe(link, stream),
+            Message::Frames { .. }
+            | Message::RepairRequest { .. }
+            | Message::RepairResponse { .. } => {}
+        }
+    }
+
+    pub fn handle_commit(&mut self, spans: impl IntoIterator<Item = FrameSpan>, now: Duration) {
+        let mut origins = Vec::new();
+        for span in spans {
+            let origin = span.origin();
+            self.durable.advance_to(origin, span.last());
+            if let Some(inbound) = self.inbound.get_mut(&origin) {
+                inbound.release_bytes(span.byte_count());
+            }
+            self.recent.insert_span(span, self.settings.recent_frame_bytes);
+            if !origins.contains(&origin) {
+                origins.push(origin);
+            }
+        }
+        for origin in origins {
+            self.send_progress(origin);
+        }
+        self.send_frames(now);
+    }
+
+    pub fn handle_tick(&mut self, now: Duration, wall_time: Timestamp) {
+        let is_silent = |connection: &&Connection| {
+            now.saturating_sub(connection.last_received_at) > self.settings.peer_timeout
+        };
+        let connections = self.peers.iter().filter_map(|peer| peer.connection.as_ref());
+        for link in connections.filter(is_silent).map(|silent| silent.link).collect::<Vec<_>>() {
+            tracing::warn!(peer = %link.peer, "closing a silent link");
+            self.close_link(link);
+        }
+        self.update_readiness(now);
+        if self.is_view_stale || now >= self.next_heartbeat_at {
+            self.next_heartbeat_at = now + self.settings.heartbeat_interval;
+            self.publish_view();
+            for link in self.list_links() {
+                self.send_heartbeat(link, wall_time);
+            }
+        }
+        self.update_subscriptions(now);
+        self.send_frames(now);
+    }
+
+    pub(crate) fn list_links(&self) -> Vec<Link> {
+        self.peers.iter().filter_map(Peer::link).collect()
+    }
+
+    pub(crate) fn iter_contacts(&self) -> impl Iterator<Item = &Peer> + Clone {
+        self.peers.iter().filter(|peer| peer.is_in_contact())
+    }
+
+    pub(crate) fn send_control(&mut self, link: Link, message: Message) {
+        self.actions.push_back(Action::Send { link, channel: Channel::Control, message });
+    }
+
+    pub(crate) fn activate_origin(&mut self, origin: Origin) {
+        self.is_view_stale |= self.active_origins.insert(origin);
+    }
+
+    fn send_heartbeat(&mut self, link: Link, wall_time: Timestamp) {
+        let contacts: Vec<ReplicaName> =
+            self.iter_contacts().map(|peer| peer.member.name).collect();
+        let Some(connection) = find_connection(&mut self.peers, link) else { return };
+        let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
+            Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
+            None => (self.durable.iter().collect(), self.finished.iter().copied().collect()),
+        };
+        let (incarnation, state) = (self.origin.incarnation, self.state);
+        let heartbeat = Heartbeat { incarnation, state, wall_time, contacts, durable, finished };
+        self.send_control(link, Message::Heartbeat(heartbeat));
+    }
+
+    fn handle_heartbeat(&mut self, link: Link, heartbeat: &Heartbeat, now: Duration) {
+        let Some(Peer { durable, clock_offset, connection: Some(connection), .. }) =
+            find_peer(&mut self.peers, link)
+        else {
+            return;
+        };
+        let &Heartbeat { incarnation, state, wall_time, .. } = heartbeat;
+        let report = Report { incarnation, state, contacts: heartbeat.contacts.clone() };
+        let mut changed = heartbeat.durable.clone();
+        if connection.report.replace(report).is_none() {
+            *durable = VersionVector::default();
+            connection.catch_up_target.clone_from(&heartbeat.durable);
+            changed.extend(self.durable.iter());
+            self.is_view_stale = true;
+        }
+        durable.extend(heartbeat.durable.iter().copied());
+        *clock_offset = Some(crate::PeerClocks::compute_offset(wall_time, now));
+        self.finished.extend(&heartbeat.finished);
+        for (origin, _) in changed {
+            self.activate_origin(origin);
+        }
+        self.activate_origin(Origin { incarnation, replica: link.peer });
+    }
+}

@@ -1,0 +1,161 @@
+//! Serves subscriptions: sends synced frames in order, within the receiver's credit.
+
+use std::time::Duration;
+
+use recallstore_model::Sequence;
+
+use crate::peer::{find_connection, find_peer};
+use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream};
+
+/// A log read for a stream stops at the first frame boundary after this size.
+pub const TARGET_MESSAGE_BYTES: usize = 512 << 10;
+/// Bounds the copy that joins cached spans, because the caller holds a lock meanwhile.
+const MAX_JOINED_BYTES: u64 = 256 << 10;
+/// This many waiting entries are sent without waiting for the batch interval.
+const FULL_BATCH_ENTRY_COUNT: u64 = 128;
+
+/// A request to read the frames of `stream.origin` that follow `after`.
+#[derive(Clone, Copy, Debug)]
+pub struct LogRead {
+    pub link: Link,
+    pub stream: Stream,
+    pub after: Sequence,
+}
+
+pub(crate) struct Outbound {
+    stream: Stream,
+    channel: Channel,
+    sent: Sequence,
+    sent_bytes: u64,
+    credit: u64,
+    is_reading: bool,
+    next_batch_at: Duration,
+    retry_read_at: Duration,
+}
+
+impl Outbound {
+    fn is_due(&self, durable: Sequence, now: Duration) -> bool {
+        let waiting_count = durable.0.saturating_sub(self.sent.0);
+        let is_batch_due = self.channel == Channel::Control
+            || now >= self.next_batch_at
+            || waiting_count >= FULL_BATCH_ENTRY_COUNT;
+        waiting_count > 0 && is_batch_due && self.sent_bytes < self.credit && !self.is_reading
+    }
+
+    fn send_span(&mut self, link: Link, span: &FrameSpan) -> Action {
+        self.sent = span.last();
+        self.sent_bytes += span.byte_count();
+        let payload = span.frames().as_bytes().clone();
+        let message = Message::Frames { stream: self.stream, payload };
+        Action::Send { link, channel: self.channel, message }
+    }
+}
+
+impl Replicator {
+    /// `span` is `None` if the read failed. It is then retried, unless the receiver changes its
+    /// source first.
+    pub fn handle_log_read(&mut self, read: LogRead, span: Option<&FrameSpan>, now: Duration) {
+        let retry_at = now + self.settings.stall_timeout;
+        let Some(outbound) = self.find_outbound(read.link, read.stream) else { return };
+        outbound.is_reading = false;
+        match span.filter(|span| span.first() == outbound.sent.next()) {
+            Some(span) => {
+                let action = outbound.send_span(read.link, span);
+                self.actions.push_back(action);
+                self.send_frames(now);
+            }
+            None => outbound.retry_read_at = retry_at,
+        }
+    }
+
+    pub(crate) fn handle_subscribe(
+        &mut self,
+        link: Link,
+        stream: Stream,
+        after: Sequence,
+        credit: u64,
+        now: Duration,
+    ) {
+        let Some(peer) = find_peer(&mut self.peers, link) else { return };
+        let is_urgent = peer.is_same_region && stream.origin == self.origin;
+        let Some(connection) = &mut peer.connection else { return };
+        let current = connection.outbound.get(&stream.origin.incarnation);
+        if current.is_some_and(|current| current.stream.number >= stream.number) {
+            return;
+        }
+        let outbound = Outbound {
+            stream,
+            channel: if is_urgent { Channel::Control } else { Channel::Bulk },
+            sent: after,
+            sent_bytes: 0,
+            credit,
+            is_reading: false,
+            next_batch_at: now,
+            retry_read_at: now,
+        };
+        connection.outbound.insert(stream.origin.incarnation, outbound);
+        self.send_frames(now);
+    }
+
+    pub(crate) fn handle_progress(
+        &mut self,
+        link: Link,
+        stream: Stream,
+        durable: Sequence,
+        credit: u64,
+        now: Duration,
+    ) {
+        if let Some(peer) = find_peer(&mut self.peers, link) {
+            peer.durable.advance_to(stream.origin, durable);
+        }
+        if let Some(outbound) = self.find_outbound(link, stream) {
+            let was_exhausted = outbound.sent_bytes >= outbound.credit;
+            outbound.credit = outbound.credit.max(credit);
+            if was_exhausted {
+                self.send_frames(now);
+            }
+        }
+    }
+
+    pub(crate) fn handle_unsubscribe(&mut self, link: Link, stream: Stream) {
+        if let Some(connection) = find_connection(&mut self.peers, link) {
+            connection.outbound.retain(|_, outbound| outbound.stream != stream);
+        }
+    }
+
+    pub(crate) fn send_frames(&mut self, now: Duration) {
+        // Batches of all streams fall due together, so that they share a write and a commit.
+        let interval = self.settings.batch_interval.as_nanos() as u64;
+        let next_batch_at =
+            Duration::from_nanos((now.as_nanos() as u64 + 1).next_multiple_of(interval));
+        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
+            let link = connection.link;
+            for outbound in connection.outbound.values_mut() {
+                let stream = outbound.stream;
+                let durable = self.durable.get(stream.origin.incarnation);
+                while outbound.is_due(durable, now) {
+                    let after = outbound.sent;
+                    if let Some(span) =
+                        self.recent.find_span(stream.origin, after, MAX_JOINED_BYTES)
+                    {
+                        self.actions.push_back(outbound.send_span(link, &span));
+                    } else if now >= outbound.retry_read_at {
+                        outbound.is_reading = true;
+                        self.actions.push_back(Action::ReadLog(LogRead { link, stream, after }));
+                    } else {
+                        break;
+                    }
+                    if outbound.sent == durable {
+                        outbound.next_batch_at = next_batch_at;
+                    }
+                }
+            }
+        }
+    }
+
+    fn find_outbound(&mut self, link: Link, stream: Stream) -> Option<&mut Outbound> {
+        let connection = find_connection(&mut self.peers, link)?;
+        let outbound = connection.outbound.get_mut(&stream.origin.incarnation)?;
+        (outbound.stream == stream).then_some(outbound)
+    }
+}

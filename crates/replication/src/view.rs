@@ -1,0 +1,160 @@
+//! What the rest of the replica learns from the protocol: who is reachable and who holds what.
+
+use std::sync::Arc;
+
+use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVector};
+use serde::{Deserialize, Serialize};
+
+use crate::peer::Peer;
+use crate::{Action, Durability, Link, PeerClocks, Replicator};
+
+/// A peer that lacks more of this replica's entries cannot confirm a new write in time.
+const MAX_SECOND_COPY_LAG: u64 = 100_000;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReplicaState {
+    #[default]
+    CatchingUp,
+    Ready,
+}
+
+/// The protocol state that requests read without a lock.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterView {
+    pub state: ReplicaState,
+    pub unreached_replicas: Vec<ReplicaName>,
+    /// All origins except the finished ones on which all reachable members agree.
+    pub active_origins: Vec<Origin>,
+    /// Entries that every member has held at some time.
+    pub held_by_all: VersionVector,
+    pub clocks: PeerClocks,
+}
+
+#[derive(Clone, Debug)]
+pub struct PeerStatus {
+    pub name: ReplicaName,
+    pub region: String,
+    /// `None` if the peer is unreachable. The counts are then from its last report.
+    pub state: Option<ReplicaState>,
+    pub origin: Option<Origin>,
+    /// Entries that this replica holds and the peer lacks.
+    pub entries_behind: u64,
+    /// Entries that the peer holds and this replica lacks.
+    pub entries_ahead: u64,
+}
+
+impl Replicator {
+    pub fn durable(&self) -> &VersionVector {
+        &self.durable
+    }
+
+    pub fn is_in_contact_with_all(&self) -> bool {
+        self.peers.iter().all(Peer::is_in_contact)
+    }
+
+    /// The last sequence of an origin that a ready peer has synced, as `durability` requires.
+    pub fn get_confirmed_sequence(
+        &self,
+        origin: Incarnation,
+        durability: Durability,
+    ) -> Option<Sequence> {
+        let copies = self.peers.iter().filter(|peer| peer.is_second_copy(durability));
+        copies.map(|peer| peer.durable.get(origin)).max()
+    }
+
+    /// Whether a peer is likely to confirm a new write in time.
+    pub fn has_second_copy(&self, durability: Durability) -> bool {
+        let own = self.durable.get(self.origin.incarnation);
+        self.get_confirmed_sequence(self.origin.incarnation, durability)
+            .is_some_and(|confirmed| own.0.saturating_sub(confirmed.0) <= MAX_SECOND_COPY_LAG)
+    }
+
+    /// Lists the peers that last reported the entry, each with its link if it is in contact.
+    pub fn list_holders(
+        &self,
+        origin: Incarnation,
+        sequence: Sequence,
+    ) -> Vec<(ReplicaName, Option<Link>)> {
+        let holders = self.peers.iter().filter(|peer| peer.durable.contains(origin, sequence));
+        holders.map(|peer| (peer.member.name, peer.link())).collect()
+    }
+
+    /// Whether two ready peers hold each entry that this replica holds.
+    pub fn is_safe_to_wipe(&self) -> bool {
+        // The own origin is always active, and all peers in contact agree on the inactive ones.
+        self.active_origins.iter().all(|&Origin { incarnation, .. }| {
+            let own = self.durable.get(incarnation);
+            let is_copy = |peer: &&Peer| peer.is_ready() && peer.durable.contains(incarnation, own);
+            self.peers.iter().filter(is_copy).count() >= 2
+        })
+    }
+
+    /// Counts the entries that reachable peers hold and this replica lacks.
+    pub fn count_missing_entries(&self) -> u64 {
+        self.sum_differences(|incarnation, own| {
+            let held = self.iter_contacts().map(|peer| peer.durable.get(incarnation)).max();
+            (held.unwrap_or_default(), own)
+        })
+    }
+
+    pub fn list_peer_statuses(&self) -> Vec<PeerStatus> {
+        let get_status = |peer: &Peer| PeerStatus {
+            name: peer.member.name,
+            region: peer.member.region.clone(),
+            state: peer.report().map(|report| report.state),
+            origin: peer.current_origin(),
+            entries_behind: self.sum_differences(|origin, own| (own, peer.durable.get(origin))),
+            entries_ahead: self.sum_differences(|origin, own| (peer.durable.get(origin), own)),
+        };
+        self.peers.iter().map(get_status).collect()
+    }
+
+    /// Sums `greater - lesser` over the active origins. `get_pair` receives the own sequence.
+    fn sum_differences(
+        &self,
+        get_pair: impl Fn(Incarnation, Sequence) -> (Sequence, Sequence),
+    ) -> u64 {
+        self.active_origins.iter().fold(0, |sum: u64, &Origin { incarnation, .. }| {
+            let (greater, lesser) = get_pair(incarnation, self.durable.get(incarnation));
+            sum.saturating_add(greater.0.saturating_sub(lesser.0))
+        })
+    }
+
+    pub(crate) fn publish_view(&mut self) {
+        let mut active_origins = std::mem::take(&mut self.active_origins);
+        active_origins.retain(|&origin| !self.settle_origin(origin));
+        self.active_origins = active_origins;
+        // Stale offsets count only if too few peers are in contact to outvote a wrong clock.
+        let needs_stale_clocks = self.iter_contacts().count() < 2;
+        let clock_peers =
+            self.peers.iter().filter(|peer| needs_stale_clocks || peer.is_in_contact());
+        let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
+        let view = ClusterView {
+            state: self.state,
+            unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
+            active_origins: self.active_origins.iter().copied().collect(),
+            held_by_all: self.held_by_all.clone(),
+            clocks: PeerClocks::new(clock_peers.filter_map(|peer| peer.clock_offset).collect()),
+        };
+        self.actions.push_back(Action::PublishView(Arc::new(view)));
+        self.is_view_stale = false;
+    }
+
+    /// Updates what is known about `origin`, and returns whether it needs no more attention.
+    fn settle_origin(&mut self, origin: Origin) -> bool {
+        let own = self.durable.get(origin.incarnation);
+        let held = self.peers.iter().map(|peer| peer.durable.get(origin.incarnation));
+        self.held_by_all.advance_to(origin, held.fold(own, Sequence::min));
+        let mut running = self.peers.iter().filter_map(Peer::current_origin).chain([self.origin]);
+        match running.find(|running| running.replica == origin.replica) {
+            // Corrects a conclusion that was drawn from a link which had not timed out yet.
+            Some(running) if running == origin => self.finished.remove(&origin.incarnation),
+            Some(_) => self.finished.insert(origin.incarnation),
+            None => false,
+        };
+        self.finished.contains(&origin.incarnation)
+            && !self.inbound.contains_key(&origin)
+            && self.iter_contacts().all(|peer| peer.durable.get(origin.incarnation) == own)
+    }
+}

@@ -1,0 +1,79 @@
+//! The interface through which all stored data is read and written.
+
+mod memory;
+mod system;
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use memory::MemoryDisk;
+pub use system::SystemDisk;
+
+/// A subdirectory of a replica's data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Directory {
+    Log,
+    Rows,
+    Index,
+}
+
+impl Directory {
+    pub const ALL: [Self; 3] = [Self::Log, Self::Rows, Self::Index];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Log => "log",
+            Self::Rows => "rows",
+            Self::Index => "index",
+        }
+    }
+}
+
+/// Whether the calling thread may wait for the device or do long computations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadMode {
+    Blocking,
+    /// For event-loop threads: the call fails with `WouldBlock` instead of waiting, and the
+    /// caller repeats it as `Blocking` on another thread.
+    NonBlocking,
+}
+
+/// A file system. A create, rename or remove survives a power loss only after `sync_directory`,
+/// and a rename is atomic. An open file stays readable after it is removed or replaced.
+pub trait Disk: Send + Sync {
+    fn list_files(&self, directory: Directory) -> io::Result<Vec<String>>;
+    /// Creates an empty file, or truncates an existing one.
+    fn create_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>>;
+    fn open_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>>;
+    fn rename_file(&self, directory: Directory, from: &str, to: &str) -> io::Result<()>;
+    fn remove_file(&self, directory: Directory, name: &str) -> io::Result<()>;
+    fn sync_directory(&self, directory: Directory) -> io::Result<()>;
+    fn get_free_bytes(&self) -> io::Result<u64>;
+}
+
+/// An open file. Writes survive a power loss only after `sync_data`; until then any subset of
+/// their sectors may survive.
+pub trait File: Send + Sync {
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()>;
+    fn write_all_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()>;
+    /// Allocates space without changing the length, so that writes below `end` cannot fail
+    /// with `StorageFull`.
+    fn reserve_space(&self, end: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+
+    /// Starts reading a range in the background, so that several reads overlap.
+    fn prefetch_range(&self, _offset: u64, _byte_count: u64) {}
+
+    /// Drops a synced range from the page cache, so that the next read comes from the device.
+    fn evict_range(&self, _offset: u64, _byte_count: u64) {}
+
+    fn read_bytes_at(&self, offset: u64, byte_count: usize, mode: ReadMode) -> io::Result<Bytes> {
+        let mut buffer = vec![0; byte_count];
+        self.read_exact_at(&mut buffer, offset, mode)?;
+        Ok(buffer.into())
+    }
+}

@@ -1,0 +1,163 @@
+//! The operating system's file system.
+
+use std::fs;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use super::{Directory, Disk, File, ReadMode};
+
+/// A data directory, locked against other processes while this value exists.
+pub struct SystemDisk {
+    root: PathBuf,
+    locked_root: fs::File,
+}
+
+impl SystemDisk {
+    /// Creates `root` and its subdirectories if they are missing, for their owner only.
+    pub fn open(root: &Path) -> io::Result<Self> {
+        for directory in Directory::ALL {
+            let path = root.join(directory.as_str());
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+        }
+        let locked_root = fs::File::open(root)?;
+        locked_root.try_lock().map_err(|error| match error {
+            fs::TryLockError::WouldBlock => io::Error::other(format!(
+                "data directory {} is in use by another process",
+                root.display()
+            )),
+            fs::TryLockError::Error(error) => error,
+        })?;
+        locked_root.sync_all()?;
+        fs::File::open(root.join(".."))?.sync_all()?;
+        Ok(Self { root: root.to_owned(), locked_root })
+    }
+
+    fn build_path(&self, directory: Directory, name: &str) -> PathBuf {
+        self.root.join(directory.as_str()).join(name)
+    }
+
+    fn open_path(path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+        let file = fs::File::options()
+            .read(true)
+            .write(true)
+            .create(create)
+            .truncate(create)
+            .open(path)?;
+        // Every read names the exact range that it needs, so read-ahead only wastes page cache.
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+        Ok(Arc::new(SystemFile(file)))
+    }
+}
+
+impl Disk for SystemDisk {
+    fn list_files(&self, directory: Directory) -> io::Result<Vec<String>> {
+        fs::read_dir(self.root.join(directory.as_str()))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
+    fn create_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>> {
+        Self::open_path(&self.build_path(directory, name), true)
+    }
+
+    fn open_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>> {
+        Self::open_path(&self.build_path(directory, name), false)
+    }
+
+    fn rename_file(&self, directory: Directory, from: &str, to: &str) -> io::Result<()> {
+        fs::rename(self.build_path(directory, from), self.build_path(directory, to))
+    }
+
+    fn remove_file(&self, directory: Directory, name: &str) -> io::Result<()> {
+        fs::remove_file(self.build_path(directory, name))
+    }
+
+    fn sync_directory(&self, directory: Directory) -> io::Result<()> {
+        fs::File::open(self.root.join(directory.as_str()))?.sync_all()
+    }
+
+    fn get_free_bytes(&self) -> io::Result<u64> {
+        let statistics = rustix::fs::fstatvfs(&self.locked_root)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
+
+struct SystemFile(fs::File);
+
+impl SystemFile {
+    #[cfg(target_os = "linux")]
+    fn advise_range(&self, offset: u64, byte_count: u64, advice: rustix::fs::Advice) {
+        // Advice affects only speed, so its failure is not an error.
+        let _ = rustix::fs::fadvise(&self.0, offset, std::num::NonZero::new(byte_count), advice);
+    }
+}
+
+impl File for SystemFile {
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.0.metadata()?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.0.set_len(length)
+    }
+
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
+        match mode {
+            #[cfg(target_os = "linux")]
+            ReadMode::NonBlocking => {
+                let expected = Ok(buffer.len());
+                let buffers = &mut [io::IoSliceMut::new(buffer)];
+                let flags = rustix::io::ReadWriteFlags::NOWAIT;
+                // A partly cached range gives a short read. The blocking retry reports real errors.
+                let is_complete = rustix::io::preadv2(&self.0, buffers, offset, flags) == expected;
+                if is_complete { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
+            }
+            _ => self.0.read_exact_at(buffer, offset),
+        }
+    }
+
+    fn write_all_at(&self, parts: &[&[u8]], mut offset: u64) -> io::Result<()> {
+        let mut slices: Vec<_> = parts.iter().map(|part| IoSlice::new(part)).collect();
+        let mut remaining = slices.as_mut_slice();
+        while !remaining.is_empty() {
+            let written_bytes =
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.0, remaining, offset))?;
+            offset += written_bytes as u64;
+            IoSlice::advance_slices(&mut remaining, written_bytes);
+        }
+        Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn reserve_space(&self, end: u64) -> io::Result<()> {
+        let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
+        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.0, flags, 0, end)) {
+            Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
+            result => Ok(result?),
+        }
+    }
+
+    /// Without `fallocate`, only the free-space check at admission protects the log.
+    #[cfg(not(target_os = "linux"))]
+    fn reserve_space(&self, _end: u64) -> io::Result<()> {
+        Ok(())
+    }
+
+    /// The standard library uses `fdatasync` on Linux and `F_FULLFSYNC` on macOS.
+    fn sync_data(&self) -> io::Result<()> {
+        self.0.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, offset: u64, byte_count: u64) {
+        self.advise_range(offset, byte_count, rustix::fs::Advice::WillNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_range(&self, offset: u64, byte_count: u64) {
+        self.advise_range(offset, byte_count, rustix::fs::Advice::DontNeed);
+    }
+}

@@ -1,0 +1,53 @@
+//! Storage failures, separated by what the caller must do about them.
+
+use std::io;
+
+use recallstore_model::{ClusterId, FORMAT_VERSION, LogPosition};
+
+use crate::{Directory, LogRange};
+
+/// Stored data that failed verification. It is never served, and the replica repairs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
+pub enum Damage {
+    /// The entry or frame that starts here. Repaired with a peer's copy.
+    #[error("the log is damaged at position {0}")]
+    LogEntry(LogPosition),
+    /// Repaired by deriving the run from the log again.
+    #[error("the {} run {range} is damaged", directory.as_str())]
+    Run { directory: Directory, range: LogRange },
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    /// Repeat the call with `ReadMode::Blocking`.
+    #[error("the operation would block")]
+    WouldBlock,
+    #[error("the disk is full")]
+    DiskFull,
+    #[error(transparent)]
+    Damaged(#[from] Damage),
+    #[error("{file} has format version {found}, but this release reads version {FORMAT_VERSION}")]
+    UnknownFormat { file: String, found: u32 },
+    #[error("{file} belongs to cluster {found}, but this replica is in cluster {expected}")]
+    WrongCluster { file: String, found: ClusterId, expected: ClusterId },
+    #[error("disk I/O failed: {0}")]
+    Io(io::Error),
+}
+
+impl StorageError {
+    /// Classifies a failed read: an unreadable sector or a truncated file is `damage`.
+    pub(crate) fn from_read(error: io::Error, damage: Damage) -> Self {
+        if error.kind() == io::ErrorKind::WouldBlock { Self::WouldBlock } else { damage.into() }
+    }
+}
+
+impl From<io::Error> for StorageError {
+    fn from(error: io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Self::DiskFull,
+            _ => Self::Io(error),
+        }
+    }
+}
+
+pub type StorageResult<T> = Result<T, StorageError>;

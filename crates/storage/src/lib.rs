@@ -1,0 +1,15 @@
+//! The disk interface, the operation log and the row table.
+
+mod disk;
+mod error;
+mod log;
+mod rows;
+mod run;
+mod volume;
+
+pub use disk::{Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk};
+pub use error::{Damage, StorageError, StorageResult};
+pub use log::{LogReader, LogSummary, LogWriter, SalvageFile, open_log, truncate_log};
+pub use rows::{Row, RowBatch, RowKey, RowRun, RowTable, RowTail};
+pub use run::{BlockHandle, Coverage, LogRange, Run, RunFile, RunSet, RunWriter, remove_run_file};
+pub use volume::Volume;

@@ -1,0 +1,79 @@
+//! Appends frames to the log under a group sync.
+
+use recallstore_model::{Entries, Incarnation};
+
+use super::segment::{SEGMENT_SUFFIX, Segment, format_file_name};
+use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
+
+/// Space is reserved in steps of this fraction of a segment, so most commits need no call.
+const RESERVATIONS_PER_SEGMENT: u64 = 32;
+
+pub struct LogWriter {
+    volume: Volume,
+    incarnation: Incarnation,
+    segment_bytes: u64,
+    reader: LogReader,
+    /// The segment that this process appends to, and the file length that is reserved in it.
+    active: Option<(Segment, u64)>,
+}
+
+impl LogWriter {
+    /// Continues the recovered log in a new segment, which the first append creates.
+    pub fn new(
+        volume: Volume,
+        log: LogReader,
+        incarnation: Incarnation,
+        segment_bytes: u64,
+    ) -> Self {
+        Self { volume, incarnation, segment_bytes, reader: log, active: None }
+    }
+
+    pub fn reader(&self) -> &LogReader {
+        &self.reader
+    }
+
+    /// Ensures that appending `byte_count` bytes cannot fail for lack of space. `DiskFull` leaves
+    /// the log usable; after any other error the replica must stop.
+    pub fn reserve_space(&mut self, byte_count: usize) -> StorageResult<()> {
+        let end = self.reader.end;
+        if self.active.as_ref().is_none_or(|(active, _)| end - active.start >= self.segment_bytes) {
+            let segment = self.create_segment()?;
+            let segments = self.reader.segments.iter().cloned().chain([segment.clone()]);
+            self.reader.segments = segments.collect();
+            self.active = Some((segment, 0));
+        }
+        let (segment, reserved_length) = self.active.as_mut().expect("set above");
+        let required_length = segment.to_file_offset(end + byte_count);
+        if required_length > *reserved_length {
+            let step_end = required_length + self.segment_bytes / RESERVATIONS_PER_SEGMENT;
+            let length = step_end.min(self.segment_bytes).max(required_length);
+            segment.file.reserve_space(length)?;
+            *reserved_length = length;
+        }
+        Ok(())
+    }
+
+    /// Appends and syncs frames whose space is reserved. After an error the replica must stop:
+    /// the kernel may have dropped the dirty pages, so a second sync would prove nothing.
+    pub fn append_frames<'a>(
+        &mut self,
+        groups: impl IntoIterator<Item = &'a Entries>,
+    ) -> StorageResult<()> {
+        let (segment, _) = self.active.as_ref().expect("reserve_space precedes append_frames");
+        let parts: Vec<&[u8]> = groups.into_iter().map(|frames| &**frames.as_bytes()).collect();
+        let offset = segment.to_file_offset(self.reader.end);
+        segment.file.write_all_at(&parts, offset).map_err(StorageError::Io)?;
+        segment.file.sync_data().map_err(StorageError::Io)?;
+        self.reader.end = self.reader.end + parts.iter().map(|part| part.len()).sum::<usize>();
+        Ok(())
+    }
+
+    fn create_segment(&self) -> StorageResult<Segment> {
+        let (start, writer) = (self.reader.end, self.incarnation);
+        let name = format_file_name(start, writer, SEGMENT_SUFFIX);
+        let file = self.volume.disk.create_file(Directory::Log, &name)?;
+        self.volume.write_header(&*file)?;
+        self.volume.disk.sync_directory(Directory::Log).map_err(StorageError::Io)?;
+        Ok(Segment { start, writer, file })
+    }
+}

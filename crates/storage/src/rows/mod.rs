@@ -1,0 +1,15 @@
+//! The row table: finds a memory's versions, or a request's attempts, in the log.
+//!
+//! Rows have a fixed size and are never overwritten, so applying an entry is one insert with no
+//! read. `journal/row-engine.md` compares this table with general engines.
+
+mod bloom;
+mod row;
+mod run;
+mod table;
+mod tail;
+
+pub use row::{Row, RowBatch, RowKey};
+pub use run::RowRun;
+pub use table::RowTable;
+pub use tail::RowTail;

@@ -1,0 +1,181 @@
+//! An immutable file of sorted rows, in pages, with its page directory and filter in memory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytemuck::{Pod, Zeroable};
+use itertools::Itertools;
+
+use super::bloom::BloomFilter;
+use super::{Row, RowKey};
+use crate::{BlockHandle, LogSummary, ReadMode, Run, RunFile, RunWriter, StorageResult};
+
+const PAGE_ROW_COUNT: usize = 4096 / size_of::<Row>();
+/// A scan doubles its read size up to this many pages.
+const MAX_SCAN_PAGE_COUNT: usize = 64;
+/// Twice the hour that is promised, because the age is measured with other replicas' clocks.
+const REQUEST_RETENTION: Duration = Duration::from_secs(2 * 3600);
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct Page {
+    last_key: RowKey,
+    block: BlockHandle,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Footer<'a> {
+    #[serde(serialize_with = "serialize_bytes")]
+    pages: &'a [u8],
+    #[serde(serialize_with = "serialize_bytes")]
+    filter: &'a [u8],
+    summary: std::borrow::Cow<'a, LogSummary>,
+}
+
+fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
+}
+
+pub struct RowRun {
+    file: RunFile,
+    pages: Vec<Page>,
+    filter: BloomFilter,
+    summary: LogSummary,
+}
+
+impl RowRun {
+    pub fn summary(&self) -> &LogSummary {
+        &self.summary
+    }
+
+    /// Yields all rows in order. It yields an error for damaged pages, and continues after them.
+    pub fn scan_rows(&self) -> impl Iterator<Item = StorageResult<Row>> + '_ {
+        self.scan_from(RowKey::zeroed(), ReadMode::Blocking)
+    }
+
+    /// Yields the rows of `key`, greatest version first.
+    pub(super) fn scan_key(
+        &self,
+        key: RowKey,
+        mode: ReadMode,
+    ) -> impl Iterator<Item = StorageResult<Row>> + '_ {
+        let scan = self.filter.may_contain(key.to_hash_bytes()).then(|| self.scan_from(key, mode));
+        scan.into_iter().flatten().take_while(move |row| !matches!(row, Ok(row) if row.key != key))
+    }
+
+    pub(super) fn scan_from(&self, start: RowKey, mode: ReadMode) -> RowScan<'_> {
+        let pages = &self.pages[self.pages.partition_point(|page| page.last_key < start)..];
+        RowScan { file: &self.file, pages, start, mode, rows: Vec::new(), index: 0, page_count: 1 }
+    }
+
+    /// Writes `rows`, which are sorted and number at most `max_row_count`.
+    pub(super) fn write_rows(
+        rows: impl Iterator<Item = StorageResult<Row>>,
+        max_row_count: usize,
+        summary: &LogSummary,
+        mut writer: RunWriter,
+    ) -> StorageResult<Self> {
+        let mut filter = BloomFilter::with_capacity(max_row_count);
+        let mut pages = Vec::with_capacity(max_row_count.div_ceil(PAGE_ROW_COUNT));
+        let mut page_rows = Vec::with_capacity(PAGE_ROW_COUNT);
+        let mut rows = rows.fuse();
+        loop {
+            for row in rows.by_ref().take(PAGE_ROW_COUNT) {
+                page_rows.push(row?);
+            }
+            let Some(last_key) = page_rows.last().map(|row| row.key) else { break };
+            let block = writer.append_block(&[bytemuck::cast_slice(&page_rows)])?;
+            pages.push(Page { last_key, block });
+            page_rows.drain(..).for_each(|row| filter.insert(row.key.to_hash_bytes()));
+        }
+        let footer = Footer {
+            pages: bytemuck::cast_slice(&pages),
+            filter: bytemuck::cast_slice(&filter.0),
+            summary: std::borrow::Cow::Borrowed(summary),
+        };
+        writer.finish_run(&postcard::to_stdvec(&footer).expect("a footer always serializes"))
+    }
+}
+
+impl Run for RowRun {
+    fn from_file(file: RunFile, footer: &[u8]) -> StorageResult<Self> {
+        let footer: Footer<'_> = postcard::from_bytes(footer).map_err(|_| file.to_damage())?;
+        Ok(Self {
+            file,
+            pages: bytemuck::pod_collect_to_vec(footer.pages),
+            filter: BloomFilter(bytemuck::pod_collect_to_vec(footer.filter)),
+            summary: footer.summary.into_owned(),
+        })
+    }
+
+    fn file(&self) -> &RunFile {
+        &self.file
+    }
+
+    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter) -> StorageResult<Self> {
+        let mut summary = LogSummary::default();
+        inputs.iter().for_each(|input| summary.append_summary(&input.summary));
+        let expiry = summary.max_timestamp().0.saturating_sub(REQUEST_RETENTION.as_nanos() as u64);
+        // Errors sort first, so the merge stops at once.
+        let rows = (inputs.iter().map(|input| input.scan_rows()))
+            .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
+            .filter_ok(|row| !row.is_request() || row.version.revision.0 >= expiry);
+        let page_count: usize = inputs.iter().map(|input| input.pages.len()).sum();
+        Self::write_rows(rows, page_count * PAGE_ROW_COUNT, &summary, writer)
+    }
+
+    fn get_block(&self, index: usize) -> Option<BlockHandle> {
+        self.pages.get(index).map(|page| page.block)
+    }
+}
+
+pub(super) struct RowScan<'a> {
+    file: &'a RunFile,
+    /// The pages that are not read yet.
+    pages: &'a [Page],
+    start: RowKey,
+    mode: ReadMode,
+    rows: Vec<Row>,
+    index: usize,
+    /// Size of the next read. A lookup needs one page, and a merge needs large reads.
+    page_count: usize,
+}
+
+impl RowScan<'_> {
+    fn read_pages(&mut self) -> StorageResult<()> {
+        let pages = &self.pages[..self.page_count.min(self.pages.len())];
+        let byte_count: usize = pages.iter().map(|page| page.block.byte_count as usize).sum();
+        self.rows.resize(byte_count / size_of::<Row>(), Row::zeroed());
+        let blocks = pages.iter().map(|page| page.block);
+        let buffer = bytemuck::cast_slice_mut(&mut self.rows);
+        let result = self.file.read_adjacent_blocks(blocks, buffer, self.mode);
+        if result.is_err() {
+            self.rows.clear();
+            if pages.len() > 1 {
+                // Isolates the damaged page, so that its neighbours stay readable.
+                self.page_count = 1;
+                return self.read_pages();
+            }
+        }
+        self.pages = &self.pages[pages.len()..];
+        self.page_count = MAX_SCAN_PAGE_COUNT.min(2 * self.page_count);
+        self.index = self.rows.partition_point(|row| row.key < self.start);
+        result
+    }
+}
+
+impl Iterator for RowScan<'_> {
+    type Item = StorageResult<Row>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.index == self.rows.len() {
+            self.pages.first()?;
+            if let Err(error) = self.read_pages() {
+                return Some(Err(error));
+            }
+        }
+        self.index += 1;
+        Some(Ok(self.rows[self.index - 1]))
+    }
+}

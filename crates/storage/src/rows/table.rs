@@ -1,0 +1,92 @@
+//! Lookups across the runs and tails of one snapshot.
+
+use std::sync::Arc;
+
+use recallstore_model::{Incarnation, LogLocation, LogPosition, Sequence};
+
+use super::{Row, RowKey, RowRun, RowTail};
+use crate::{LogRange, ReadMode, Run, StorageResult};
+
+/// The rows of all entries before `end`. The runs and then the tails cover the log in order.
+#[derive(Clone, Copy)]
+pub struct RowTable<'a> {
+    pub runs: &'a [Arc<RowRun>],
+    /// Never empty.
+    pub tails: &'a [Arc<RowTail>],
+    pub end: LogPosition,
+}
+
+impl<'a> RowTable<'a> {
+    /// Returns the row of `key` with the greatest version.
+    pub fn find_winner(self, key: RowKey, mode: ReadMode) -> StorageResult<Option<Row>> {
+        let in_runs = self.runs.iter().filter_map(|run| run.scan_key(key, mode).next());
+        let in_tails = self.tails.iter().filter_map(|tail| tail.find_winner(key, self.end));
+        itertools::process_results(in_runs, |in_runs| in_runs.chain(in_tails).min())
+    }
+
+    /// Returns up to `limit` recent rows of `key`, greatest version first.
+    pub fn list_rows(self, key: RowKey, limit: usize, mode: ReadMode) -> StorageResult<Vec<Row>> {
+        let in_runs = self.runs.iter().flat_map(|run| run.scan_key(key, mode).take(limit));
+        let mut rows = in_runs.collect::<StorageResult<Vec<_>>>()?;
+        rows.extend(self.tails.iter().flat_map(|tail| tail.list_rows(key, self.end, limit)));
+        rows.sort_unstable();
+        rows.truncate(limit);
+        Ok(rows)
+    }
+
+    /// Whether `key` may have a row at or after `position`. It reads no file.
+    pub fn may_have_changed(self, key: RowKey, position: LogPosition) -> bool {
+        position < self.end
+            && (position < self.tails[0].start()
+                || self.tails.iter().any(|tail| tail.has_row_since(key, position)))
+    }
+
+    /// Locates, in log order, the greatest version within the flushed `range` of each of the
+    /// assistant's memories and of its erase.
+    pub fn locate_entries(
+        self,
+        assistant: &str,
+        range: LogRange,
+    ) -> StorageResult<Vec<LogLocation>> {
+        let start = RowKey::new(assistant, [0; 16]);
+        let mut locations = Vec::new();
+        for run in self.iter_overlapping_runs(range) {
+            let mut previous_key = None;
+            for row in run.scan_from(start, ReadMode::Blocking) {
+                let row = row?;
+                if row.key.assistant_hash != start.assistant_hash {
+                    break;
+                }
+                let is_candidate = !row.is_request() && range.contains(row.position);
+                if is_candidate && previous_key.replace(row.key) != Some(row.key) {
+                    locations.push(row.location());
+                }
+            }
+        }
+        locations.sort_unstable();
+        Ok(locations)
+    }
+
+    /// Yields the rows of the entries that start in `range`, in no order. It reads whole runs.
+    pub fn scan_entry_rows(self, range: LogRange) -> impl Iterator<Item = StorageResult<Row>> + 'a {
+        let is_selected = move |row: &Row| !row.is_request() && range.contains(row.position);
+        let in_tails = self.tails.iter().flat_map(move |tail| tail.collect_rows(is_selected));
+        (self.iter_overlapping_runs(range).flat_map(|run| run.scan_rows()))
+            .filter(move |row| row.as_ref().map_or(true, is_selected))
+            .chain(in_tails.map(Ok))
+    }
+
+    /// Returns a short range of frames that holds the entry, if the snapshot has the entry.
+    pub fn locate_sequence(self, incarnation: Incarnation, sequence: Sequence) -> Option<LogRange> {
+        let in_runs =
+            self.runs.iter().map(|run| run.summary().locate_sequence(incarnation, sequence));
+        let in_tails =
+            self.tails.iter().map(|tail| tail.summary().locate_sequence(incarnation, sequence));
+        let range = in_runs.chain(in_tails).flatten().next()?;
+        (range.start < self.end).then(|| LogRange { end: range.end.min(self.end), ..range })
+    }
+
+    fn iter_overlapping_runs(self, range: LogRange) -> impl Iterator<Item = &'a Arc<RowRun>> {
+        self.runs.iter().filter(move |run| run.file().range().overlaps(range))
+    }
+}

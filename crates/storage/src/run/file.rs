@@ -1,0 +1,117 @@
+//! Reads a run file: a file header, checksummed blocks, a footer and a trailer.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+
+use super::{Coverage, LogRange};
+use crate::{Damage, Directory, File, ReadMode, StorageError, StorageResult};
+
+/// Address and checksum of a block. It is stored apart from the block, so that a lost or
+/// misdirected write is detected too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct BlockHandle {
+    pub offset: u64,
+    pub byte_count: u32,
+    pub checksum: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Trailer {
+    pub coverage: Coverage,
+    pub footer: BlockHandle,
+    checksum: u64,
+}
+
+impl Trailer {
+    pub fn new(coverage: Coverage, footer: BlockHandle) -> Self {
+        let trailer = Self { coverage, footer, checksum: 0 };
+        Self { checksum: crc32fast::hash(bytemuck::bytes_of(&trailer)).into(), ..trailer }
+    }
+}
+
+pub struct RunFile {
+    pub(super) file: Arc<dyn File>,
+    pub(super) directory: Directory,
+    pub(super) coverage: Coverage,
+    pub(super) byte_count: u64,
+}
+
+impl RunFile {
+    pub fn range(&self) -> LogRange {
+        self.coverage.range
+    }
+
+    pub fn byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    /// The error for content of this file that fails verification.
+    pub fn to_damage(&self) -> Damage {
+        Damage::Run { directory: self.directory, range: self.range() }
+    }
+
+    /// Reads and verifies a block. `buffer` must have the length `block.byte_count`.
+    pub fn read_block_into(
+        &self,
+        block: BlockHandle,
+        buffer: &mut [u8],
+        mode: ReadMode,
+    ) -> StorageResult<()> {
+        self.read_adjacent_blocks([block], buffer, mode)
+    }
+
+    /// Reads and verifies `blocks`, which are adjacent and together as long as `buffer`, in one call.
+    pub fn read_adjacent_blocks(
+        &self,
+        blocks: impl IntoIterator<Item = BlockHandle>,
+        buffer: &mut [u8],
+        mode: ReadMode,
+    ) -> StorageResult<()> {
+        let mut blocks = blocks.into_iter().peekable();
+        let Some(&BlockHandle { offset, .. }) = blocks.peek() else { return Ok(()) };
+        self.read_unverified(buffer, offset, mode)?;
+        let is_intact = blocks.all(|block| {
+            let bytes = &buffer[(block.offset - offset) as usize..][..block.byte_count as usize];
+            crc32fast::hash(bytes) == block.checksum
+        });
+        if is_intact { Ok(()) } else { Err(self.to_damage().into()) }
+    }
+
+    pub fn read_block(&self, block: BlockHandle, mode: ReadMode) -> StorageResult<Vec<u8>> {
+        let mut buffer = vec![0; block.byte_count as usize];
+        self.read_block_into(block, &mut buffer, mode)?;
+        Ok(buffer)
+    }
+
+    /// Verifies adjacent `blocks` on the device, not in the page cache, and returns their size.
+    pub fn verify_stored_blocks(&self, blocks: &[BlockHandle]) -> StorageResult<u64> {
+        let byte_count: u64 = blocks.iter().map(|block| u64::from(block.byte_count)).sum();
+        self.file.evict_range(blocks[0].offset, byte_count);
+        let buffer = &mut vec![0; byte_count as usize];
+        self.read_adjacent_blocks(blocks.iter().copied(), buffer, ReadMode::Blocking)?;
+        Ok(byte_count)
+    }
+
+    pub fn prefetch_block(&self, block: BlockHandle) {
+        self.file.prefetch_range(block.offset, block.byte_count.into());
+    }
+
+    /// Reads the footer, after checking that the trailer is intact and has the expected coverage.
+    pub fn read_footer(&self) -> StorageResult<Vec<u8>> {
+        let mut trailer = Trailer::zeroed();
+        let offset = self.byte_count.saturating_sub(size_of::<Trailer>() as u64);
+        self.read_unverified(bytemuck::bytes_of_mut(&mut trailer), offset, ReadMode::Blocking)?;
+        if trailer != Trailer::new(self.coverage, trailer.footer) {
+            return Err(self.to_damage().into());
+        }
+        self.read_block(trailer.footer, ReadMode::Blocking)
+    }
+
+    fn read_unverified(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> StorageResult<()> {
+        let result = self.file.read_exact_at(buffer, offset, mode);
+        result.map_err(|error| StorageError::from_read(error, self.to_damage()))
+    }
+}

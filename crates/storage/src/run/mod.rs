@@ -1,0 +1,80 @@
+//! Runs: the immutable files of the row table and of the index.
+//!
+//! A run is derived from one range of the log and is named after it. The set of names is the
+//! manifest, so a run and its checkpoint become durable in one rename.
+
+mod file;
+mod set;
+mod writer;
+
+use std::fmt;
+
+use bytemuck::{Pod, Zeroable};
+use recallstore_model::{Incarnation, LogPosition};
+
+pub use file::{BlockHandle, RunFile};
+pub use set::{RunSet, remove_run_file};
+pub use writer::RunWriter;
+
+use crate::StorageResult;
+
+/// The half-open range `start..end` of the log. Both ends are frame boundaries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
+#[repr(C)]
+pub struct LogRange {
+    pub start: LogPosition,
+    pub end: LogPosition,
+}
+
+impl LogRange {
+    pub fn contains(self, position: LogPosition) -> bool {
+        (self.start..self.end).contains(&position)
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+
+    pub fn byte_count(self) -> u64 {
+        self.end - self.start
+    }
+
+    fn to_file_name(self) -> String {
+        format!("{self}.run")
+    }
+
+    fn from_file_name(name: &str) -> Option<Self> {
+        let (start, end) = crate::volume::parse_file_name(name, ".run")?;
+        (start < end).then_some(Self { start: LogPosition(start), end: LogPosition(end) })
+    }
+}
+
+impl fmt::Display for LogRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.start, self.end)
+    }
+}
+
+/// The log content that a run reflects.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Coverage {
+    pub range: LogRange,
+    /// The process that appended the last byte of `range`. A process appends to one log and
+    /// never truncates it, so this identifies the whole log prefix, as a hash of it would.
+    pub log_writer: Incarnation,
+}
+
+/// What the maintenance jobs need from a run of either kind.
+pub trait Run: Sized + Send + Sync {
+    /// Builds the in-memory part from the verified `footer` that `finish_run` was given.
+    fn from_file(file: RunFile, footer: &[u8]) -> StorageResult<Self>;
+
+    fn file(&self) -> &RunFile;
+
+    /// Writes the union of `inputs`, which cover adjacent ranges in log order, in bounded memory.
+    fn merge_runs(inputs: &[std::sync::Arc<Self>], writer: RunWriter) -> StorageResult<Self>;
+
+    /// Returns the block at `index` in file order, or `None` past the last. The scrub uses it.
+    fn get_block(&self, index: usize) -> Option<BlockHandle>;
+}

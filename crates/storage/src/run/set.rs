@@ -1,0 +1,131 @@
+//! The runs of one directory: which files count after a crash, and which to merge next.
+
+use std::cmp::Reverse;
+use std::io;
+use std::sync::Arc;
+
+use super::{LogRange, Run, RunFile};
+use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
+
+const MIN_MERGE_INPUTS: usize = 4;
+const MAX_MERGE_INPUTS: usize = 16;
+/// Above this run count, runs are merged even if their sizes differ.
+const FORCED_MERGE_RUN_COUNT: usize = 24;
+
+/// An immutable list of runs with disjoint ranges, in log order.
+pub struct RunSet<R>(Arc<[Arc<R>]>);
+
+impl<R> Clone for RunSet<R> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<R> std::ops::Deref for RunSet<R> {
+    type Target = [Arc<R>];
+
+    fn deref(&self) -> &[Arc<R>] {
+        &self.0
+    }
+}
+
+impl<R> Default for RunSet<R> {
+    fn default() -> Self {
+        Self(Arc::default())
+    }
+}
+
+impl<R: Run> RunSet<R> {
+    /// Opens the widest runs that are intact and reflect `log`. It removes the other files:
+    /// unfinished runs, inputs of finished merges, and runs that are damaged or ahead of the log.
+    pub fn open(volume: &Volume, directory: Directory, log: &LogReader) -> StorageResult<Self> {
+        let mut names = volume.disk.list_files(directory)?;
+        names.sort_by_key(|name| {
+            LogRange::from_file_name(name).map(|range| (range.start, Reverse(range.end)))
+        });
+        let mut runs: Vec<Arc<R>> = Vec::new();
+        for name in &names {
+            if let Some(range) = LogRange::from_file_name(name) {
+                let is_covered = runs.last().is_some_and(|run| run.file().range().overlaps(range));
+                if !is_covered && let Some(run) = open_run(volume, directory, range, log)? {
+                    runs.push(Arc::new(run));
+                    continue;
+                }
+            } else if !name.ends_with(".tmp") {
+                continue;
+            }
+            tracing::info!(directory = directory.as_str(), name, "removing an unusable run");
+            volume.disk.remove_file(directory, name)?;
+        }
+        Ok(Self(runs.into()))
+    }
+
+    /// Returns a set in which `replacement` takes the position of all runs that overlap `range`.
+    pub fn replace_range(&self, range: LogRange, replacement: Option<Arc<R>>) -> Self {
+        let retained = self.iter().filter(|run| !run.file().range().overlaps(range)).cloned();
+        let mut runs: Vec<_> = retained.chain(replacement).collect();
+        runs.sort_by_key(|run| run.file().range());
+        Self(runs.into())
+    }
+
+    pub fn has_run(&self, range: LogRange) -> bool {
+        self.iter().any(|run| run.file().range() == range)
+    }
+
+    /// Lists the parts of `range` that no run covers. All runs must lie within `range`.
+    pub fn list_gaps(&self, range: LogRange) -> Vec<LogRange> {
+        let ranges = self.iter().map(|run| run.file().range());
+        let starts = [range.start].into_iter().chain(ranges.clone().map(|range| range.end));
+        let ends = ranges.map(|range| range.start).chain([range.end]);
+        let gaps = starts.zip(ends).map(|(start, end)| LogRange { start, end });
+        gaps.filter(|gap| gap.start < gap.end).collect()
+    }
+
+    /// Chooses the adjacent runs that are cheapest to merge per run removed. The output must be
+    /// 2.5 times the largest input, which bounds the rewrites of a byte by a logarithm.
+    pub fn plan_merge(&self, busy_ranges: &[LogRange]) -> Option<(LogRange, &[Arc<R>])> {
+        let is_forced = self.len() > FORCED_MERGE_RUN_COUNT;
+        let windows = (MIN_MERGE_INPUTS..=MAX_MERGE_INPUTS).flat_map(|count| self.windows(count));
+        let candidates = windows.filter_map(|inputs| {
+            let files = inputs.iter().map(|run| run.file());
+            let start = inputs.first()?.file().range().start;
+            let range = LogRange { start, end: inputs.last()?.file().range().end };
+            let covered_bytes: u64 = files.clone().map(|file| file.range().byte_count()).sum();
+            let total_bytes: u64 = files.clone().map(RunFile::byte_count).sum();
+            let largest_bytes = files.map(RunFile::byte_count).max()?;
+            let is_eligible = covered_bytes == range.byte_count()
+                && !busy_ranges.iter().any(|busy| busy.overlaps(range))
+                && (is_forced && busy_ranges.is_empty() || 2 * total_bytes >= 5 * largest_bytes);
+            is_eligible.then_some((total_bytes / (inputs.len() as u64 - 1), range, inputs))
+        });
+        candidates.min_by_key(|(cost, ..)| *cost).map(|(_, range, inputs)| (range, inputs))
+    }
+}
+
+fn open_run<R: Run>(
+    volume: &Volume,
+    directory: Directory,
+    range: LogRange,
+    log: &LogReader,
+) -> StorageResult<Option<R>> {
+    let name = range.to_file_name();
+    let file = volume.disk.open_file(directory, &name)?;
+    if !volume.check_header(&*file, directory, &name)? || range.end > log.end() {
+        return Ok(None);
+    }
+    let (coverage, byte_count) = (log.get_coverage(range), file.get_length()?);
+    let file = RunFile { file, directory, coverage, byte_count };
+    match file.read_footer().and_then(|footer| R::from_file(file, &footer)) {
+        Err(StorageError::Damaged(_)) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+/// Removes the file of a run that was replaced. After a failure the next start removes it.
+pub fn remove_run_file(volume: &Volume, directory: Directory, range: LogRange) {
+    if let Err(error) = volume.disk.remove_file(directory, &range.to_file_name())
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(directory = directory.as_str(), %range, %error, "cannot remove a run");
+    }
+}

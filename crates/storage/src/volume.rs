@@ -1,0 +1,70 @@
+//! A replica's disk, and the header that ties each file to a format version and a cluster.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use recallstore_model::{ClusterId, FORMAT_VERSION};
+
+use crate::{Directory, Disk, File, ReadMode, StorageError, StorageResult};
+
+pub(crate) const FILE_HEADER_BYTES: u64 = size_of::<FileHeader>() as u64;
+
+/// The first bytes of every file. This layout is the same in all format versions.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct FileHeader {
+    magic: [u8; 8],
+    cluster_id: ClusterId,
+    format_version: u32,
+    checksum: u32,
+}
+
+impl FileHeader {
+    fn new(cluster_id: ClusterId, format_version: u32) -> Self {
+        let header = Self { magic: *b"RECALLST", cluster_id, format_version, checksum: 0 };
+        Self { checksum: crc32fast::hash(bytemuck::bytes_of(&header)), ..header }
+    }
+}
+
+#[derive(Clone)]
+pub struct Volume {
+    pub disk: Arc<dyn Disk>,
+    pub cluster_id: ClusterId,
+}
+
+impl Volume {
+    pub(crate) fn write_header(&self, file: &dyn File) -> StorageResult<()> {
+        let header = FileHeader::new(self.cluster_id, FORMAT_VERSION);
+        Ok(file.write_all_at(&[bytemuck::bytes_of(&header)], 0)?)
+    }
+
+    /// Returns whether the header is intact. An intact header of another cluster or format
+    /// version is an error, so that such a file is never mistaken for damage and overwritten.
+    pub(crate) fn check_header(
+        &self,
+        file: &dyn File,
+        directory: Directory,
+        name: &str,
+    ) -> StorageResult<bool> {
+        let mut header = FileHeader::zeroed();
+        let read = file.read_exact_at(bytemuck::bytes_of_mut(&mut header), 0, ReadMode::Blocking);
+        if read.is_err() || header != FileHeader::new(header.cluster_id, header.format_version) {
+            return Ok(false);
+        }
+        let file = format!("{}/{name}", directory.as_str());
+        if header.format_version != FORMAT_VERSION {
+            return Err(StorageError::UnknownFormat { file, found: header.format_version });
+        }
+        if header.cluster_id != self.cluster_id {
+            let (found, expected) = (header.cluster_id, self.cluster_id);
+            return Err(StorageError::WrongCluster { file, found, expected });
+        }
+        Ok(true)
+    }
+}
+
+/// Parses `HEX-HEX` followed by `suffix`, the form of all file names.
+pub(crate) fn parse_file_name(name: &str, suffix: &str) -> Option<(u64, u64)> {
+    let (first, second) = name.strip_suffix(suffix)?.split_once('-')?;
+    u64::from_str_radix(first, 16).ok().zip(u64::from_str_radix(second, 16).ok())
+}
