@@ -53,7 +53,9 @@ fn generate_object(rng: &mut Rng, depth: usize) -> String {
 fn generate_value(rng: &mut Rng, depth: usize) -> String {
     match rng.usize(..10) {
         0 => "null".to_owned(),
-        1 | 2 if depth > 0 => format!("[{}]", join_items(rng, 3, |rng| generate_value(rng, depth - 1))),
+        1 | 2 if depth > 0 => {
+            format!("[{}]", join_items(rng, 3, |rng| generate_value(rng, depth - 1)))
+        }
         3 | 4 if depth > 0 => generate_object(rng, depth - 1),
         _ => generate_scalar(rng),
     }
@@ -68,7 +70,9 @@ fn generate_test(rng: &mut Rng) -> String {
         "$in" | "$nin" => format!("[{}]", join_items(rng, 8, |rng| generate_value(rng, 1))),
         "$exists" => rng.bool().to_string(),
         "$icontains" => generate_string(rng),
-        "$gt" if rng.bool() => format!("{},\"$lte\":{}", generate_scalar(rng), generate_scalar(rng)),
+        "$gt" if rng.bool() => {
+            format!("{},\"$lte\":{}", generate_scalar(rng), generate_scalar(rng))
+        }
         _ => generate_scalar(rng),
     };
     format!("{{\"{operator}\":{operand}}}")
@@ -143,8 +147,10 @@ fn malformed_metadata_and_filters_do_not_panic() {
     let mut texts: Vec<_> = (0..300).map(|_| corrupt_text(generate_object(rng, 3), rng)).collect();
     texts.push(format!("{{\"a\":{}{}}}", "[".repeat(5000), "]".repeat(5000)));
     texts.push(r#"{"a":NaN,"b":"\ud800","c":1e999}"#.to_owned());
-    let entries: Vec<_> =
-        texts.iter().map(|metadata| build_entry(Content { metadata, ..Content::default() })).collect();
+    let entries: Vec<_> = texts
+        .iter()
+        .map(|metadata| build_entry(Content { metadata, ..Content::default() }))
+        .collect();
     for _ in 0..400 {
         let json = generate_filter(rng, 2);
         evaluate_filter(&Filter::parse(&json).unwrap(), &entries);

@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Column, DateField, Filter, RowGroup};
 use recallstore_model::{
-    ClusterId, Content, DateTime, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
-    Sequence, Stamp, Timestamp,
+    ClusterId, Content, DateTime, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin,
+    OwnedEntry, Sequence, Stamp, Timestamp,
 };
 
 fn build_entry(content: Content<'_>) -> OwnedEntry {
@@ -19,7 +19,11 @@ fn build_entry(content: Content<'_>) -> OwnedEntry {
     let mut builder = FrameBuilder::new(origin, None);
     let operation = OperationKind::Put;
     builder.push_entry(EntryDraft { operation, assistant: "a", id: "m", content, ancestor: None });
-    let frame = builder.finish_frame(Stamp { cluster_id: ClusterId(1), first_sequence: Sequence(1), timestamp: Timestamp(1) });
+    let frame = builder.finish_frame(Stamp {
+        cluster_id: ClusterId(1),
+        first_sequence: Sequence(1),
+        timestamp: Timestamp(1),
+    });
     frame.iter().next().unwrap().to_owned_entry()
 }
 

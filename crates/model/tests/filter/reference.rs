@@ -60,7 +60,9 @@ fn are_equal(left: &Value, right: &Value) -> bool {
         }
         (Value::Object(left), Value::Object(right)) => {
             left.len() == right.len()
-                && left.keys().all(|key| right.contains_key(key) && are_equal(&left[key], &right[key]))
+                && left
+                    .keys()
+                    .all(|key| right.contains_key(key) && are_equal(&left[key], &right[key]))
         }
         _ => compare_scalars(left, right) == Some(Ordering::Equal),
     }

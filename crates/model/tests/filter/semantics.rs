@@ -11,7 +11,8 @@ const METADATA: &str = r#"{"kind": "fact", "count": 2, "big": 9007199254740993, 
 
 fn is_match(json: &str) -> bool {
     let created_at = DateTime::parse("2024-06-01T00:00:00Z");
-    let content = Content { text: "Likes tea", metadata: METADATA, created_at, ..Content::default() };
+    let content =
+        Content { text: "Likes tea", metadata: METADATA, created_at, ..Content::default() };
     evaluate_filter(&Filter::parse(json).unwrap(), &[build_entry(content)]).contains(0)
 }
 
@@ -60,6 +61,8 @@ fn other_filters_do_not_match() {
 #[test]
 fn a_filter_without_conditions_is_empty() {
     let is_empty = |json| Filter::parse(json).unwrap().is_empty();
-    assert!(is_empty("{}") && is_empty(r#"{"$and": [{}]}"#) && is_empty(r#"{"$not": {"$or": []}}"#));
+    assert!(
+        is_empty("{}") && is_empty(r#"{"$and": [{}]}"#) && is_empty(r#"{"$not": {"$or": []}}"#)
+    );
     assert!(!is_empty(r#"{"a": {}}"#));
 }

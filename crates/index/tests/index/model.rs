@@ -1,0 +1,128 @@
+//! The brute-force model, and checks of the index against it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use itertools::Itertools;
+use recallstore_index::{AssistantView, ListOrder, Listing, Search, SearchHit, SearchResults};
+use recallstore_model::filter::Filter;
+use recallstore_model::{EmbeddingKind, Entry, LogLocation, OperationKind, OwnedEntry, is_erased};
+use recallstore_storage::ReadMode;
+use recallstore_vector::Query;
+
+use crate::store::{Store, retry_as_blocking};
+
+/// Compares answers from `views` with answers computed from the log of `store`.
+pub struct Checker<'a> {
+    store: &'a Store,
+    views: Vec<Arc<AssistantView>>,
+    /// In (assistant, id) order.
+    live_entries: Vec<Entry<'a>>,
+    pub filter: Option<Filter>,
+    pub mode: ReadMode,
+}
+
+impl<'a> Checker<'a> {
+    /// Also checks that each view has exactly the live memories of its assistant.
+    pub fn new(store: &'a Store, views: Vec<(&str, Arc<AssistantView>)>) -> Self {
+        let mut live_entries = Vec::new();
+        for (assistant, view) in views.iter().sorted_by_key(|(assistant, _)| *assistant) {
+            let live = find_live_entries(store, assistant);
+            let expected = live.iter().map(|(location, _)| *location).sorted().collect_vec();
+            assert_eq!(view.iter_live().sorted().collect_vec(), expected);
+            assert_eq!(view.live_count(), expected.len());
+            for (location, entry) in store.log.iter().step_by(store.log.len() / 50 + 1) {
+                let is_live = expected.binary_search(location).is_ok();
+                assert_eq!(view.matches_entry(entry.as_entry(), *location), is_live, "{entry:?}");
+            }
+            live_entries.extend(live.into_iter().map(|(_, entry)| entry));
+        }
+        let views = views.into_iter().map(|(_, view)| view).collect();
+        Self { store, views, live_entries, filter: None, mode: ReadMode::NonBlocking }
+    }
+
+    fn iter_matches(&self) -> impl Iterator<Item = Entry<'a>> {
+        let is_match =
+            |entry: &Entry<'_>| self.filter.iter().all(|filter| filter.matches_entry(*entry));
+        self.live_entries.iter().copied().filter(is_match)
+    }
+
+    /// Returns the number of log reads.
+    pub fn check_search(
+        &self,
+        embedding: &[f32],
+        kind: EmbeddingKind,
+        k: usize,
+        min_score: Option<f64>,
+    ) -> usize {
+        let query = Query::new(embedding);
+        let score_entry = |entry: Entry<'_>| SearchHit {
+            entry: entry.to_owned_entry(),
+            score: query.compute_score(entry.embedding_bytes()),
+        };
+        let hits = self
+            .iter_matches()
+            .filter(|entry| entry.embedding_kind() == kind)
+            .map(score_entry)
+            .filter(|hit| Some(hit.score) >= min_score)
+            .sorted_by(|left, right| right.score.total_cmp(&left.score))
+            .take(k)
+            .collect();
+        let kinds = self.live_entries.iter().map(|entry| entry.embedding_kind());
+        let comparable_count = kinds.clone().filter(|other| *other == kind).count();
+        let skipped_count =
+            kinds.filter(|other| ![kind, EmbeddingKind::None].contains(other)).count();
+
+        self.store.read_count.set(0);
+        let actual = retry_as_blocking(self.mode, |mode| {
+            let filter = self.filter.as_ref();
+            let mut search = Search::new(&query, kind, k, filter, min_score, self.store, mode);
+            self.views.iter().try_for_each(|view| search.scan_view(view))?;
+            Ok(search.finish())
+        });
+        assert_eq!(actual, SearchResults { hits, skipped_count, comparable_count });
+        self.store.read_count.get()
+    }
+
+    /// Checks every page, and returns the number of log reads.
+    pub fn check_listing(&self, order: ListOrder, limit: usize) -> usize {
+        let mut expected = self.iter_matches().collect_vec();
+        if order == ListOrder::Newest {
+            expected.sort_by_key(|entry| Reverse(entry.updated_at()));
+        }
+        self.store.read_count.set(0);
+        let mut cursor = None;
+        for start in (0..expected.len().max(1)).step_by(limit) {
+            let page = retry_as_blocking(self.mode, |mode| {
+                let (cursor, filter) = (cursor.as_ref(), self.filter.as_ref());
+                let mut listing = Listing::new(order, cursor, limit, filter, self.store, mode);
+                self.views.iter().try_for_each(|view| listing.scan_view(view))?;
+                listing.finish()
+            });
+            let end = expected.len().min(start + limit);
+            assert_eq!(
+                page.entries.iter().map(OwnedEntry::as_entry).collect_vec(),
+                expected[start..end]
+            );
+            assert_eq!(page.next_cursor.is_some(), end < expected.len());
+            cursor = page.next_cursor;
+        }
+        self.store.read_count.get()
+    }
+}
+
+/// Returns the live memories of `assistant` in id order.
+fn find_live_entries<'a>(store: &'a Store, assistant: &str) -> Vec<(LogLocation, Entry<'a>)> {
+    let entries = store.log.iter().map(|(location, entry)| (*location, entry.as_entry()));
+    let (erases, mut writes): (Vec<_>, Vec<_>) = entries
+        .filter(|(_, entry)| entry.assistant() == assistant)
+        .partition(|(_, entry)| entry.operation() == OperationKind::Erase);
+    let erase = erases.iter().map(|(_, entry)| entry.timestamp()).max().unwrap_or_default();
+    writes.sort_by_cached_key(|(_, entry)| entry.version());
+    let winners: BTreeMap<_, _> = writes.into_iter().map(|write| (write.1.id(), write)).collect();
+    let is_live = |entry: Entry<'_>| {
+        entry.operation() != OperationKind::Delete && !is_erased(entry.creation(), erase)
+    };
+    winners.into_values().filter(|(_, entry)| is_live(*entry)).collect()
+}

@@ -1,0 +1,214 @@
+//! Random histories, with random maintenance, compared with the model.
+
+use fastrand::Rng;
+use itertools::Itertools;
+use recallstore_index::{ListOrder, ViewCache};
+use recallstore_model::filter::Filter;
+use recallstore_model::{
+    Ancestor, Content, EmbeddingKind, Entries, EntryDraft, OperationKind, Timestamp,
+};
+use recallstore_storage::{MemoryDisk, ReadMode, Run};
+
+use crate::model::Checker;
+use crate::store::{Store, build_frame, retry_as_blocking};
+
+const DIMENSION: usize = 12;
+const ASSISTANTS: [&str; 4] = ["b", "a", "ab", "c"];
+const MODES: [ReadMode; 2] = [ReadMode::Blocking, ReadMode::NonBlocking];
+const FILTERS: [&str; 7] = [
+    r#"{"group": 1}"#,
+    r#"{"group": {"$ne": 1}}"#,
+    r#"{"rank": {"$gte": 100, "$lt": 600}, "tags": {"$contains": 2}}"#,
+    r#"{"$or": [{"padding": {"$exists": true}}, {"rank": {"$in": [1, 2, 3]}}]}"#,
+    r#"{"$not": {"$text": {"$contains": "1"}, "group": {"$lt": 3}}}"#,
+    r#"{"$text": "text 2"}"#,
+    r#"{"$updated_at": {"$gt": "1970-01-01T00:00:00.00001Z"}}"#,
+];
+
+struct Generator {
+    rng: Rng,
+    id_count: usize,
+    sequence: u64,
+}
+
+impl Generator {
+    fn new(seed: u64, id_count: usize) -> Self {
+        println!("seed {seed}");
+        Self { rng: Rng::with_seed(seed), id_count, sequence: 0 }
+    }
+
+    /// Draws from three clusters. Zero noise gives duplicates, and the scale gives other ties.
+    fn generate_embedding(&mut self) -> Vec<f32> {
+        let rng = &mut self.rng;
+        let mut center = Rng::with_seed(rng.u64(..3));
+        let noise = rng.choice([0.0, 1e-5, 0.05, 1.0]).unwrap();
+        let scale = rng.choice([1.0, 4.0]).unwrap();
+        (0..DIMENSION).map(|_| scale * (center.f32() - 0.5 + noise * (rng.f32() - 0.5))).collect()
+    }
+
+    fn generate_fields(&mut self) -> ([String; 3], Vec<f32>) {
+        let rng = &mut self.rng;
+        let padding = format!(r#""padding":"{}","#, "x".repeat(600));
+        let padding = if rng.u8(..10) == 0 { &padding } else { "" };
+        let [group, rank, tag] = [4, 1000, 3].map(|count| rng.usize(..count));
+        let metadata = format!(r#"{{{padding}"group":{group},"rank":{rank},"tags":[{tag},0]}}"#);
+        let metadata = if rng.u8(..10) == 0 { String::new() } else { metadata };
+        let (id, text) = (rng.usize(..self.id_count).to_string(), format!("text {}", rng.u8(..3)));
+        ([id, text, metadata], self.generate_embedding())
+    }
+
+    /// Timestamps ascend only roughly, as they do when entries arrive from several origins.
+    fn generate_frame(&mut self, assistants: &[&str], entry_count: usize) -> Entries {
+        use OperationKind::{Add, Delete, Erase, Put, Update};
+        let fields = (0..entry_count).map(|_| self.generate_fields()).collect_vec();
+        let rng = &mut self.rng;
+        let timestamp = 200 * (self.sequence + rng.u64(1..20 * entry_count as u64));
+        let drafts = fields.iter().map(|([id, text, metadata], embedding)| {
+            let is_erase = rng.usize(..4 * self.id_count) == 0;
+            let operation =
+                if is_erase { Erase } else { rng.choice([Add, Put, Put, Update, Delete]).unwrap() };
+            let embedding_kind = EmbeddingKind::from_byte(rng.u8(..6).min(2)).unwrap();
+            let embedding =
+                if embedding_kind == EmbeddingKind::None { &[] } else { &embedding[..] };
+            let embedding_bytes = bytemuck::cast_slice(embedding);
+            let content =
+                Content { text, metadata, embedding_kind, embedding_bytes, ..Content::default() };
+            let creation = Timestamp(rng.u64(timestamp / 2..timestamp));
+            let assistant_index = (0..3).map(|_| rng.usize(..assistants.len())).min().unwrap();
+            EntryDraft {
+                operation,
+                assistant: assistants[assistant_index],
+                id: if is_erase { "" } else { id },
+                content: if operation.has_content() { content } else { Content::default() },
+                ancestor: Some(Ancestor { generation: creation, creation }),
+            }
+        });
+        let frame = build_frame(&drafts.collect_vec(), self.sequence + 1, timestamp);
+        self.sequence += entry_count as u64;
+        frame
+    }
+
+    fn maintain_store(&mut self, store: &mut Store, cache: &ViewCache, allows_gaps: bool) {
+        let run_count = store.runs.len();
+        match self.rng.usize(..20) {
+            0..7 => store.flush_oldest_tail(),
+            7..9 => store.start_tail(),
+            9..13 if run_count > 1 => {
+                let start = self.rng.usize(..run_count - 1);
+                store.merge_runs(start..self.rng.usize(start + 2..=run_count)).unwrap();
+            }
+            13 if allows_gaps && run_count > 0 => {
+                drop(store.runs.remove(self.rng.usize(..run_count)))
+            }
+            14 => cache.clear(),
+            _ => {}
+        }
+    }
+
+    /// Returns how many cached views were newer than `store`.
+    fn check_queries(&mut self, store: &Store, cache: &ViewCache) -> usize {
+        let embedding = self.generate_embedding();
+        let (rng, snapshot, mut newer_count) = (&mut self.rng, store.as_snapshot(), 0);
+        let mode = rng.choice(MODES).unwrap();
+        let views = ASSISTANTS.into_iter().filter(|_| rng.bool()).map(|assistant| {
+            let view = retry_as_blocking(mode, |mode| cache.get_view(&snapshot, assistant, mode));
+            newer_count += usize::from(view.is_none());
+            (assistant, view.unwrap_or_else(|| snapshot.build_view(assistant).unwrap()))
+        });
+        let mut checker = Checker::new(store, views.collect());
+        checker.mode = mode;
+        checker.filter = FILTERS.get(rng.usize(..10)).map(|json| Filter::parse(json).unwrap());
+        let kind = rng.choice([EmbeddingKind::BuiltIn, EmbeddingKind::Client]).unwrap();
+        let min_score = rng.choice([None, None, Some(0.5), Some(1.0)]).unwrap();
+        checker.check_search(&embedding, kind, rng.choice([1, 3, 10, 1000]).unwrap(), min_score);
+        let order = rng.choice([ListOrder::Id, ListOrder::Newest]).unwrap();
+        checker.check_listing(order, self.id_count / 16 + rng.usize(1..5));
+        newer_count
+    }
+
+    fn check_assistant_list(&mut self, store: &Store) {
+        let prefix = self.rng.choice(["", "a", "b", "z"]).unwrap();
+        let after = self.rng.choice([None, Some("a"), Some("aa"), Some("b")]).unwrap();
+        let limit = self.rng.usize(1..4);
+        let names = store.log.iter().map(|(_, entry)| entry.as_entry().assistant());
+        let names = names.filter(|name| name.starts_with(prefix) && Some(*name) > after);
+        let expected = names.sorted().dedup().take(limit).collect_vec();
+        assert_eq!(store.as_snapshot().list_assistants(prefix, after, limit), expected);
+    }
+}
+
+/// Returns how often an old snapshot met a newer view.
+fn check_history(seed: u64, id_count: usize, max_frame_length: usize, frame_count: usize) -> usize {
+    let mut generator = Generator::new(seed, id_count);
+    let (allows_gaps, capacity_bytes) =
+        (seed % 3 == 1, if seed % 4 == 3 { 8 << 10 } else { 1 << 30 });
+    let cache = ViewCache::new(capacity_bytes, seed);
+    let mut store = Store::new(MemoryDisk::default(), DIMENSION);
+    let (mut old_store, mut newer_count) = (store.clone(), 0);
+    for _ in 0..frame_count {
+        let entry_count = generator.rng.usize(1..=max_frame_length);
+        store.append_frame(&generator.generate_frame(&ASSISTANTS, entry_count));
+        generator.maintain_store(&mut store, &cache, allows_gaps);
+        match generator.rng.usize(..8) {
+            0..3 => assert_eq!(generator.check_queries(&store, &cache), 0),
+            3 => newer_count += generator.check_queries(&old_store, &cache),
+            4 => old_store = store.clone(),
+            5 if !allows_gaps => generator.check_assistant_list(&old_store),
+            _ => {}
+        }
+        assert!(cache.byte_count() <= capacity_bytes);
+    }
+    newer_count
+}
+
+#[test]
+fn small_histories_match_the_model() {
+    let check_seed = |seed| check_history(seed, 2 + seed as usize % 60, 5, 120);
+    assert!((0..200).map(check_seed).sum::<usize>() > 0);
+}
+
+#[test]
+fn histories_with_many_chunks_match_the_model() {
+    for seed in 0..6 {
+        check_history(seed, 4000, 900, 50);
+    }
+}
+
+#[test]
+fn every_delivery_order_matches_the_model() {
+    for seed in 0..40 {
+        let mut generator = Generator::new(seed, 1 + seed as usize % 2);
+        let frames = (0..5).map(|_| generator.generate_frame(&["a"], 1)).collect_vec();
+        for order in frames.iter().permutations(frames.len()) {
+            let mut store = Store::new(MemoryDisk::default(), DIMENSION);
+            let cache = ViewCache::new(1 << 20, seed);
+            for frame in order {
+                store.append_frame(frame);
+                generator.maintain_store(&mut store, &cache, true);
+                let snapshot = store.as_snapshot();
+                let cached = cache.get_view(&snapshot, "a", ReadMode::Blocking).unwrap().unwrap();
+                for view in [cached, snapshot.build_view("a").unwrap()] {
+                    Checker::new(&store, vec![("a", view)]);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_blocks_of_a_run_depend_only_on_its_log_range() {
+    let mut generator = Generator::new(0, 3000);
+    let mut stores = [(); 2].map(|()| Store::new(MemoryDisk::default(), DIMENSION));
+    for _ in 0..40 {
+        let frame = generator.generate_frame(&ASSISTANTS, 400);
+        stores.iter_mut().for_each(|store| store.append_frame(&frame));
+        generator.maintain_store(&mut stores[0], &ViewCache::new(0, 0), false);
+    }
+    let [merged_blocks, flushed_blocks] = stores.map(|mut store| {
+        (0..store.tails.len()).for_each(|_| store.flush_oldest_tail());
+        store.merge_runs(0..store.runs.len()).unwrap();
+        (0..).map_while(|index| store.runs[0].get_block(index)).collect_vec()
+    });
+    assert!(merged_blocks.len() > ASSISTANTS.len());
+    assert_eq!(merged_blocks, flushed_blocks);
+}

@@ -1,0 +1,208 @@
+//! Resource bounds, failures and concurrency.
+
+use std::ops::Range;
+use std::sync::{Arc, Barrier, mpsc};
+
+use fastrand::Rng;
+use recallstore_index::{AssistantView, ListOrder, Search, ViewCache};
+use recallstore_model::filter::Filter;
+use recallstore_model::{Content, EmbeddingKind, EntryDraft, OperationKind};
+use recallstore_storage::{Directory, MemoryDisk, ReadMode, Run, StorageError};
+use recallstore_vector::Query;
+
+use crate::model::Checker;
+use crate::store::{Store, build_frame, retry_as_blocking};
+
+const DIMENSION: usize = 128;
+const KIND: EmbeddingKind = EmbeddingKind::Client;
+
+fn create_store() -> (Store, ViewCache) {
+    (Store::new(MemoryDisk::default(), DIMENSION), ViewCache::new(1 << 30, 0))
+}
+
+fn generate_embedding(seed: usize) -> Vec<f32> {
+    let mut rng = Rng::with_seed(seed as u64);
+    (0..DIMENSION).map(|_| rng.f32() - 0.5).collect()
+}
+
+fn append_draft(store: &mut Store, draft: EntryDraft<'_>) {
+    let sequence = store.log.len() as u64 + 1;
+    store.append_frame(&build_frame(&[draft], sequence, sequence));
+}
+
+fn put_memory(store: &mut Store, number: usize, embedding_seed: usize) {
+    let (id, metadata) = (&number.to_string(), &format!(r#"{{"number":{number}}}"#));
+    let embedding = generate_embedding(embedding_seed);
+    let embedding_bytes = bytemuck::cast_slice(&embedding);
+    let content = Content { metadata, embedding_kind: KIND, embedding_bytes, ..Content::default() };
+    let operation = OperationKind::Put;
+    append_draft(store, EntryDraft { operation, assistant: "a", id, content, ancestor: None });
+}
+
+fn put_memories(store: &mut Store, numbers: Range<usize>) {
+    numbers.for_each(|number| put_memory(store, number, number));
+}
+
+fn get_view(store: &Store, cache: &ViewCache, assistant: &str) -> Arc<AssistantView> {
+    let get_cached_view = |mode| cache.get_view(&store.as_snapshot(), assistant, mode);
+    retry_as_blocking(ReadMode::NonBlocking, get_cached_view)
+        .unwrap_or_else(|| store.as_snapshot().build_view(assistant).unwrap())
+}
+
+fn check_view<'a>(store: &'a Store, cache: &ViewCache) -> Checker<'a> {
+    Checker::new(store, vec![("a", get_view(store, cache, "a"))])
+}
+
+#[test]
+fn queries_read_few_entries_beyond_their_results() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..3000);
+    (3000..6000).for_each(|number| put_memory(&mut store, number, 9000));
+    let checker = check_view(&store, &cache);
+    assert!(checker.check_search(&generate_embedding(7), KIND, 10, None) < 20);
+    assert_eq!(checker.check_search(&generate_embedding(9000), KIND, 10, None), 10);
+    assert_eq!(checker.check_listing(ListOrder::Id, 100), 6000);
+    assert_eq!(checker.check_listing(ListOrder::Newest, 500), 6000);
+}
+
+#[test]
+fn overwrites_do_not_grow_a_view() {
+    for memory_count in [1, 3000] {
+        let (mut store, cache) = create_store();
+        put_memories(&mut store, 0..memory_count);
+        let initial_bytes = get_view(&store, &cache, "a").byte_count();
+        for step in 0..10_000 {
+            put_memory(&mut store, step * 7 % memory_count, step);
+            assert!(get_view(&store, &cache, "a").byte_count() <= initial_bytes * 3 / 2);
+        }
+        check_view(&store, &cache).check_search(&generate_embedding(1), KIND, 10, None);
+    }
+}
+
+#[test]
+fn a_view_that_follows_an_import_stays_exact_and_shrinks_after_an_erase() {
+    let (mut store, cache) = create_store();
+    // Each advance adds a segment that is too large for the merges within one chunk.
+    for step in 0..40 {
+        put_memories(&mut store, step * 590..step * 590 + 600);
+        get_view(&store, &cache, "a");
+    }
+    check_view(&store, &cache).check_listing(ListOrder::Id, 5000);
+    let full_bytes = cache.byte_count();
+    let (operation, content) = (OperationKind::Erase, Content::default());
+    append_draft(
+        &mut store,
+        EntryDraft { operation, assistant: "a", id: "", content, ancestor: None },
+    );
+    assert_eq!(get_view(&store, &cache, "a").live_count(), 0);
+    assert!(cache.byte_count() < full_bytes / 2);
+    store.flush_oldest_tail();
+    assert!(store.runs[0].file().byte_count() < full_bytes / 2);
+}
+
+#[test]
+fn the_cache_counts_columns_but_not_unknown_assistants() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..100);
+    assert_eq!(get_view(&store, &cache, "unknown").live_count(), 0);
+    assert_eq!(cache.byte_count(), 0);
+    let mut checker = check_view(&store, &cache);
+    let unfiltered_bytes = cache.byte_count();
+    checker.filter = Filter::parse(r#"{"number": {"$lt": 10}}"#).ok();
+    checker.check_listing(ListOrder::Id, 100);
+    assert!(cache.byte_count() > unfiltered_bytes);
+}
+
+#[test]
+fn non_blocking_calls_refuse_long_work_before_reading() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..20_000);
+    for _ in ["from the tail", "from a run"] {
+        let result = cache.get_view(&store.as_snapshot(), "a", ReadMode::NonBlocking);
+        assert!(matches!(result, Err(StorageError::WouldBlock)));
+        store.flush_oldest_tail();
+    }
+    let query = Query::new(&generate_embedding(1));
+    let mut search = Search::new(&query, KIND, 1000, None, None, &store, ReadMode::NonBlocking);
+    let result = search.scan_view(&get_view(&store, &cache, "a"));
+    assert!(matches!(result, Err(StorageError::WouldBlock)));
+    assert_eq!(store.read_count.get(), 0);
+}
+
+#[test]
+fn a_failed_advance_leaves_the_cached_view_correct() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..20);
+    let old_store = store.clone();
+    check_view(&store, &cache);
+    put_memories(&mut store, 10..30);
+    store.flush_oldest_tail();
+    store.runs.clear();
+    let failing_store = Store { read_limit: 5, ..store.clone() };
+    assert!(cache.get_view(&failing_store.as_snapshot(), "a", ReadMode::Blocking).is_err());
+    check_view(&old_store, &cache);
+    check_view(&store, &cache);
+}
+
+#[test]
+fn a_damaged_block_is_reported_by_loads_and_merges() {
+    let (mut store, cache) = create_store();
+    for numbers in [0..10, 5..15] {
+        put_memories(&mut store, numbers);
+        store.flush_oldest_tail();
+    }
+    let (disk, run) = (store.volume.disk.clone(), store.runs[1].clone());
+    let name = &disk.list_files(Directory::Index).unwrap()[1];
+    let file = disk.open_file(Directory::Index, name).unwrap();
+    file.write_all_at(&[b"damage"], run.get_block(0).unwrap().offset).unwrap();
+    let load_error = cache.get_view(&store.as_snapshot(), "a", ReadMode::Blocking).unwrap_err();
+    for error in [load_error, store.merge_runs(0..2).unwrap_err()] {
+        assert!(matches!(error, StorageError::Damaged(damage) if damage == run.file().to_damage()));
+    }
+    store.runs.pop();
+    check_view(&store, &cache);
+}
+
+#[test]
+fn concurrent_cold_readers_share_one_load() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..2000);
+    store.flush_oldest_tail();
+    store.runs.clear();
+    let (barrier, cache) = (&Barrier::new(4), &cache);
+    let read_counts = std::thread::scope(|scope| {
+        let readers = [(); 4].map(|()| store.clone()).map(|store| {
+            scope.spawn(move || {
+                barrier.wait();
+                get_view(&store, cache, "a");
+                store.read_count.get()
+            })
+        });
+        readers.map(|reader| reader.join().unwrap())
+    });
+    assert_eq!(read_counts.iter().sum::<usize>(), 2000);
+}
+
+#[test]
+fn readers_see_their_own_snapshots_while_a_writer_appends() {
+    let (mut store, cache) = create_store();
+    let cache = &cache;
+    std::thread::scope(|scope| {
+        let senders = [(); 3].map(|()| {
+            let (sender, receiver) = mpsc::sync_channel::<Store>(1);
+            scope.spawn(move || {
+                for store in receiver {
+                    check_view(&store, cache).check_search(&generate_embedding(1), KIND, 5, None);
+                }
+            });
+            sender
+        });
+        for step in 0..600 {
+            put_memory(&mut store, step % 50, step);
+            if step % 100 == 99 {
+                store.flush_oldest_tail();
+            }
+            senders[step % 3].send(store.clone()).unwrap();
+        }
+    });
+}

@@ -1,0 +1,120 @@
+//! An in-memory log with its index, maintained as a replica does it.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use recallstore_index::{EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail};
+use recallstore_model::{
+    ClusterId, Entries, EntryDraft, FrameBuilder, Incarnation, LogLocation, LogPosition, Origin,
+    OwnedEntry, Sequence, Stamp, Timestamp,
+};
+use recallstore_storage::{
+    Coverage, Damage, Directory, Disk, LogRange, ReadMode, Run, RunWriter, StorageError,
+    StorageResult, Volume,
+};
+
+pub fn build_frame(drafts: &[EntryDraft<'_>], first_sequence: u64, timestamp: u64) -> Entries {
+    let origin = Origin { incarnation: Incarnation(1), replica: "r1-1".parse().unwrap() };
+    let mut builder = FrameBuilder::new(origin, None);
+    drafts.iter().for_each(|draft| builder.push_entry(*draft));
+    let (first_sequence, timestamp) = (Sequence(first_sequence), Timestamp(timestamp));
+    builder.finish_frame(Stamp { cluster_id: ClusterId(1), first_sequence, timestamp })
+}
+
+/// Calls `operation` as the server does, starting with `mode`.
+pub fn retry_as_blocking<T>(mode: ReadMode, operation: impl Fn(ReadMode) -> StorageResult<T>) -> T {
+    match operation(mode) {
+        Err(StorageError::WouldBlock) => operation(ReadMode::Blocking).unwrap(),
+        result => result.unwrap(),
+    }
+}
+
+/// A clone is a snapshot: it shares the tails, but keeps its own end.
+#[derive(Clone)]
+pub struct Store {
+    pub volume: Volume,
+    pub log: Vec<(LogLocation, OwnedEntry)>,
+    pub runs: Vec<Arc<IndexRun>>,
+    pub tails: Vec<Arc<IndexTail>>,
+    pub end: LogPosition,
+    pub read_count: Cell<usize>,
+    /// Log reads fail once `read_count` exceeds this.
+    pub read_limit: usize,
+}
+
+impl Store {
+    pub fn new(disk: impl Disk + 'static, dimension: usize) -> Self {
+        let volume = Volume { disk: Arc::new(disk), cluster_id: ClusterId(1) };
+        let (log, runs, end, read_count) = Default::default();
+        let tails = vec![Arc::new(IndexTail::new(end, dimension, 0))];
+        Self { volume, log, runs, tails, end, read_count, read_limit: usize::MAX }
+    }
+
+    pub fn as_snapshot(&self) -> IndexSnapshot<'_> {
+        IndexSnapshot { runs: &self.runs, tails: &self.tails, end: self.end, source: self }
+    }
+
+    pub fn append_frame(&mut self, frame: &Entries) {
+        let tail = self.tails.last().unwrap();
+        tail.append_batch(IndexBatch::new(frame, tail.dimension()), self.end);
+        for entry in frame.iter() {
+            let location =
+                LogLocation { position: self.end, byte_count: entry.byte_count() as u32 };
+            self.log.push((location, entry.to_owned_entry()));
+            self.end = self.end + entry.byte_count();
+        }
+    }
+
+    pub fn start_tail(&mut self) {
+        let tail = self.tails.last().unwrap();
+        if tail.start() < self.end {
+            self.tails.push(Arc::new(IndexTail::new(self.end, tail.dimension(), self.end.0)));
+        }
+    }
+
+    pub fn flush_oldest_tail(&mut self) {
+        self.start_tail();
+        if let [tail, next_tail, ..] = self.tails.as_slice() {
+            let writer = self.create_writer(tail.start(), next_tail.start());
+            self.runs.push(Arc::new(tail.write_run(writer).unwrap()));
+            self.tails.remove(0);
+        }
+    }
+
+    /// Does nothing if there is a gap between the runs at `indexes`.
+    pub fn merge_runs(&mut self, indexes: Range<usize>) -> StorageResult<()> {
+        let inputs = &self.runs[indexes.clone()];
+        let ranges: Vec<_> = inputs.iter().map(|run| run.file().range()).collect();
+        if ranges.windows(2).all(|pair| pair[0].end == pair[1].start) {
+            let writer = self.create_writer(ranges[0].start, ranges[ranges.len() - 1].end);
+            let merged = IndexRun::merge_runs(inputs, writer)?;
+            self.runs.splice(indexes, [Arc::new(merged)]);
+        }
+        Ok(())
+    }
+
+    fn create_writer(&self, start: LogPosition, end: LogPosition) -> RunWriter {
+        let coverage = Coverage { range: LogRange { start, end }, log_writer: Incarnation(1) };
+        RunWriter::create(&self.volume, Directory::Index, coverage).unwrap()
+    }
+}
+
+impl EntrySource for Store {
+    fn read_entry(&self, location: LogLocation, _mode: ReadMode) -> StorageResult<OwnedEntry> {
+        self.read_count.update(|count| count + 1);
+        if self.read_count.get() > self.read_limit {
+            return Err(Damage::LogEntry(location.position).into());
+        }
+        let index = self.log.binary_search_by_key(&location, |(location, _)| *location).unwrap();
+        Ok(self.log[index].1.clone())
+    }
+
+    fn prefetch_entry(&self, _location: LogLocation) {}
+
+    /// Returns the entries of all assistants, which is a valid superset.
+    fn locate_entries(&self, _assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
+        let locations = self.log.iter().map(|(location, _)| *location);
+        Ok(locations.filter(|location| range.contains(location.position)).collect())
+    }
+}
