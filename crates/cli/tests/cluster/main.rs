@@ -1,0 +1,9 @@
+//! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP.
+
+mod errors;
+mod faults;
+mod maintenance;
+mod reads;
+mod support;
+mod transport;
+mod writes;

@@ -1,0 +1,129 @@
+//! Requests and assertions that the scenarios share.
+
+use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess, Request, Response, wait_until};
+use serde_json::{Value, json};
+
+pub fn configure_cluster(region_count: usize, replicas_per_region: usize) -> ClusterBuilder {
+    ClusterBuilder::new(env!("CARGO_BIN_EXE_recallstore"))
+        .with_topology(region_count, replicas_per_region)
+        .with_tuning("memory_budget_mb", 256)
+}
+
+/// Starts `r1-1` and `r1-2`.
+pub fn start_pair() -> Cluster {
+    configure_cluster(1, 2).start().unwrap()
+}
+
+/// A `route` is a method and a path, in which a leading `A` stands for `/v1/assistants/a`.
+pub trait ReplicaRequests {
+    fn build_route(&self, route: &str) -> Request;
+
+    #[track_caller]
+    fn send_empty(&self, route: &str) -> Response {
+        self.build_route(route).send()
+    }
+
+    #[track_caller]
+    fn send_json(&self, route: &str, body: impl ToString) -> Response {
+        self.build_route(route).with_body(body).send()
+    }
+
+    fn build_put(&self, id: &str, text: &str) -> Request {
+        self.build_route(&format!("PUT A/memories/{id}")).with_body(json!({"text": text}))
+    }
+
+    #[track_caller]
+    fn put_text(&self, id: &str, text: &str) -> Value {
+        self.build_put(id, text).send().expect_ok()
+    }
+
+    /// Puts the memories `PREFIX-0`, `PREFIX-1`, ... in one batch.
+    #[track_caller]
+    fn put_batch(&self, prefix: &str, memory_count: usize) -> Response {
+        let build_put = |index| {
+            let text = format!("note {index} about topic {}", index % 7);
+            json!({"op": "put", "id": format!("{prefix}-{index}"), "text": text, "metadata": {"index": index}})
+        };
+        let operations: Value = (0..memory_count).map(build_put).collect();
+        self.send_json("POST A/batch", json!({"operations": operations}))
+    }
+
+    /// Returns `None` for a 404.
+    #[track_caller]
+    fn get_text(&self, id: &str) -> Option<String> {
+        let response = self.send_empty(&format!("GET A/memories/{id}"));
+        (response.status != 404).then(|| get_string(&response.expect_ok(), "text").to_owned())
+    }
+}
+
+impl ReplicaRequests for ReplicaProcess {
+    fn build_route(&self, route: &str) -> Request {
+        let route = route.replacen(" A", " /v1/assistants/a", 1);
+        let (method, path) = route.split_once(' ').unwrap();
+        self.build_request(method, path)
+    }
+}
+
+#[track_caller]
+pub fn get_string<'a>(object: &'a Value, key: &str) -> &'a str {
+    object[key].as_str().unwrap_or_else(|| panic!("{object} has no string {key}"))
+}
+
+/// Returns the array of each element's `key`.
+#[track_caller]
+pub fn collect_field(array: &Value, key: &str) -> Value {
+    array.as_array().unwrap().iter().map(|element| element[key].clone()).collect()
+}
+
+/// Checks the whole error form, and that the message contains `fragment`.
+#[track_caller]
+pub fn assert_error(response: &Response, status: u16, code: &str, fragment: &str) {
+    let error = &response.json["error"];
+    assert_eq!(
+        (response.status, error["code"].as_str()),
+        (status, Some(code)),
+        "{}",
+        response.text
+    );
+    assert!(get_string(error, "message").contains(fragment), "{error} lacks {fragment:?}");
+    assert!(response.text.len() < 4096, "the error has {} bytes", response.text.len());
+    assert_eq!(error["outcome"], if status == 504 { "unknown" } else { "refused" });
+    assert_eq!(error["retryable"], matches!(status, 429 | 503 | 504));
+    assert_eq!(response.get_header("retry-after").is_some(), matches!(status, 429 | 503));
+}
+
+#[track_caller]
+pub fn wait_until_unreachable(replica: &ReplicaProcess, peer_count: usize) {
+    wait_until(&format!("{} cannot reach {peer_count} peers", replica.name), || {
+        let status = replica.get_status();
+        let peers = status["peers"].as_array().unwrap().iter();
+        peers.filter(|peer| peer["state"] == "unreachable").count() == peer_count
+    });
+}
+
+/// Returns the results of an unfiltered and a filtered search over the memories of `put_batch`.
+#[track_caller]
+pub fn run_searches(replica: &ReplicaProcess) -> [Value; 2] {
+    [json!({}), json!({"index": {"$gte": 3}})].map(|filter| {
+        let query = json!({"text": "note about topic 3", "k": 200, "filter": filter});
+        replica.send_json("POST A/search", query).expect_ok()["results"].take()
+    })
+}
+
+/// Checks that the running replicas converge to clean, equal audits and identical search answers.
+#[track_caller]
+pub fn assert_converged(cluster: &Cluster, row_count: usize) {
+    cluster.wait_until_converged();
+    let mut expected = None;
+    for replica in cluster.iter_running() {
+        let audit = replica.send_empty("POST /v1/audit").expect_ok();
+        assert!(
+            audit["ok"] == true && audit["violations"] == json!([]),
+            "{}: {audit}",
+            replica.name
+        );
+        assert_eq!(audit["row_count"], row_count, "{}", replica.name);
+        let actual = (audit, run_searches(replica));
+        assert_eq!(&actual, expected.get_or_insert_with(|| actual.clone()), "{}", replica.name);
+    }
+}

@@ -1,0 +1,109 @@
+//! HTTP versions, TLS for clients, and the authentication of peers.
+
+use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use recallstore_testkit::{Cluster, ReplicaProcess, wait_until};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+
+use crate::support::*;
+
+fn wait_until_logged(replica: &ReplicaProcess, fragment: &str) {
+    wait_until(&format!("{fragment:?} is logged"), || replica.read_output().contains(fragment));
+}
+
+/// Starts `r1-1` and `r1-2`, and checks that they log the fragments and never connect.
+fn assert_link_refused(cluster: &Cluster, fragments: [&str; 2]) {
+    let pair = &cluster.replicas()[..2];
+    pair.iter().for_each(ReplicaProcess::start);
+    pair.iter().zip(fragments).for_each(|(replica, fragment)| wait_until_logged(replica, fragment));
+    for replica in pair {
+        assert_eq!(replica.get_status()["peers"][0]["state"], "unreachable");
+        assert!(!replica.read_output().contains("connected to"));
+    }
+}
+
+fn copy_identity(source: &ReplicaProcess, target: &ReplicaProcess) {
+    for file_name in ["replica.crt", "replica.key"] {
+        fs::copy(source.directory.join(file_name), target.directory.join(file_name)).unwrap();
+    }
+}
+
+#[test]
+fn http2_works_and_the_content_type_is_ignored() {
+    let cluster = start_pair();
+    let request = cluster["r1-1"].build_put("m", "note").with_header("content-type", "text/plain");
+    request.with_http2().send().expect_ok();
+    let response = cluster["r1-1"].build_route("GET A/memories/m").with_http2().send();
+    assert_eq!(response.get_header("content-type"), Some("application/json"));
+    assert_eq!(response.expect_ok()["text"], "note");
+}
+
+#[test]
+fn https_url_serves_clients_with_a_certificate_of_the_cluster_authority() {
+    let cluster = configure_cluster(1, 2).create_stopped().unwrap();
+    let replica = &cluster["r1-1"];
+    replica.set_member_field(0, "url", format!("https://{}", replica.address));
+    replica.start();
+    wait_until_logged(replica, "listens");
+
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(cluster.directory().join("ca.crt")).unwrap()).unwrap();
+    #[allow(deprecated, reason = "ring is the only provider in this workspace")]
+    let config =
+        rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let session =
+        rustls::ClientConnection::new(config.into(), replica.address.ip().into()).unwrap();
+    let mut stream =
+        rustls::StreamOwned::new(session, TcpStream::connect(replica.address).unwrap());
+    stream
+        .write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n")
+        .unwrap();
+    let mut response = String::new();
+    stream.read_to_string(&mut response).unwrap();
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    assert!(replica.build_route("GET /healthz").try_send().is_err());
+}
+
+#[test]
+fn plain_http_is_refused_outside_loopback() {
+    let cluster = configure_cluster(1, 2).create_stopped().unwrap();
+    let replica = &cluster["r1-1"];
+    let address = format!("0.0.0.0:{}", replica.address.port());
+    replica.edit_config(|config| _ = config.insert("listen_address".into(), address.into()));
+    replica.start();
+    assert!(!replica.wait_for_exit().success());
+    assert!(replica.read_output().contains("https://"));
+}
+
+#[test]
+fn peer_of_another_cluster_is_refused() {
+    let [cluster, other] = [(); 2].map(|()| configure_cluster(1, 2).create_stopped().unwrap());
+    copy_identity(&other["r1-1"], &cluster["r1-1"]);
+    assert_link_refused(&cluster, ["cannot connect", "invalid peer certificate"]);
+}
+
+#[test]
+fn peer_with_the_certificate_of_another_member_is_refused() {
+    let cluster = configure_cluster(1, 3).create_stopped().unwrap();
+    copy_identity(&cluster["r1-3"], &cluster["r1-1"]);
+    assert_link_refused(&cluster, ["the peer refused", "another's certificate"]);
+}
+
+#[test]
+fn peer_that_is_not_a_member_is_refused() {
+    let cluster = configure_cluster(1, 2).create_stopped().unwrap();
+    cluster["r1-2"].set_member_field(0, "name", "r1-0");
+    assert_link_refused(&cluster, ["the peer refused", "[[members]]"]);
+}
+
+#[test]
+fn peer_with_another_dimension_or_cluster_id_is_refused() {
+    for (key, value) in [("dimension", 8.into()), ("cluster_id", "1".into())] {
+        let cluster = configure_cluster(1, 2).create_stopped().unwrap();
+        cluster["r1-1"].edit_config(|config| _ = config.insert(key.into(), value));
+        assert_link_refused(&cluster, [&format!("r1-2 has {key}"), &format!("r1-1 has {key}")]);
+    }
+}

@@ -1,0 +1,150 @@
+//! The clocks, threads and connections that the replica runs on.
+
+use std::io;
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant, SystemTime};
+
+use parking_lot::{Condvar, Mutex};
+use recallstore_model::Timestamp;
+use recallstore_replica::{
+    Channel, Host, Link, Message, Replica, StorageError, TICK_INTERVAL, Worker,
+};
+use tokio::sync::{Notify, mpsc};
+
+use crate::peer::LinkTable;
+
+/// A gap between ticks that may be a process pause. It is below the replica's own threshold.
+const SUSPECTED_STALL: Duration = Duration::from_millis(500);
+
+/// Counts the wake-ups of one kind of worker that no thread has consumed yet. `parking_lot`
+/// makes no system call for an uncontended lock, or for a notification that has no waiter.
+struct WakeSignal {
+    thread_count: usize,
+    pending_count: Mutex<usize>,
+    condition: Condvar,
+}
+
+impl WakeSignal {
+    fn wake_one(&self) {
+        let mut pending_count = self.pending_count.lock();
+        *pending_count = self.thread_count.min(*pending_count + 1);
+        drop(pending_count);
+        self.condition.notify_one();
+    }
+
+    fn wait_for_wake(&self) {
+        let mut pending_count = self.pending_count.lock();
+        self.condition.wait_while(&mut pending_count, |count| *count == 0);
+        *pending_count -= 1;
+    }
+}
+
+struct TickHistory {
+    last_tick: Instant,
+    last_stall_end: Instant,
+}
+
+pub(crate) struct ProcessHost {
+    pub links: LinkTable,
+    pub watermark_advanced: Notify,
+    start: Instant,
+    /// Indexed by `Worker as usize`.
+    signals: [WakeSignal; Worker::ALL.len()],
+    ticks: Mutex<TickHistory>,
+}
+
+impl ProcessHost {
+    pub fn new(core_count: usize) -> Self {
+        let start = Instant::now();
+        Self {
+            links: LinkTable::default(),
+            watermark_advanced: Notify::new(),
+            start,
+            signals: Worker::ALL.map(|worker| WakeSignal {
+                thread_count: worker.get_thread_count(core_count),
+                pending_count: Mutex::new(0),
+                condition: Condvar::new(),
+            }),
+            ticks: Mutex::new(TickHistory { last_tick: start, last_stall_end: start }),
+        }
+    }
+
+    /// Whether the process may have been paused at any time after `instant`.
+    pub fn has_stalled_since(&self, instant: Instant) -> bool {
+        let ticks = self.ticks.lock();
+        ticks.last_stall_end > instant || ticks.last_tick.elapsed() >= SUSPECTED_STALL
+    }
+
+    /// Starts the threads, which run until the process exits. A worker's error goes to `failures`.
+    pub fn start_threads(
+        self: &Arc<Self>,
+        replica: &Arc<Replica>,
+        failures: &mpsc::UnboundedSender<anyhow::Error>,
+    ) -> io::Result<()> {
+        for worker in Worker::ALL {
+            let name = format!("{worker:?}").to_lowercase();
+            for _ in 0..self.signals[worker as usize].thread_count {
+                let (host, replica, failures) = (self.clone(), replica.clone(), failures.clone());
+                let context = format!("the {name} worker failed");
+                thread::Builder::new().name(name.clone()).spawn(move || {
+                    let error = host.run_worker_until_error(&replica, worker);
+                    failures.send(anyhow::Error::new(error).context(context))
+                })?;
+            }
+        }
+        // On a runtime, a queue of requests could delay the tick and look like a process pause.
+        let (host, replica) = (self.clone(), replica.clone());
+        thread::Builder::new().name("tick".into()).spawn(move || host.run_ticks(&replica))?;
+        Ok(())
+    }
+
+    fn run_worker_until_error(&self, replica: &Replica, worker: Worker) -> StorageError {
+        loop {
+            match replica.run_worker(worker) {
+                Ok(true) => {}
+                Ok(false) => self.signals[worker as usize].wait_for_wake(),
+                Err(error) => return error,
+            }
+        }
+    }
+
+    fn run_ticks(&self, replica: &Replica) {
+        loop {
+            replica.handle_tick();
+            let (mut ticks, now) = (self.ticks.lock(), Instant::now());
+            if now - ticks.last_tick >= SUSPECTED_STALL {
+                ticks.last_stall_end = now;
+            }
+            ticks.last_tick = now;
+            drop(ticks);
+            thread::sleep(TICK_INTERVAL);
+        }
+    }
+}
+
+impl Host for ProcessHost {
+    fn get_monotonic_time(&self) -> Duration {
+        self.start.elapsed()
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64)
+    }
+
+    fn send_message(&self, link: Link, channel: Channel, message: Message) {
+        self.links.send_message(link, channel, message);
+    }
+
+    fn close_link(&self, link: Link) {
+        self.links.close_link(link);
+    }
+
+    fn wake_worker(&self, worker: Worker) {
+        self.signals[worker as usize].wake_one();
+    }
+
+    fn notify_watermark(&self) {
+        self.watermark_advanced.notify_waiters();
+    }
+}

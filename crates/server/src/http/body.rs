@@ -1,0 +1,140 @@
+//! Receives and parses request bodies within limits on size, memory and time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::{Body, Incoming};
+use recallstore_model::limits::MAX_BODY_BYTES;
+use recallstore_model::{ErrorCode, StoreError};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::SemaphorePermit;
+use tokio::time::timeout;
+
+use super::execution::MAX_INLINE_BYTES;
+use super::{Api, ApiResult};
+
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(120);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub(super) struct RequestBody {
+    api: &'static Api,
+    stream: Incoming,
+    is_complete: bool,
+    /// Held until the response, because the parsed request is about as large as its body.
+    memory_permit: Option<SemaphorePermit<'static>>,
+}
+
+impl RequestBody {
+    pub fn new(api: &'static Api, stream: Incoming) -> Self {
+        Self { api, is_complete: stream.is_end_stream(), stream, memory_permit: None }
+    }
+
+    /// Parses the body as JSON, whatever its Content-Type. An empty body counts as `{}`.
+    pub async fn parse_json<T: DeserializeOwned + Send + 'static>(&mut self) -> ApiResult<T> {
+        self.parse_and_convert(Ok).await
+    }
+
+    /// Also runs `convert` on the thread that parses, for work that grows with the body.
+    pub async fn parse_and_convert<T: DeserializeOwned, U: Send + 'static>(
+        &mut self,
+        convert: impl FnOnce(T) -> ApiResult<U> + Send + 'static,
+    ) -> ApiResult<U> {
+        let bytes = timeout(RECEIVE_TIMEOUT, self.receive_bytes()).await.map_err(|_| {
+            StoreError::invalid_request(format!("body did not arrive within {RECEIVE_TIMEOUT:?}"))
+        })??;
+        self.api.process_bytes(bytes.len(), move || convert(parse_object(&bytes)?)).await?
+    }
+
+    /// Refuses any field. An erase that ignored a `filter` would remove every memory.
+    pub async fn check_empty(&mut self) -> ApiResult<()> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct NoFields {}
+
+        if self.is_complete { Ok(()) } else { self.parse_json::<NoFields>().await.map(drop) }
+    }
+
+    async fn receive_bytes(&mut self) -> ApiResult<Bytes> {
+        check_size(self.stream.size_hint().lower() as usize)?;
+        // A body that arrives as one chunk, as most do, is not copied.
+        let (mut first_chunk, mut joined) = (Bytes::new(), Vec::new());
+        while !self.stream.is_end_stream()
+            && let Some(frame) = self.stream.frame().await
+        {
+            let frame = frame.map_err(|error| {
+                StoreError::invalid_request(format!("body is incomplete: {error}"))
+            })?;
+            let Ok(chunk) = frame.into_data() else { continue };
+            let byte_count = first_chunk.len() + joined.len() + chunk.len();
+            check_size(byte_count)?;
+            if byte_count > MAX_INLINE_BYTES {
+                self.reserve_memory(chunk.len())?;
+            }
+            if byte_count == chunk.len() {
+                first_chunk = chunk;
+            } else {
+                joined.extend_from_slice(&std::mem::take(&mut first_chunk));
+                joined.extend_from_slice(&chunk);
+            }
+        }
+        self.is_complete = true;
+        Ok(if joined.is_empty() { first_chunk } else { joined.into() })
+    }
+
+    fn reserve_memory(&mut self, byte_count: usize) -> ApiResult<()> {
+        let permit = self.api.body_permits.try_acquire_many(byte_count as u32).map_err(|_| {
+            StoreError::new(ErrorCode::Overloaded, "too many large request bodies are in memory")
+        })?;
+        match &mut self.memory_permit {
+            Some(held) => held.merge(permit),
+            None => self.memory_permit = Some(permit),
+        }
+        Ok(())
+    }
+
+    /// Reads the rest of a refused request's body in the background. Closing a socket with unread
+    /// data resets it, and a client that is still sending would lose the response.
+    pub fn discard_remainder(self) {
+        if !self.is_complete {
+            let mut stream = self.stream;
+            let read_frames = async move { while let Some(Ok(_)) = stream.frame().await {} };
+            tokio::spawn(timeout(DISCARD_TIMEOUT, read_frames));
+        }
+    }
+}
+
+fn check_size(byte_count: usize) -> ApiResult<()> {
+    if byte_count <= MAX_BODY_BYTES {
+        return Ok(());
+    }
+    let message =
+        format!("body has at least {byte_count} bytes, but the limit is {MAX_BODY_BYTES}");
+    Err(StoreError::new(ErrorCode::BodyTooLarge, message))
+}
+
+fn parse_object<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
+    let text = str::from_utf8(bytes)
+        .map_err(|error| StoreError::invalid_request(format!("body is not UTF-8: {error}")))?;
+    let json = match text.trim_ascii_start() {
+        "" => "{}",
+        // serde would also read a struct from an array, by position.
+        trimmed if !trimmed.starts_with('{') => {
+            let message = format!("body must be a JSON object, but starts with `{trimmed:.40}`");
+            return Err(StoreError::invalid_request(message));
+        }
+        _ => text,
+    };
+    serde_json::from_str(json).map_err(|error| {
+        // Tracking the path allocates for every key, so only a failed body is parsed that way.
+        let deserializer = &mut serde_json::Deserializer::from_str(json);
+        let tracked = serde_path_to_error::deserialize::<_, T>(deserializer).err();
+        StoreError::invalid_request(
+            match tracked.map(|error| error.path().to_string()).as_deref() {
+                None | Some("." | "?") => format!("JSON body is invalid: {error}"),
+                Some(path) => format!("field {path} of the JSON body is invalid: {error}"),
+            },
+        )
+    })
+}

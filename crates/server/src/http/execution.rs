@@ -1,0 +1,109 @@
+//! Decides on which thread the work of a request runs.
+
+use std::time::Duration;
+
+use recallstore_model::{ErrorCode, StoreError};
+use recallstore_replica::{ReadMode, RequestError, RequestResult};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Api, ApiResult};
+
+/// JSON of this size takes well under a millisecond to parse or render.
+pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
+/// How long a request waits for the watermark to cover its token.
+const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A bounded share of tokio's blocking threads, with a bounded queue.
+pub(super) struct BlockingPool {
+    job_name: &'static str,
+    running: Semaphore,
+    admitted: Semaphore,
+}
+
+impl BlockingPool {
+    pub fn new(job_name: &'static str, thread_count: usize, queue_length: usize) -> Self {
+        let admitted = Semaphore::new(thread_count + queue_length);
+        Self { job_name, running: Semaphore::new(thread_count), admitted }
+    }
+
+    pub async fn run_job<T: Send + 'static>(
+        &'static self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let admitted = self.admitted.try_acquire().map_err(|_| {
+            StoreError::new(
+                ErrorCode::Overloaded,
+                format!("the queue of {} is full", self.job_name),
+            )
+        })?;
+        let running = self.running.acquire().await;
+        // The job owns the permits, because it continues if the client disconnects.
+        let task = tokio::task::spawn_blocking(move || {
+            let _permits = (admitted, running);
+            job()
+        });
+        task.await.map_err(|_| StoreError::new(ErrorCode::Overloaded, "the replica is stopping"))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Workload {
+    /// Tried on the event loop first.
+    Interactive,
+    LogRead,
+    WideScan,
+    Audit,
+}
+
+impl Api {
+    /// Runs `call`, which must write nothing, and repeats it as needed: on a blocking thread if it
+    /// would block, and after each advance of the watermark while that is behind its token.
+    pub(super) async fn call_replica<T: Send + 'static>(
+        &'static self,
+        workload: Workload,
+        mut call: impl Fn(ReadMode) -> RequestResult<T> + Send + 'static,
+    ) -> ApiResult<T> {
+        let pool = match workload {
+            Workload::Interactive | Workload::LogRead => &self.request_pool,
+            Workload::WideScan => &self.scan_pool,
+            Workload::Audit => &self.audit_pool,
+        };
+        let (mut is_inline, mut deadline) = (workload == Workload::Interactive, None);
+        loop {
+            // Created before the call, so that an advance during the call is not missed.
+            let advanced = self.host.watermark_advanced.notified();
+            let result;
+            (result, call) = if is_inline {
+                (call(ReadMode::NonBlocking), call)
+            } else {
+                pool.run_job(move || (call(ReadMode::Blocking), call)).await?
+            };
+            match result {
+                Ok(value) => return Ok(value),
+                Err(RequestError::WouldBlock) => is_inline = false,
+                Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {
+                    let now = Instant::now();
+                    let deadline = *deadline.get_or_insert(now + TOKEN_TIMEOUT);
+                    if now >= deadline || timeout_at(deadline, advanced).await.is_err() {
+                        return Err(error);
+                    }
+                }
+                Err(RequestError::Failed(error)) => return Err(error),
+            }
+        }
+    }
+
+    /// Runs `job`, which parses or renders about `byte_count` bytes, inline if it is short.
+    pub(super) async fn process_bytes<T: Send + 'static>(
+        &'static self,
+        byte_count: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        if byte_count <= MAX_INLINE_BYTES {
+            Ok(job())
+        } else {
+            self.request_pool.run_job(job).await
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Parses the request headers.
+
+use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
+use http::{HeaderMap, HeaderName, HeaderValue};
+use recallstore_api::headers as names;
+use recallstore_model::{EntityTag, ErrorCode, StoreError, Timestamp, Token, TokenKey};
+use recallstore_replica::{Durability, Precondition, WriteOptions};
+
+use super::ApiResult;
+use super::route::{build_value_error, parse_value};
+
+pub(super) const TIME: HeaderName = HeaderName::from_static(names::TIME);
+const TOKEN: HeaderName = HeaderName::from_static(names::TOKEN);
+
+fn decode_value(value: &HeaderValue) -> std::borrow::Cow<'_, str> {
+    String::from_utf8_lossy(value.as_bytes())
+}
+
+pub(super) fn check_key(headers: &HeaderMap, admin_key_hash: blake3::Hash) -> ApiResult<()> {
+    let value = headers.get(AUTHORIZATION).map(decode_value).unwrap_or_default();
+    let message = match value.split_once(' ') {
+        Some((scheme, key)) if scheme.eq_ignore_ascii_case("Bearer") => {
+            // `blake3::Hash` compares in constant time.
+            if blake3::hash(key.trim_start().as_bytes()) == admin_key_hash {
+                return Ok(());
+            }
+            "the key in the Authorization header is not a key of this cluster"
+        }
+        _ => "the header `Authorization: Bearer KEY` is missing",
+    };
+    Err(StoreError::new(ErrorCode::Unauthorized, message))
+}
+
+pub(super) fn parse_token(headers: &HeaderMap, key: &TokenKey) -> ApiResult<Token> {
+    let mut token = Token::default();
+    for value in headers.get_all(TOKEN) {
+        token.merge_token(&Token::decode(&decode_value(value), key)?);
+    }
+    Ok(token)
+}
+
+pub(super) fn parse_write_options(headers: &HeaderMap, key: &TokenKey) -> ApiResult<WriteOptions> {
+    let parse_timestamp = |name: &str, display_name| {
+        let expected = "decimal nanoseconds since the Unix epoch";
+        let value = headers.get(name).map(decode_value);
+        value.map(|value| parse_value(display_name, &value, expected).map(Timestamp)).transpose()
+    };
+    let durability = match headers.get(names::DURABILITY).map(decode_value).as_deref() {
+        None | Some("replica") => Durability::Replica,
+        Some("region") => Durability::Region,
+        Some(value) => {
+            return Err(build_value_error("Recall-Durability", value, "replica or region"));
+        }
+    };
+    Ok(WriteOptions {
+        token: parse_token(headers, key)?,
+        idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec()),
+        after: parse_timestamp(names::AFTER, "Recall-After")?,
+        not_after: parse_timestamp(names::NOT_AFTER, "Recall-Not-After")?,
+        replay_after: parse_timestamp(names::REPLAY_AFTER, "Recall-Replay-After")?,
+        durability,
+    })
+}
+
+/// Refuses a condition that the route cannot honor, because ignoring it would overwrite data.
+pub(super) fn parse_precondition(
+    headers: &HeaderMap,
+    supports_if_match: bool,
+) -> ApiResult<Option<Precondition>> {
+    if let Some(value) = headers.get(IF_NONE_MATCH) {
+        return Err(build_value_error("If-None-Match", &decode_value(value), "absent on a write"));
+    }
+    let values: Vec<_> = headers.get_all(IF_MATCH).iter().map(decode_value).collect();
+    match values.first() {
+        None => Ok(None),
+        Some(_) if supports_if_match => Ok(Some(parse_if_match(&values.join(",")))),
+        Some(value) => Err(build_value_error("If-Match", value, "absent except on PUT and PATCH")),
+    }
+}
+
+/// Accepts tags with or without quotes, and those that a compressing proxy has marked as weak.
+pub(super) fn parse_if_match(value: &str) -> Precondition {
+    if value.trim() == "*" {
+        return Precondition::Exists;
+    }
+    let tags = value.split(',').map(|tag| tag.trim().trim_start_matches("W/").trim_matches('"'));
+    Precondition::Matches(tags.filter_map(EntityTag::parse).collect())
+}

@@ -1,0 +1,129 @@
+//! The HTTP API. A request normally runs from its socket to its response on one thread.
+
+mod admin;
+mod body;
+mod connection;
+mod cursor;
+mod execution;
+mod headers;
+mod read;
+mod response;
+mod route;
+mod write;
+
+use std::sync::Arc;
+
+use http::Request;
+use http::request::Parts;
+use hyper::body::Incoming;
+use recallstore_api::OkResponse;
+use recallstore_model::limits::MAX_BODY_BYTES;
+use recallstore_model::{StoreError, TokenKey};
+use recallstore_replica::Replica;
+use tokio::sync::Semaphore;
+
+pub(crate) use connection::serve_clients;
+
+use self::body::RequestBody;
+use self::execution::BlockingPool;
+use self::response::{Response, render_error, render_small_json};
+use self::route::{Parameters, Route};
+use crate::ServerConfig;
+use crate::host::ProcessHost;
+use crate::resources::Resources;
+
+type ApiResult<T = Response> = Result<T, StoreError>;
+
+pub(crate) struct Api {
+    replica: Arc<Replica>,
+    host: Arc<ProcessHost>,
+    region: String,
+    admin_key_hash: blake3::Hash,
+    token_key: TokenKey,
+    /// Disk reads, long searches, and the parsing and rendering of large bodies.
+    request_pool: BlockingPool,
+    /// Scans of an unbounded number of assistants.
+    scan_pool: BlockingPool,
+    audit_pool: BlockingPool,
+    /// One permit for each byte of a large request body that may be in memory.
+    body_permits: Semaphore,
+}
+
+impl Api {
+    /// The value lives as long as the process, so requests share it without a reference count.
+    pub fn new(
+        config: &ServerConfig,
+        resources: &Resources,
+        replica: Arc<Replica>,
+        host: Arc<ProcessHost>,
+    ) -> anyhow::Result<&'static Self> {
+        let body_bytes = (resources.memory_budget_bytes as usize / 8).max(4 * MAX_BODY_BYTES);
+        Ok(Box::leak(Box::new(Self {
+            replica,
+            host,
+            region: config.get_own_member()?.region.clone(),
+            admin_key_hash: config.parse_admin_key_hash()?,
+            token_key: config.read_token_key()?,
+            // More threads than cores, because most of them wait for the disk.
+            request_pool: BlockingPool::new(
+                "requests",
+                4 * resources.core_count.clamp(2, 32),
+                1024,
+            ),
+            scan_pool: BlockingPool::new("wide scans", (resources.core_count / 4).clamp(1, 8), 64),
+            audit_pool: BlockingPool::new("audits", 1, 8),
+            body_permits: Semaphore::new(body_bytes),
+        })))
+    }
+
+    async fn handle_request(&'static self, request: Request<Incoming>) -> Response {
+        let (head, body) = request.into_parts();
+        let mut body = RequestBody::new(self, body);
+        let path = head.uri.path();
+        let is_versioned = path.starts_with("/v1/") || path == "/v1";
+        let result = self.dispatch_request(&head, &mut body, is_versioned).await;
+        let mut response = result.unwrap_or_else(|error| render_error(error, None));
+        if response.status() == http::StatusCode::METHOD_NOT_ALLOWED {
+            response.headers_mut().insert(http::header::ALLOW, route::list_allowed_methods(path));
+        }
+        if is_versioned {
+            response.headers_mut().insert(headers::TIME, self.replica.get_time().0.into());
+        }
+        body.discard_remainder();
+        response
+    }
+
+    async fn dispatch_request(
+        &'static self,
+        head: &Parts,
+        body: &mut RequestBody,
+        needs_key: bool,
+    ) -> ApiResult {
+        let headers = &head.headers;
+        if needs_key {
+            headers::check_key(headers, self.admin_key_hash)?;
+        }
+        let route = Route::parse(head.method.as_str(), head.uri.path())?;
+        let query = head.uri.query().unwrap_or_default();
+        let parameters = Parameters::parse(query, route.list_parameter_names())?;
+        if !route.has_body() {
+            body.check_empty().await?;
+        }
+        let render_ok = || render_small_json(&OkResponse { ok: true });
+        match route {
+            Route::Read(route) => self.handle_read(route, headers, parameters, body).await,
+            Route::Write { assistant, route } => {
+                self.handle_write(assistant, route, headers, &parameters, body).await
+            }
+            Route::Log(origin) => self.handle_log(origin, &parameters).await,
+            Route::Status => Ok(self.handle_status()),
+            Route::Audit => self.handle_audit().await,
+            Route::Rebuild => {
+                self.replica.start_rebuild();
+                Ok(render_ok())
+            }
+            Route::Health => Ok(render_ok()),
+            Route::Readiness => self.replica.check_ready().map(|()| render_ok()),
+        }
+    }
+}

@@ -1,0 +1,239 @@
+//! The routes that read from one snapshot.
+
+use http::HeaderMap;
+use recallstore_api::{
+    self as api, AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse,
+    ListResponse, Memory, ReadFields, SearchResponse, TraceResponse,
+};
+use recallstore_model::filter::Filter;
+use recallstore_model::{DateTime, ErrorCode, StoreError, Token};
+use recallstore_replica::{
+    ListCursor, ListOrder, ListRequest, QueryInput, ReadMode, ReadResponse, RequestResult, Scope,
+    SearchRequest,
+};
+use serde_json::value::RawValue;
+
+use super::body::RequestBody;
+use super::cursor::CursorKind;
+use super::execution::Workload;
+use super::response::{add_entity_tag, estimate_bytes, render_error, render_json};
+use super::route::{Parameters, ReadRoute};
+use super::{Api, ApiResult, Response, headers};
+
+impl Api {
+    pub(super) async fn handle_read(
+        &'static self,
+        route: ReadRoute,
+        headers: &HeaderMap,
+        parameters: Parameters,
+        body: &mut RequestBody,
+    ) -> ApiResult {
+        let token = headers::parse_token(headers, &self.token_key)?;
+        let reader = Reader { api: self, token, parameters };
+        match route {
+            ReadRoute::Search { assistant } => reader.search_memories(assistant, body).await,
+            ReadRoute::List { assistant } => reader.list_memories(assistant, body).await,
+            ReadRoute::Get { assistant, id } => reader.get_memory(assistant, id).await,
+            ReadRoute::Trace { assistant, id } => reader.trace_memory(assistant, id).await,
+            ReadRoute::Assistants => reader.list_assistants().await,
+        }
+    }
+}
+
+/// What all reads take from the headers and the query.
+struct Reader {
+    api: &'static Api,
+    token: Token,
+    parameters: Parameters,
+}
+
+impl Reader {
+    async fn read_snapshot<T: Send + 'static>(
+        &self,
+        workload: Workload,
+        read: impl Fn(&Token, ReadMode) -> RequestResult<ReadResponse<T>> + Send + 'static,
+    ) -> ApiResult<(T, ReadFields)> {
+        let token = self.token.clone();
+        let ReadResponse { value, context } =
+            self.api.call_replica(workload, move |mode| read(&token, mode)).await?;
+        Ok((value, self.api.build_read_fields(&context, self.parameters.full_watermark)))
+    }
+
+    async fn search_memories(
+        &self,
+        assistant: Option<String>,
+        body: &mut RequestBody,
+    ) -> ApiResult {
+        let convert_body = |body: api::SearchRequest| {
+            Ok((body.include_embedding, convert_search(assistant, body)?))
+        };
+        let (include_embedding, request) = body.parse_and_convert(convert_body).await?;
+        let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
+        let (results, read) = self
+            .read_snapshot(workload, move |token, mode| {
+                replica.search_memories(&request, token, mode)
+            })
+            .await?;
+        let byte_count =
+            estimate_bytes(results.hits.iter().map(|hit| &hit.entry), include_embedding);
+        let render_results = move || {
+            let memories = results.hits.iter().map(|hit| Memory {
+                score: Some(hit.score),
+                ..Memory::from_entry(hit.entry.as_entry(), include_embedding)
+            });
+            let skipped_count = results.skipped_count;
+            render_json(
+                &SearchResponse { results: memories.collect(), skipped_count, read },
+                byte_count,
+            )
+        };
+        self.api.process_bytes(byte_count, render_results).await
+    }
+
+    async fn list_memories(&self, assistant: Option<String>, body: &mut RequestBody) -> ApiResult {
+        let convert_body =
+            |body: api::ListRequest| Ok((body.include_embedding, convert_list(assistant, body)?));
+        let (include_embedding, (request, cursor_kind)) =
+            body.parse_and_convert(convert_body).await?;
+        let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
+        let (page, read) = self
+            .read_snapshot(workload, move |token, mode| {
+                replica.list_memories(&request, token, mode)
+            })
+            .await?;
+        let next_cursor = page.next_cursor.map(|ListCursor { assistant, id, updated_at }| {
+            cursor_kind.encode_cursor(&(assistant, id, updated_at.0))
+        });
+        let byte_count = estimate_bytes(&page.entries, include_embedding);
+        let render_page = move || {
+            let entries = page.entries.iter().map(|entry| entry.as_entry());
+            let memories =
+                entries.map(|entry| Memory::from_entry(entry, include_embedding)).collect();
+            render_json(&ListResponse { memories, next_cursor, read }, byte_count)
+        };
+        self.api.process_bytes(byte_count, render_page).await
+    }
+
+    async fn get_memory(&self, assistant: String, id: String) -> ApiResult {
+        let (replica, key) = (&self.api.replica, (assistant.clone(), id.clone()));
+        let get_entry = move |token: &_, mode| replica.get_memory(&key.0, &key.1, token, mode);
+        let (entry, read) = self.read_snapshot(Workload::Interactive, get_entry).await?;
+        let Some(entry) = entry else { return Ok(render_not_found(&assistant, &id, read)) };
+        let include_embedding = self.parameters.include_embedding;
+        let body =
+            GetResponse { memory: Memory::from_entry(entry.as_entry(), include_embedding), read };
+        let response = render_json(&body, estimate_bytes([&entry], include_embedding));
+        Ok(add_entity_tag(response, body.memory.etag))
+    }
+
+    async fn trace_memory(&self, assistant: String, id: String) -> ApiResult {
+        let (replica, key) = (&self.api.replica, (assistant.clone(), id.clone()));
+        let get_trace = move |token: &_, mode| replica.trace_memory(&key.0, &key.1, token, mode);
+        let (trace, read) = self.read_snapshot(Workload::LogRead, get_trace).await?;
+        let Some(trace) = trace else { return Ok(render_not_found(&assistant, &id, read)) };
+        let byte_count = estimate_bytes(trace.history.iter().chain([&trace.current]), false);
+        let render_trace = move || {
+            let body = TraceResponse {
+                current: trace.current.as_entry().into(),
+                history: trace.history.iter().map(|entry| entry.as_entry().into()).collect(),
+                history_truncated: trace.is_truncated,
+                held_by: trace.held_by,
+                read,
+            };
+            render_json(&body, byte_count)
+        };
+        self.api.process_bytes(byte_count, render_trace).await
+    }
+
+    async fn list_assistants(&self) -> ApiResult {
+        let (replica, kind) = (&self.api.replica, CursorKind::Assistants);
+        let Parameters { prefix, cursor, limit, .. } = &self.parameters;
+        let (prefix, limit) = (prefix.clone(), limit.unwrap_or(DEFAULT_LIMIT));
+        let after: Option<String> =
+            cursor.as_ref().map(|cursor| kind.decode_cursor(cursor)).transpose()?;
+        let get_page = move |token: &_, mode| {
+            replica.list_assistants(&prefix, after.as_deref(), limit, token, mode)
+        };
+        let (page, read) = self.read_snapshot(Workload::WideScan, get_page).await?;
+        let last_name = page.assistants.last().filter(|_| page.has_more);
+        let next_cursor = last_name.map(|name| kind.encode_cursor(name));
+        let byte_count = page.assistants.iter().map(String::len).sum();
+        let body = AssistantsResponse { assistants: page.assistants, next_cursor, read };
+        self.api.process_bytes(byte_count, move || render_json(&body, byte_count)).await
+    }
+}
+
+fn render_not_found(assistant: &str, id: &str, read: ReadFields) -> Response {
+    let message = format!("assistant {assistant:?} has no memory with id {id:?}");
+    render_error(StoreError::new(ErrorCode::NotFound, message), Some(read))
+}
+
+fn convert_search(assistant: Option<String>, body: api::SearchRequest) -> ApiResult<SearchRequest> {
+    let query = match (body.text, body.embedding) {
+        (Some(text), None) => QueryInput::Text(text),
+        (None, Some(embedding)) => QueryInput::Embedding(embedding.0),
+        (text, _) => {
+            let found = if text.is_some() { "both" } else { "neither" };
+            let message = format!("a search needs either text or embedding, but has {found}");
+            return Err(StoreError::invalid_request(message));
+        }
+    };
+    Ok(SearchRequest {
+        scope: build_scope(assistant, body.assistants, body.assistant_prefix)?,
+        query,
+        k: body.k.unwrap_or(DEFAULT_K),
+        filter: parse_filter(body.filter)?,
+        min_score: body.min_score,
+    })
+}
+
+fn convert_list(
+    assistant: Option<String>,
+    body: api::ListRequest,
+) -> ApiResult<(ListRequest, CursorKind)> {
+    let (order, cursor_kind) = match body.order.unwrap_or_default() {
+        api::ListOrder::Id => (ListOrder::Id, CursorKind::MemoriesById),
+        api::ListOrder::Newest => (ListOrder::Newest, CursorKind::MemoriesByNewest),
+    };
+    let sort_key = body.cursor.map(|cursor| cursor_kind.decode_cursor(&cursor)).transpose()?;
+    let request = ListRequest {
+        scope: build_scope(assistant, body.assistants, body.assistant_prefix)?,
+        filter: parse_filter(body.filter)?,
+        limit: body.limit.unwrap_or(DEFAULT_LIMIT),
+        order,
+        cursor: sort_key.map(|(assistant, id, microseconds)| ListCursor {
+            assistant,
+            id,
+            updated_at: DateTime(microseconds),
+        }),
+    };
+    Ok((request, cursor_kind))
+}
+
+fn parse_filter(json: Option<Box<RawValue>>) -> ApiResult<Option<Filter>> {
+    json.map(|json| Filter::parse(json.get())).transpose()
+}
+
+fn build_scope(
+    assistant_in_path: Option<String>,
+    assistants: Option<AssistantSelection>,
+    prefix: Option<String>,
+) -> ApiResult<Scope> {
+    let message = match (assistant_in_path, assistants, prefix) {
+        (Some(name), None, None) => return Ok(Scope::Named(vec![name])),
+        (None, Some(AssistantSelection::Named(names)), None) => return Ok(Scope::Named(names)),
+        (None, Some(AssistantSelection::All), None) => return Ok(Scope::Prefix(String::new())),
+        (None, None, Some(prefix)) if !prefix.is_empty() => return Ok(Scope::Prefix(prefix)),
+        (None, None, Some(_)) => r#"assistant_prefix is empty; use "assistants": "all" instead"#,
+        (None, ..) => "this route needs exactly one of assistants and assistant_prefix",
+        (Some(_), ..) => "assistants and assistant_prefix are only for /v1/search and /v1/list",
+    };
+    Err(StoreError::invalid_request(message))
+}
+
+fn classify_scope(scope: &Scope) -> Workload {
+    match scope {
+        Scope::Named(_) => Workload::Interactive,
+        Scope::Prefix(_) => Workload::WideScan,
+    }
+}

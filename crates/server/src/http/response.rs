@@ -1,0 +1,95 @@
+//! Builds JSON responses.
+
+use bytes::Bytes;
+use http::header::{CONTENT_TYPE, ETAG, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::{HeaderValue, StatusCode};
+use http_body_util::Full;
+use recallstore_api::{ErrorResponse, ReadFields};
+use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
+use recallstore_replica::ReadContext;
+use serde::Serialize;
+
+use super::Api;
+
+pub(super) type Response = http::Response<Full<Bytes>>;
+
+/// Enough for a receipt, or for the read fields of a cluster of 12.
+const ENVELOPE_BYTES: usize = 768;
+/// Field names, timestamps and identifiers of one memory, beyond their stored size.
+const ENTRY_OVERHEAD_BYTES: usize = 224;
+const MAX_MESSAGE_BYTES: usize = 1200;
+
+pub(super) fn render_json(value: &impl Serialize, estimated_bytes: usize) -> Response {
+    let mut body = Vec::with_capacity(estimated_bytes);
+    serde_json::to_writer(&mut body, value).expect("response types always serialize");
+    body.push(b'\n');
+    let mut response = Response::new(body.into());
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
+    response
+}
+
+pub(super) fn render_small_json(value: &impl Serialize) -> Response {
+    render_json(value, ENVELOPE_BYTES)
+}
+
+/// Estimates the size of a response, so that its buffer is allocated once.
+pub(super) fn estimate_bytes<'a>(
+    entries: impl IntoIterator<Item = &'a OwnedEntry>,
+    include_embedding: bool,
+) -> usize {
+    let estimate_entry = |entry: &OwnedEntry| {
+        let embedding_bytes = entry.as_entry().embedding_bytes().len();
+        let array_bytes = if include_embedding { 4 * embedding_bytes } else { 0 };
+        entry.as_entry().byte_count() - embedding_bytes + array_bytes + ENTRY_OVERHEAD_BYTES
+    };
+    ENVELOPE_BYTES + entries.into_iter().map(estimate_entry).sum::<usize>()
+}
+
+pub(super) fn add_entity_tag(mut response: Response, tag: EntityTag) -> Response {
+    let value = format!("\"{tag}\"").try_into().expect("an entity tag is ASCII");
+    response.headers_mut().insert(ETAG, value);
+    response
+}
+
+pub(super) fn render_error(mut error: StoreError, read: Option<ReadFields>) -> Response {
+    let code = error.code;
+    truncate_middle(&mut error.message);
+    let mut response = render_small_json(&ErrorResponse { error: error.into(), read });
+    *response.status_mut() = StatusCode::from_u16(code.to_http_status()).expect("a valid status");
+    if code.is_retryable() && code.is_refusal() {
+        response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    } else if code == ErrorCode::Unauthorized {
+        response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
+    response
+}
+
+/// A message starts with the field and ends with the rule, so a huge value is in the middle.
+fn truncate_middle(message: &mut String) {
+    if message.len() > MAX_MESSAGE_BYTES {
+        let start = message.floor_char_boundary(MAX_MESSAGE_BYTES / 4);
+        let end = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 4);
+        message.replace_range(start..end, "...");
+    }
+}
+
+impl Api {
+    pub(super) fn build_read_fields(
+        &self,
+        context: &ReadContext,
+        full_watermark: bool,
+    ) -> ReadFields {
+        ReadFields {
+            replica: self.replica.config().origin.replica,
+            token: context.token.encode(&self.token_key),
+            watermark: if full_watermark {
+                context.watermark.iter().collect()
+            } else {
+                context.iter_active_watermark().collect()
+            },
+            unreached_replicas: context.cluster.unreached_replicas.clone(),
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Parses a request's method, path and query.
+
+use std::str::FromStr;
+
+use http::HeaderValue;
+use percent_encoding::percent_decode_str;
+use recallstore_model::{ErrorCode, Origin, StoreError};
+use smallvec::SmallVec;
+
+use super::ApiResult;
+
+/// One more than the longest route has, so that a longer path matches none.
+const MAX_SEGMENTS: usize = 7;
+
+pub(super) enum Route {
+    Read(ReadRoute),
+    Write { assistant: String, route: WriteRoute },
+    Log(Origin),
+    Status,
+    Audit,
+    Rebuild,
+    Health,
+    Readiness,
+}
+
+pub(super) enum ReadRoute {
+    Get { assistant: String, id: String },
+    Trace { assistant: String, id: String },
+    Search { assistant: Option<String> },
+    List { assistant: Option<String> },
+    Assistants,
+}
+
+pub(super) enum WriteRoute {
+    Add,
+    Put { id: String },
+    Patch { id: String },
+    Delete { id: String },
+    Batch,
+    DeleteMatching,
+    Erase,
+}
+
+impl Route {
+    pub fn parse(method: &str, path: &str) -> ApiResult<Self> {
+        find_route(method, path)?.ok_or_else(|| match list_allowed_methods(path) {
+            allowed if allowed.is_empty() => {
+                StoreError::new(ErrorCode::NotFound, format!("path {path:?} matches no route"))
+            }
+            allowed => StoreError::new(
+                ErrorCode::MethodNotAllowed,
+                format!("method is {method}, but path {path:?} allows only {allowed:?}"),
+            ),
+        })
+    }
+
+    pub fn has_body(&self) -> bool {
+        match self {
+            Self::Read(route) => matches!(route, ReadRoute::Search { .. } | ReadRoute::List { .. }),
+            Self::Write { route, .. } => {
+                !matches!(route, WriteRoute::Delete { .. } | WriteRoute::Erase)
+            }
+            _ => false,
+        }
+    }
+
+    pub fn list_parameter_names(&self) -> &'static [&'static str] {
+        match self {
+            Self::Read(ReadRoute::Get { .. }) => &["include_embedding", "full_watermark"],
+            Self::Read(ReadRoute::Assistants) => &["prefix", "cursor", "limit", "full_watermark"],
+            Self::Log(_) => &["from", "limit", "full_watermark"],
+            Self::Read(_)
+            | Self::Write { route: WriteRoute::DeleteMatching, .. }
+            | Self::Status
+            | Self::Audit => &["full_watermark"],
+            _ => &[],
+        }
+    }
+}
+
+/// Returns the value of the `Allow` header for `path`.
+pub(super) fn list_allowed_methods(path: &str) -> HeaderValue {
+    let mut methods = vec!["GET", "HEAD", "POST", "PUT", "PATCH", "DELETE"];
+    methods.retain(|method| !matches!(find_route(method, path), Ok(None)));
+    methods.join(", ").try_into().expect("method names are ASCII")
+}
+
+fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
+    let segments: SmallVec<[&str; MAX_SEGMENTS]> =
+        path.split('/').skip(1).take(MAX_SEGMENTS).collect();
+    Ok(Some(match (method, &segments[..]) {
+        (_, ["v1", "assistants", assistant, segments @ ..]) => {
+            return find_assistant_route(method, decode_text("assistant", assistant)?, segments);
+        }
+        ("GET", ["v1", "assistants"]) => Route::Read(ReadRoute::Assistants),
+        ("POST", ["v1", "search"]) => Route::Read(ReadRoute::Search { assistant: None }),
+        ("POST", ["v1", "list"]) => Route::Read(ReadRoute::List { assistant: None }),
+        ("GET", ["v1", "log", origin]) => Route::Log(decode_text("origin", origin)?.parse()?),
+        ("GET", ["v1", "status"]) => Route::Status,
+        ("POST", ["v1", "audit"]) => Route::Audit,
+        ("POST", ["v1", "index", "rebuild"]) => Route::Rebuild,
+        ("GET" | "HEAD", ["healthz"]) => Route::Health,
+        ("GET" | "HEAD", ["readyz"]) => Route::Readiness,
+        _ => return Ok(None),
+    }))
+}
+
+fn find_assistant_route(
+    method: &str,
+    assistant: String,
+    segments: &[&str],
+) -> ApiResult<Option<Route>> {
+    let decode_id = |id| decode_text("id", id);
+    let wrap_read = |route| Ok(Some(Route::Read(route)));
+    let route = match (method, segments) {
+        ("POST", ["search"]) => return wrap_read(ReadRoute::Search { assistant: Some(assistant) }),
+        ("POST", ["list"]) => return wrap_read(ReadRoute::List { assistant: Some(assistant) }),
+        ("GET", ["memories", id]) => {
+            return wrap_read(ReadRoute::Get { assistant, id: decode_id(id)? });
+        }
+        ("GET", ["memories", id, "trace"]) => {
+            return wrap_read(ReadRoute::Trace { assistant, id: decode_id(id)? });
+        }
+        ("POST", ["memories"]) => WriteRoute::Add,
+        ("PUT", ["memories", id]) => WriteRoute::Put { id: decode_id(id)? },
+        ("PATCH", ["memories", id]) => WriteRoute::Patch { id: decode_id(id)? },
+        ("DELETE", ["memories", id]) => WriteRoute::Delete { id: decode_id(id)? },
+        ("POST", ["batch"]) => WriteRoute::Batch,
+        ("POST", ["delete"]) => WriteRoute::DeleteMatching,
+        ("DELETE", []) => WriteRoute::Erase,
+        _ => return Ok(None),
+    };
+    Ok(Some(Route::Write { assistant, route }))
+}
+
+fn decode_text(name: &str, encoded: &str) -> ApiResult<String> {
+    percent_decode_str(encoded).decode_utf8().map(Into::into).map_err(|_| {
+        StoreError::invalid_request(format!("{name} {encoded:?} is not percent-encoded UTF-8"))
+    })
+}
+
+/// The query parameters of all routes. An empty value counts as absent.
+#[derive(Default)]
+pub(super) struct Parameters {
+    pub full_watermark: bool,
+    pub include_embedding: bool,
+    pub prefix: String,
+    pub cursor: Option<String>,
+    pub from: Option<u64>,
+    pub limit: Option<usize>,
+}
+
+impl Parameters {
+    pub fn parse(query: &str, allowed_names: &[&str]) -> ApiResult<Self> {
+        let mut parameters = Self::default();
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
+            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+            if !allowed_names.contains(&name) {
+                return Err(StoreError::invalid_request(format!(
+                    "unknown query parameter {name:?}; this route accepts {allowed_names:?}"
+                )));
+            }
+            let value = decode_text(name, &value.replace('+', " "))?;
+            // Python's HTTP libraries send `True`.
+            let parse_flag = || parse_value(name, &value.to_lowercase(), "true or false");
+            match name {
+                _ if value.is_empty() => {}
+                "full_watermark" => parameters.full_watermark = parse_flag()?,
+                "include_embedding" => parameters.include_embedding = parse_flag()?,
+                "prefix" => parameters.prefix = value,
+                "cursor" => parameters.cursor = Some(value),
+                "from" => parameters.from = Some(parse_value(name, &value, "an unsigned integer")?),
+                "limit" => {
+                    parameters.limit = Some(parse_value(name, &value, "an unsigned integer")?)
+                }
+                _ => unreachable!("query parameter {name} is allowed but has no field"),
+            }
+        }
+        Ok(parameters)
+    }
+}
+
+pub(super) fn parse_value<T: FromStr>(name: &str, value: &str, expected: &str) -> ApiResult<T> {
+    value.parse().map_err(|_| build_value_error(name, value, expected))
+}
+
+pub(super) fn build_value_error(name: &str, value: &str, expected: &str) -> StoreError {
+    StoreError::invalid_request(format!("{name} is {value:?}, but must be {expected}"))
+}

@@ -1,0 +1,199 @@
+//! The routes that write.
+
+use std::sync::Arc;
+
+use http::HeaderMap;
+use recallstore_api::{
+    self as api, BatchOperation, BatchOperationKind, BatchRequest, BatchResponse,
+    DeleteMatchingRequest, DeleteMatchingResponse, Embedding, MemoryBody, MemoryPatch,
+};
+use recallstore_model::filter::Filter;
+use recallstore_model::{ErrorCode, StoreError};
+use recallstore_replica::{
+    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, ReadContext, WriteAction,
+    WriteRequest, WriteResponse,
+};
+use serde_json::value::RawValue;
+use tokio::sync::oneshot;
+
+use super::body::RequestBody;
+use super::execution::Workload;
+use super::response::{add_entity_tag, render_small_json};
+use super::route::{Parameters, WriteRoute};
+use super::{Api, ApiResult, Response, headers};
+
+impl Api {
+    pub(super) async fn handle_write(
+        &'static self,
+        assistant: String,
+        route: WriteRoute,
+        headers: &HeaderMap,
+        parameters: &Parameters,
+        body: &mut RequestBody,
+    ) -> ApiResult {
+        let is_batch = matches!(route, WriteRoute::Batch);
+        let options = headers::parse_write_options(headers, &self.token_key)?;
+        let action = parse_action(route, headers, body).await?;
+        let request = Arc::new(WriteRequest { assistant, action, options });
+        let prepare_write = move |mode| self.replica.prepare_write(&request, mode);
+        let write = self.call_replica(Workload::Interactive, prepare_write).await?;
+
+        // From here on only the replica knows whether the write was refused, so nothing below
+        // may fail with a refusal. In particular, rendering does not use a bounded pool.
+        let (sender, receiver) = oneshot::channel();
+        self.replica.submit_write(write, Box::new(|result| _ = sender.send(result)));
+        let response = receiver.await.map_err(|_| {
+            StoreError::new(ErrorCode::ReplicationTimeout, "the result of the write was lost")
+        })??;
+        Ok(self.render_write(response, is_batch, parameters.full_watermark))
+    }
+
+    fn render_write(
+        &self,
+        response: WriteResponse,
+        is_batch: bool,
+        full_watermark: bool,
+    ) -> Response {
+        let WriteResponse { receipts, token, is_replay: replayed, has_more, read_context } =
+            response;
+        if let Some(context) = read_context {
+            let read = self.build_read_fields(&ReadContext { token, ..context }, full_watermark);
+            let deleted_count = receipts.len();
+            return render_small_json(&DeleteMatchingResponse {
+                deleted_count,
+                has_more,
+                replayed,
+                read,
+            });
+        }
+        let token = &token.encode(&self.token_key);
+        let mut receipts = receipts.into_iter().map(|receipt| {
+            let has_id = !receipt.id.is_empty();
+            api::Receipt {
+                id: has_id.then_some(receipt.id.into()),
+                origin: receipt.origin,
+                sequence: receipt.sequence,
+                etag: has_id.then_some(receipt.entity_tag),
+                token: token.into(),
+                replayed,
+            }
+        });
+        if is_batch {
+            let receipts = receipts.collect();
+            return render_small_json(&BatchResponse { receipts, token: token.into(), replayed });
+        }
+        let receipt = receipts.next().expect("a single write has one receipt");
+        receipt.etag.into_iter().fold(render_small_json(&receipt), add_entity_tag)
+    }
+}
+
+async fn parse_action(
+    route: WriteRoute,
+    headers: &HeaderMap,
+    body: &mut RequestBody,
+) -> ApiResult<WriteAction> {
+    let supports_if_match = matches!(route, WriteRoute::Put { .. } | WriteRoute::Patch { .. });
+    let operation = match (route, headers::parse_precondition(headers, supports_if_match)?) {
+        (WriteRoute::Add, _) => Operation::Add { memory: convert_memory(body.parse_json().await?) },
+        (WriteRoute::Put { id }, None) => {
+            Operation::Put { id, memory: convert_memory(body.parse_json().await?) }
+        }
+        (WriteRoute::Put { id }, Some(precondition)) => {
+            let changes = convert_memory(body.parse_json().await?).into();
+            Operation::Update { id, precondition, changes }
+        }
+        (WriteRoute::Patch { id }, Some(precondition @ Precondition::Matches(_))) => {
+            Operation::Update { id, precondition, changes: convert_patch(body.parse_json().await?) }
+        }
+        // Without a tag, a lagging replica would restore old values of the fields left out.
+        (WriteRoute::Patch { .. }, _) => {
+            let message = "PATCH needs an If-Match header with the ETag of a get or write, not *";
+            return Err(StoreError::new(ErrorCode::PreconditionRequired, message));
+        }
+        (WriteRoute::Delete { id }, _) => Operation::Delete { id },
+        (WriteRoute::Batch, _) => return body.parse_and_convert(convert_batch).await,
+        (WriteRoute::DeleteMatching, _) => {
+            let parse_filter = |body: DeleteMatchingRequest| Filter::parse(body.filter.get());
+            return body.parse_and_convert(parse_filter).await.map(WriteAction::DeleteMatching);
+        }
+        (WriteRoute::Erase, _) => return Ok(WriteAction::Erase),
+    };
+    Ok(WriteAction::Batch(vec![operation]))
+}
+
+fn convert_batch(batch: BatchRequest) -> ApiResult<WriteAction> {
+    let operations = batch.operations.into_iter().enumerate().map(|(index, operation)| {
+        convert_operation(operation)
+            .map_err(|error| StoreError::new(error.code, format!("operations[{index}]: {error}")))
+    });
+    operations.collect::<ApiResult<_>>().map(WriteAction::Batch)
+}
+
+fn convert_operation(operation: BatchOperation) -> ApiResult<Operation> {
+    use BatchOperationKind::{Add, Delete, Put, Update};
+
+    let BatchOperation { op, id, if_match, text, metadata, embedding, created_at, updated_at } =
+        operation;
+    let creates = matches!(op, Add | Put);
+    for (name, is_present, is_allowed, is_required) in [
+        ("id", id.is_some(), op != Add, op != Add),
+        ("if_match", if_match.is_some(), op == Update, false),
+        ("text", text.is_some(), op != Delete, creates),
+        ("metadata", metadata.is_some(), op != Delete, false),
+        ("embedding", embedding.is_some(), op != Delete, false),
+        ("created_at", created_at.is_some(), op != Delete, false),
+        ("updated_at", updated_at.is_some(), op != Delete, false),
+    ] {
+        let rule = match is_present {
+            true if !is_allowed => "not allowed",
+            false if is_required => "required",
+            _ => continue,
+        };
+        let op = format!("{op:?}").to_lowercase();
+        return Err(StoreError::invalid_request(format!("field {name} is {rule} when op is {op}")));
+    }
+    let id = id.unwrap_or_default();
+    Ok(match op {
+        Add | Put => {
+            let (text, metadata) =
+                (text.unwrap_or_default(), metadata.filter(|json| json.get() != "null"));
+            let memory =
+                convert_memory(MemoryBody { text, metadata, embedding, created_at, updated_at });
+            if op == Add { Operation::Add { memory } } else { Operation::Put { id, memory } }
+        }
+        Update => {
+            let precondition = headers::parse_if_match(if_match.as_deref().unwrap_or("*"));
+            let changes = convert_patch(MemoryPatch { text, metadata, embedding });
+            let changes = MemoryChanges { created_at, updated_at, ..changes };
+            Operation::Update { id, precondition, changes }
+        }
+        Delete => Operation::Delete { id },
+    })
+}
+
+fn convert_memory(body: MemoryBody) -> MemoryInput {
+    MemoryInput {
+        text: body.text,
+        metadata: body.metadata.map(convert_metadata),
+        embedding: body.embedding.map_or(EmbeddingInput::BuiltIn, convert_embedding),
+        created_at: body.created_at,
+        updated_at: body.updated_at,
+    }
+}
+
+fn convert_patch(patch: MemoryPatch) -> MemoryChanges {
+    MemoryChanges {
+        text: patch.text,
+        metadata: patch.metadata.map(convert_metadata),
+        embedding: patch.embedding.map(convert_embedding),
+        ..MemoryChanges::default()
+    }
+}
+
+fn convert_metadata(json: Box<RawValue>) -> String {
+    Box::<str>::from(json).into()
+}
+
+fn convert_embedding(embedding: Option<Embedding>) -> EmbeddingInput {
+    embedding.map_or(EmbeddingInput::None, |embedding| EmbeddingInput::Client(embedding.0))
+}

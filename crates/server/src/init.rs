@@ -1,0 +1,223 @@
+//! Creates the keys, certificates and configuration files of a new cluster.
+
+use std::fs;
+use std::io::{self, Write};
+use std::net::{IpAddr, Ipv6Addr};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
+    KeyPair, KeyUsagePurpose,
+};
+use recallstore_model::ClusterId;
+
+use crate::config::{MemberConfig, ServerConfig, Tuning, check_member_count};
+use crate::tls::generate_random_bytes;
+
+const SECRET_MODE: u32 = 0o600;
+const PUBLIC_MODE: u32 = 0o644;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub directory: PathBuf,
+    pub region_count: usize,
+    pub replicas_per_region: usize,
+    pub base_port: u16,
+    pub dimension: usize,
+    /// Consecutive replicas are divided evenly among these, so there can be one host for each
+    /// replica, for each region or for all. Empty means 127.0.0.1.
+    pub hosts: Vec<String>,
+}
+
+/// Writes a cluster's files under `options.directory`. If an option is invalid or one of the
+/// files exists, it writes nothing.
+pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
+    let members = build_members(options)?;
+    let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
+    let (admin_key, token_key) = (format!("rs_{}", generate_secret()), generate_secret());
+    let template = ServerConfig {
+        name: members[0].name,
+        cluster_id: cluster_id.to_string(),
+        dimension: options.dimension,
+        admin_key_hash: blake3::hash(admin_key.as_bytes()).to_string(),
+        data_directory: "data".into(),
+        ca_certificate_file: "ca.crt".into(),
+        certificate_file: "replica.crt".into(),
+        private_key_file: "replica.key".into(),
+        token_key_file: "token.key".into(),
+        listen_address: None,
+        peer_listen_address: None,
+        tuning: Tuning::default(),
+        members,
+    };
+    template.validate_fields()?;
+
+    let authority = create_authority(cluster_id)?;
+    let root = &options.directory;
+    let mut files = vec![
+        (root.join("admin.key"), admin_key + "\n", SECRET_MODE),
+        (root.join("ca.key"), authority.key().serialize_pem(), SECRET_MODE),
+        (root.join("ca.crt"), authority.pem(), PUBLIC_MODE),
+    ];
+    files.iter().try_for_each(|(path, ..)| check_absent(path))?;
+    for member in &template.members {
+        let directory = root.join(member.name.as_str());
+        check_absent(&directory)?;
+        let config = ServerConfig { name: member.name, ..template.clone() };
+        let key = KeyPair::generate()?;
+        let certificate = build_certificate_parameters(member)?.signed_by(&key, &authority)?;
+        files.extend([
+            (directory.join(&config.ca_certificate_file), authority.pem(), PUBLIC_MODE),
+            (directory.join(&config.certificate_file), certificate.pem(), PUBLIC_MODE),
+            (directory.join(&config.private_key_file), key.serialize_pem(), SECRET_MODE),
+            (directory.join(&config.token_key_file), format!("{token_key}\n"), SECRET_MODE),
+            (directory.join("replica.toml"), toml::to_string(&config)?, PUBLIC_MODE),
+        ]);
+    }
+    files.iter().try_for_each(|(path, content, mode)| {
+        write_new_file(path, content, *mode)
+            .with_context(|| format!("cannot write {}", path.display()))
+    })
+}
+
+fn build_members(options: &ClusterOptions) -> Result<Vec<MemberConfig>> {
+    let &ClusterOptions { region_count, replicas_per_region, base_port, ref hosts, .. } = options;
+    let replica_count = region_count.saturating_mul(replicas_per_region);
+    check_member_count(replica_count)?;
+    let (host_count, max_base_port) = (hosts.len(), (1 << 16) - 2 * replica_count);
+    ensure!(
+        (1..=max_base_port).contains(&base_port.into()),
+        "--base-port is {base_port}, but must be from 1 to {max_base_port}"
+    );
+    ensure!(
+        host_count <= replica_count,
+        "--hosts lists {host_count} hosts, but there are only {replica_count} replicas"
+    );
+    let build_member = |index: usize| {
+        let region = format!("r{}", index / replicas_per_region + 1);
+        let host = hosts.get(index * host_count / replica_count);
+        let host = host.map_or("127.0.0.1", |host| strip_brackets(host));
+        let is_loopback =
+            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+        let scheme = if is_loopback { "http" } else { "https" };
+        let host = if host.parse::<Ipv6Addr>().is_ok() { &format!("[{host}]") } else { host };
+        let port = usize::from(base_port) + 2 * index;
+        Ok(MemberConfig {
+            name: format!("{region}-{}", index % replicas_per_region + 1).parse()?,
+            region,
+            url: format!("{scheme}://{host}:{port}"),
+            peer_address: format!("{host}:{}", port + 1),
+        })
+    };
+    (0..replica_count).map(build_member).collect()
+}
+
+fn strip_brackets(host: &str) -> &str {
+    host.trim_matches(['[', ']'])
+}
+
+fn generate_secret() -> String {
+    base64_simd::URL_SAFE_NO_PAD.encode_to_string(generate_random_bytes::<32>())
+}
+
+fn create_authority(cluster_id: ClusterId) -> Result<CertifiedIssuer<'static, KeyPair>> {
+    let mut parameters = CertificateParams::default();
+    let name = format!("recallstore cluster {cluster_id}");
+    parameters.distinguished_name.push(DnType::CommonName, name);
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+    Ok(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?)
+}
+
+/// Peers verify the replica's name, and clients its host. The default validity period has no
+/// practical end, so neither an expiry nor a wrong clock can partition the cluster.
+fn build_certificate_parameters(member: &MemberConfig) -> Result<CertificateParams> {
+    let host = strip_brackets(&member.parse_url()?.host).to_owned();
+    let mut parameters = CertificateParams::new([member.name.to_string(), host])?;
+    parameters.distinguished_name.push(DnType::CommonName, member.name.as_str());
+    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    parameters.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    // OpenSSL's strict verification requires it.
+    parameters.use_authority_key_identifier_extension = true;
+    Ok(parameters)
+}
+
+fn check_absent(path: &Path) -> Result<()> {
+    ensure!(!path.exists(), "{} already exists; choose another --dir", path.display());
+    Ok(())
+}
+
+fn write_new_file(path: &Path, content: &str, mode: u32) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().expect("the absolute path of a file has a parent");
+    fs::create_dir_all(directory)?;
+    let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&path)?;
+    file.write_all(content.as_bytes())?;
+    // A replica that loses its keys in a power failure cannot serve its synced log.
+    file.sync_all()?;
+    fs::File::open(directory)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn build_options(directory: &Path) -> ClusterOptions {
+        ClusterOptions {
+            directory: directory.to_owned(),
+            region_count: 3,
+            replicas_per_region: 2,
+            base_port: 7400,
+            dimension: 384,
+            hosts: Vec::new(),
+        }
+    }
+
+    #[test]
+    fn secrets_are_private_and_never_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let read_file = |name| fs::read_to_string(directory.path().join(name)).unwrap();
+        init_cluster(&build_options(directory.path())).unwrap();
+        for name in ["admin.key", "ca.key", "r3-2/replica.key", "r3-2/token.key"] {
+            let mode = directory.path().join(name).metadata().unwrap().permissions().mode();
+            assert_eq!(mode & 0o777, 0o600, "{name}");
+        }
+        let admin_key = read_file("admin.key");
+        assert!(!read_file("r1-1/replica.toml").contains(admin_key.trim()));
+        assert!(init_cluster(&build_options(directory.path())).is_err());
+        assert_eq!(read_file("admin.key"), admin_key);
+    }
+
+    #[test]
+    fn hosts_are_divided_among_replicas_and_only_loopback_is_plain_http() {
+        let directory = tempfile::tempdir().unwrap();
+        let hosts = ["::1", "host.example", "192.0.2.1"].map(String::from).to_vec();
+        init_cluster(&ClusterOptions { hosts, ..build_options(directory.path()) }).unwrap();
+        let config = ServerConfig::load(directory.path().join("r2-1/replica.toml")).unwrap();
+        assert_eq!(config.data_directory, directory.path().join("r2-1/data"));
+        assert_eq!(config.members[1].url, "http://[::1]:7402");
+        assert_eq!(config.members[2].url, "https://host.example:7404");
+        assert_eq!(config.members[5].peer_address, "192.0.2.1:7411");
+    }
+
+    #[test]
+    fn invalid_options_write_nothing() {
+        let directory = tempfile::tempdir().unwrap();
+        let valid = || build_options(directory.path());
+        for options in [
+            ClusterOptions { region_count: 1, replicas_per_region: 1, ..valid() },
+            ClusterOptions { replicas_per_region: 0, ..valid() },
+            ClusterOptions { base_port: 65_530, ..valid() },
+            ClusterOptions { dimension: 4097, ..valid() },
+            ClusterOptions { hosts: vec!["not a host".to_owned()], ..valid() },
+        ] {
+            assert!(init_cluster(&options).is_err(), "{options:?}");
+            assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+        }
+    }
+}

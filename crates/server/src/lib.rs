@@ -1,0 +1,17 @@
+//! The process around a replica: configuration, the HTTP server, the peer transport and the
+//! worker threads.
+
+mod config;
+mod host;
+mod http;
+mod init;
+mod listener;
+mod peer;
+mod resources;
+mod server;
+mod throttle;
+mod tls;
+
+pub use config::{MemberConfig, ServerConfig, Tuning};
+pub use init::{ClusterOptions, init_cluster};
+pub use server::run_server;

@@ -1,0 +1,61 @@
+//! A TCP listener with a bound on its open connections.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Runtime;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const ACCEPT_QUEUE_LENGTH: u32 = 4096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub(crate) fn resolve_address(address: &str) -> Result<SocketAddr> {
+    let describe_failure = || format!("cannot resolve listen address {address:?}");
+    let addresses = address.to_socket_addrs().with_context(describe_failure)?;
+    addresses.min_by_key(SocketAddr::is_ipv6).with_context(describe_failure)
+}
+
+/// The bound keeps file descriptors free for the storage, where a failed open is fatal.
+pub(crate) struct Listener {
+    socket: TcpListener,
+    permits: Arc<Semaphore>,
+}
+
+impl Listener {
+    pub fn bind(address: SocketAddr, max_connections: usize, runtime: &Runtime) -> Result<Self> {
+        let _context = runtime.enter();
+        let socket = bind_socket(address).with_context(|| format!("cannot listen on {address}"))?;
+        Ok(Self { socket, permits: Semaphore::new(max_connections).into() })
+    }
+
+    /// The connection counts against `max_connections` until the permit is dropped.
+    pub async fn accept_connection(&self) -> (TcpStream, SocketAddr, OwnedSemaphorePermit) {
+        let permit = self.permits.clone().acquire_owned().await.expect("never closed");
+        loop {
+            match self.socket.accept().await {
+                Ok((stream, address)) if stream.set_nodelay(true).is_ok() => {
+                    return (stream, address, permit);
+                }
+                Err(error) if error.kind() != io::ErrorKind::ConnectionAborted => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+                // The other end has already reset the connection.
+                _ => {}
+            }
+        }
+    }
+}
+
+fn bind_socket(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    // Accepted sockets inherit it, so the connections of a machine that lost power end.
+    socket.set_keepalive(true)?;
+    socket.bind(address)?;
+    socket.listen(ACCEPT_QUEUE_LENGTH)
+}

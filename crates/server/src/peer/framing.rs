@@ -1,0 +1,68 @@
+//! Length-prefixed messages on a byte stream.
+
+use std::io;
+
+use bytes::{BufMut, Bytes};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+
+/// Smaller parts are coalesced into one write. Larger ones are not copied.
+const COALESCING_BYTES: usize = 64 << 10;
+
+pub(super) struct MessageWriter<W>(BufWriter<W>);
+
+impl<W: AsyncWrite + Unpin> MessageWriter<W> {
+    pub fn new(writer: W) -> Self {
+        Self(BufWriter::with_capacity(COALESCING_BYTES, writer))
+    }
+
+    /// Appends the concatenation of `head` and `payload`. It may stay buffered until `flush`.
+    pub async fn append_message(&mut self, head: &[u8], payload: &[u8]) -> io::Result<()> {
+        let byte_count = u32::try_from(head.len() + payload.len()).map_err(io::Error::other)?;
+        self.0.write_u32_le(byte_count).await?;
+        self.0.write_all(head).await?;
+        self.0.write_all(payload).await
+    }
+
+    pub async fn flush(&mut self) -> io::Result<()> {
+        self.0.flush().await
+    }
+}
+
+/// Each message gets its own allocation, so that one that is kept does not retain others.
+pub(super) async fn read_message(
+    reader: &mut (impl AsyncRead + Unpin),
+    max_bytes: usize,
+) -> io::Result<Bytes> {
+    let byte_count = reader.read_u32_le().await? as usize;
+    if byte_count > max_bytes {
+        let message = format!("message has {byte_count} bytes, but the limit is {max_bytes}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let mut buffer = Vec::with_capacity(byte_count).limit(byte_count);
+    while buffer.has_remaining_mut() {
+        if reader.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(buffer.into_inner().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn messages_round_trip_and_oversized_or_truncated_ones_fail() {
+        let (mut stream, payload) = (Vec::new(), vec![7; 3 * COALESCING_BYTES]);
+        let mut writer = MessageWriter::new(&mut stream);
+        writer.append_message(b"ab", b"c").await.unwrap();
+        writer.append_message(b"", &payload).await.unwrap();
+        writer.flush().await.unwrap();
+
+        let mut reader = &stream[..];
+        assert_eq!(read_message(&mut reader, 3).await.unwrap(), "abc");
+        assert_eq!(read_message(&mut reader, payload.len()).await.unwrap(), payload);
+        assert!(read_message(&mut &stream[..], 2).await.is_err());
+        assert!(read_message(&mut &stream[..6], 3).await.is_err());
+    }
+}

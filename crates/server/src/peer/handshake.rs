@@ -1,0 +1,169 @@
+//! Establishes one authenticated connection to a compatible member.
+
+use std::io::{self, ErrorKind};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use recallstore_model::{ClusterId, FORMAT_VERSION, ReplicaName};
+use recallstore_replica::{Channel, ReplicaConfig};
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+use tokio::io::BufReader;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::framing::{MessageWriter, read_message};
+use crate::MemberConfig;
+use crate::tls::TlsEndpoints;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_HELLO_BYTES: usize = 1024;
+/// By itself, rustls reads as little as 4 KiB in each system call.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+pub(super) type PeerStream = TlsStream<BufReader<TcpStream>>;
+
+pub(super) struct Connection {
+    pub stream: PeerStream,
+    pub peer: ReplicaName,
+    pub channel: Channel,
+    /// The peer sends messages only after a round trip that began after this instant.
+    pub handshake_start: Instant,
+    link_id: u64,
+}
+
+impl Connection {
+    fn new(mut stream: PeerStream, hello: &Hello, handshake_start: Instant) -> Self {
+        let limit = Some(WRITE_BUFFER_BYTES);
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
+        }
+        let channel = if hello.is_bulk { Channel::Bulk } else { Channel::Control };
+        Self { stream, peer: hello.name, channel, handshake_start, link_id: hello.link_id }
+    }
+
+    /// Whether the two connections form one link.
+    pub fn complements(&self, other: &Self) -> bool {
+        self.link_id == other.link_id && self.channel != other.channel
+    }
+}
+
+/// The first message in each direction. On the wire, the format version precedes it.
+#[derive(Serialize, Deserialize)]
+struct Hello {
+    cluster_id: ClusterId,
+    dimension: usize,
+    name: ReplicaName,
+    /// Chosen by the dialer, and echoed by the acceptor unless it refuses the link.
+    link_id: u64,
+    is_bulk: bool,
+}
+
+pub(super) struct Handshaker {
+    config: ReplicaConfig,
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+}
+
+impl Handshaker {
+    pub fn new(config: ReplicaConfig, tls: &TlsEndpoints) -> Self {
+        Self { config, connector: tls.peer_connector.clone(), acceptor: tls.peer_acceptor.clone() }
+    }
+
+    pub async fn dial_channel(
+        &self,
+        member: &MemberConfig,
+        link_id: u64,
+        channel: Channel,
+    ) -> Result<Connection> {
+        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.peer_address));
+        let socket = socket.await.context("connect timeout")??;
+        socket.set_nodelay(true)?;
+        let (socket, start) = (BufReader::with_capacity(READ_BUFFER_BYTES, socket), Instant::now());
+        let handshake = async {
+            let name = to_server_name(member.name)?;
+            let mut stream = self.connector.connect(name, socket).await?.into();
+            self.send_hello(&mut stream, link_id, channel == Channel::Bulk).await?;
+            let hello = receive_hello(&mut stream).await?;
+            self.verify_peer(&stream, &hello)?;
+            ensure!(hello.link_id == link_id, "the peer refused the link and logged the cause");
+            Ok(Connection::new(stream, &hello, start))
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.context("handshake timeout")?
+    }
+
+    pub async fn accept_channel(&self, socket: TcpStream) -> Result<Connection> {
+        let (socket, start) = (BufReader::with_capacity(READ_BUFFER_BYTES, socket), Instant::now());
+        let handshake = async {
+            let mut stream = self.acceptor.accept(socket).await?.into();
+            let hello = receive_hello(&mut stream).await;
+            let hello = hello.and_then(|hello| self.verify_peer(&stream, &hello).map(|()| hello));
+            // A refused dialer also gets a reply, so that both sides can log the mismatch.
+            let (link_id, is_bulk) =
+                hello.as_ref().map_or((0, false), |hello| (hello.link_id, hello.is_bulk));
+            let reply_result = self.send_hello(&mut stream, link_id, is_bulk).await;
+            let hello = hello?;
+            reply_result.map(|()| Connection::new(stream, &hello, start))
+        };
+        timeout(HANDSHAKE_TIMEOUT, handshake).await.context("handshake timeout")?
+    }
+
+    async fn send_hello(&self, stream: &mut PeerStream, link_id: u64, is_bulk: bool) -> Result<()> {
+        let ReplicaConfig { cluster_id, dimension, origin, .. } = self.config;
+        let hello = Hello { cluster_id, dimension, name: origin.replica, link_id, is_bulk };
+        let mut writer = MessageWriter::new(stream);
+        writer.append_message(&postcard::to_stdvec(&(FORMAT_VERSION, hello))?, &[]).await?;
+        Ok(writer.flush().await?)
+    }
+
+    fn verify_peer(&self, stream: &PeerStream, hello: &Hello) -> Result<()> {
+        let (&Hello { cluster_id, dimension, name, .. }, config) = (hello, &self.config);
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = certificate.context("the peer sent no certificate")?.try_into()?;
+        rustls::client::verify_server_name(&certificate, &to_server_name(name)?)
+            .with_context(|| format!("the peer has name {name}, but another's certificate"))?;
+        ensure!(
+            cluster_id == config.cluster_id,
+            "peer {name} has cluster_id {cluster_id}, but this replica has {}",
+            config.cluster_id
+        );
+        ensure!(
+            dimension == config.dimension,
+            "peer {name} has dimension {dimension}, but this replica has {}",
+            config.dimension
+        );
+        ensure!(
+            name != config.origin.replica
+                && config.members.iter().any(|member| member.name == name),
+            "peer {name} is not one of the other [[members]] of this replica"
+        );
+        Ok(())
+    }
+}
+
+async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
+    let bytes = read_message(stream, MAX_HELLO_BYTES).await?;
+    let (version, hello): (u32, _) = postcard::take_from_bytes(&bytes)?;
+    ensure!(
+        version == FORMAT_VERSION,
+        "the peer has format version {version}, but this replica has {FORMAT_VERSION}"
+    );
+    Ok(postcard::from_bytes(hello)?)
+}
+
+fn to_server_name(name: ReplicaName) -> Result<ServerName<'static>> {
+    Ok(name.to_string().try_into()?)
+}
+
+/// Whether the other end went away, as a port probe or a dialer that timed out does.
+pub(super) fn is_disconnection(error: &anyhow::Error) -> bool {
+    let kind = error.downcast_ref().map(io::Error::kind);
+    matches!(
+        kind,
+        Some(ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset | ErrorKind::BrokenPipe)
+    )
+}

@@ -1,0 +1,65 @@
+//! Measures one TLS connection's throughput. journal/http-and-transport.md has the results.
+
+use std::time::Instant;
+
+use anyhow::Result;
+use tokio::io::BufReader;
+use tokio::net::{TcpListener, TcpStream};
+
+use super::framing::{MessageWriter, read_message};
+use crate::tls::TlsEndpoints;
+use crate::{ClusterOptions, ServerConfig, init_cluster};
+
+const MESSAGE_BYTES: usize = 1 << 20;
+const MESSAGE_COUNT: usize = 1000;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "prints timings and asserts nothing"]
+async fn measure_throughput() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    init_cluster(&ClusterOptions {
+        directory: directory.path().to_owned(),
+        region_count: 1,
+        replicas_per_region: 2,
+        base_port: 7400,
+        dimension: 384,
+        hosts: Vec::new(),
+    })?;
+    let tls = TlsEndpoints::load(&ServerConfig::load(directory.path().join("r1-1/replica.toml"))?)?;
+    for (read_kib, write_kib) in [(0, 64), (128, 64), (128, 256)].repeat(5) {
+        let rate = transfer_messages(&tls, read_kib << 10, write_kib << 10).await? / 1e9;
+        println!("read buffer {read_kib} KiB, write buffer {write_kib} KiB: {rate:.2} GB/s");
+    }
+    Ok(())
+}
+
+/// Returns bytes per second, with the sender and the receiver on one thread each.
+async fn transfer_messages(
+    tls: &TlsEndpoints,
+    read_bytes: usize,
+    write_bytes: usize,
+) -> Result<f64> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let dialed = TcpStream::connect(listener.local_addr()?).await?;
+    dialed.set_nodelay(true)?;
+    let accepted = BufReader::with_capacity(read_bytes, listener.accept().await?.0);
+    let (mut sender, mut receiver) = tokio::try_join!(
+        tls.peer_connector.connect("r1-1".try_into()?, dialed),
+        tls.peer_acceptor.accept(accepted),
+    )?;
+    sender.get_mut().1.set_buffer_limit(Some(write_bytes));
+    let start = Instant::now();
+    let sending = tokio::spawn(async move {
+        let (mut writer, payload) = (MessageWriter::new(sender), vec![1; MESSAGE_BYTES]);
+        for _ in 0..MESSAGE_COUNT {
+            writer.append_message(&[], &payload).await?;
+        }
+        // Returned, because closing the socket now could reset it before the receiver is done.
+        writer.flush().await.map(|()| writer)
+    });
+    for _ in 0..MESSAGE_COUNT {
+        read_message(&mut receiver, MESSAGE_BYTES).await?;
+    }
+    sending.await??;
+    Ok((MESSAGE_BYTES * MESSAGE_COUNT) as f64 / start.elapsed().as_secs_f64())
+}

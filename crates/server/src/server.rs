@@ -1,0 +1,135 @@
+//! Starts and stops the parts of a replica's process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use recallstore_model::{Incarnation, Origin};
+use recallstore_replica::{Disk, Member, Replica, ReplicaConfig, SystemDisk};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{mpsc, watch};
+
+use crate::ServerConfig;
+use crate::host::ProcessHost;
+use crate::http::{Api, serve_clients};
+use crate::listener::{Listener, resolve_address};
+use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
+use crate::resources::Resources;
+use crate::throttle::ThrottledDisk;
+use crate::tls::{TlsEndpoints, generate_random_bytes};
+
+/// Exceeds the acknowledgement timeout, so that every submitted write gets its answer.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);
+
+/// Runs one replica until SIGINT, SIGTERM or a fatal error. The caller must then exit the
+/// process: worker threads are not joined, because the storage is safe to stop at any instant.
+pub fn run_server(config: ServerConfig) -> Result<()> {
+    abort_on_panic();
+    let resources = Resources::allocate(&config)?;
+    let tls = TlsEndpoints::load(&config)?;
+    let member = config.get_own_member()?;
+    let endpoint = member.parse_url()?;
+    let url_address = format!("{}:{}", endpoint.host, endpoint.port);
+    let client_address = resolve_address(config.listen_address.as_ref().unwrap_or(&url_address))?;
+    let peer_address =
+        resolve_address(config.peer_listen_address.as_ref().unwrap_or(&member.peer_address))?;
+    ensure!(
+        endpoint.uses_tls || client_address.ip().is_loopback(),
+        "listen address {client_address} is not loopback, so url {:?} must start with https://",
+        member.url
+    );
+
+    // Recovery precedes listening, so that clients fail over at once instead of waiting for it.
+    let host = Arc::new(ProcessHost::new(resources.core_count));
+    let replica = Arc::new(open_replica(&config, &resources, host.clone())?);
+    let api = Api::new(&config, &resources, replica.clone(), host.clone())?;
+
+    // Peers have their own threads, so that a queue of requests cannot delay heartbeats.
+    let client_runtime = build_runtime("request", resources.core_count)?;
+    let peer_runtime = build_runtime("peer", (resources.core_count / 2).clamp(1, 8))?;
+    let max_connections = (resources.open_file_limit / 2).min(1 << 20) as usize;
+    let client_listener = Listener::bind(client_address, max_connections, &client_runtime)?;
+    let peer_listener = Listener::bind(peer_address, MAX_CONCURRENT_HANDSHAKES, &peer_runtime)?;
+
+    let (failure_sender, mut failures) = mpsc::unbounded_channel();
+    host.start_threads(&replica, &failure_sender)?;
+    tracing::info!(
+        "replica {} listens on {client_address} for clients and on {peer_address} for peers \
+         (worker_threads {}, memory_budget_mb {})",
+        replica.config().origin,
+        resources.core_count,
+        resources.memory_budget_bytes >> 20,
+    );
+    let transport = Transport::new(replica, host, &tls);
+    peer_runtime.spawn(transport.maintain_links(peer_listener, config.members.clone()));
+
+    let acceptor = endpoint.uses_tls.then_some(tls.client_acceptor);
+    let serve_until_signal = async {
+        let shutdown = watch::Sender::new(());
+        tokio::select! {
+            biased;
+            result = wait_for_signal() => result?,
+            () = serve_clients(api, client_listener, acceptor, &shutdown) => {}
+        }
+        tracing::info!("replica {} is stopping", config.name);
+        shutdown.send_replace(());
+        _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, shutdown.closed()).await;
+        Ok(())
+    };
+    let result = client_runtime.block_on(async {
+        tokio::select! {
+            result = serve_until_signal => result,
+            Some(error) = failures.recv() => Err(error),
+        }
+    });
+    client_runtime.shutdown_background();
+    peer_runtime.shutdown_background();
+    result
+}
+
+/// A replica must not continue without one of its threads, in any build profile.
+fn abort_on_panic() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        print_panic(panic);
+        std::process::abort();
+    }));
+}
+
+fn build_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build()
+}
+
+fn open_replica(
+    config: &ServerConfig,
+    resources: &Resources,
+    host: Arc<ProcessHost>,
+) -> Result<Replica> {
+    let describe_failure = || format!("cannot open {}", config.data_directory.display());
+    let disk = SystemDisk::open(&config.data_directory).with_context(describe_failure)?;
+    let disk: Arc<dyn Disk> = match config.tuning.compaction_bytes_per_second {
+        Some(rate) => Arc::new(ThrottledDisk::new(disk, rate)),
+        None => Arc::new(disk),
+    };
+    let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+    let members = config.members.iter();
+    let replica_config = ReplicaConfig {
+        cluster_id: config.parse_cluster_id()?,
+        origin: Origin { incarnation, replica: config.name },
+        members: members
+            .map(|member| Member { name: member.name, region: member.region.clone() })
+            .collect(),
+        dimension: config.dimension,
+        settings: resources.build_settings(config),
+    };
+    Replica::open(replica_config, disk, host).with_context(describe_failure)
+}
+
+async fn wait_for_signal() -> std::io::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        result = tokio::signal::ctrl_c() => result,
+        _ = terminate.recv() => Ok(()),
+    }
+}
