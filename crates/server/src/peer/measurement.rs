@@ -27,39 +27,49 @@ async fn measure_throughput() -> Result<()> {
     })?;
     let tls = TlsEndpoints::load(&ServerConfig::load(directory.path().join("r1-1/replica.toml"))?)?;
     for (read_kib, write_kib) in [(0, 64), (128, 64), (128, 256)].repeat(5) {
-        let rate = transfer_messages(&tls, read_kib << 10, write_kib << 10).await? / 1e9;
-        println!("read buffer {read_kib} KiB, write buffer {write_kib} KiB: {rate:.2} GB/s");
+        print!("read buffer {read_kib} KiB, write buffer {write_kib} KiB: ");
+        transfer_messages(&tls, read_kib << 10, write_kib << 10).await?;
     }
     Ok(())
 }
 
-/// Returns bytes per second, with the sender and the receiver on one thread each.
+/// The sender and the receiver have one thread each.
 async fn transfer_messages(
     tls: &TlsEndpoints,
     read_bytes: usize,
     write_bytes: usize,
-) -> Result<f64> {
+) -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let dialed = TcpStream::connect(listener.local_addr()?).await?;
     dialed.set_nodelay(true)?;
-    let accepted = BufReader::with_capacity(read_bytes, listener.accept().await?.0);
+    let accepted = BufReader::with_capacity(read_bytes.max(1), listener.accept().await?.0);
     let (mut sender, mut receiver) = tokio::try_join!(
         tls.peer_connector.connect("r1-1".try_into()?, dialed),
         tls.peer_acceptor.accept(accepted),
     )?;
     sender.get_mut().1.set_buffer_limit(Some(write_bytes));
-    let start = Instant::now();
+    let (start, cpu_start) = (Instant::now(), read_thread_cpu_seconds());
     let sending = tokio::spawn(async move {
+        let cpu_start = read_thread_cpu_seconds();
         let (mut writer, payload) = (MessageWriter::new(sender), vec![1; MESSAGE_BYTES]);
         for _ in 0..MESSAGE_COUNT {
             writer.append_message(&[], &payload).await?;
         }
         // Returned, because closing the socket now could reset it before the receiver is done.
-        writer.flush().await.map(|()| writer)
+        writer.flush().await.map(|()| (writer, read_thread_cpu_seconds() - cpu_start))
     });
     for _ in 0..MESSAGE_COUNT {
         read_message(&mut receiver, MESSAGE_BYTES).await?;
     }
-    sending.await??;
-    Ok((MESSAGE_BYTES * MESSAGE_COUNT) as f64 / start.elapsed().as_secs_f64())
+    let receiver_seconds = read_thread_cpu_seconds() - cpu_start;
+    let [wall, sender, receiver] =
+        [start.elapsed().as_secs_f64(), sending.await??.1, receiver_seconds]
+            .map(|seconds| (MESSAGE_BYTES * MESSAGE_COUNT) as f64 / seconds / 1e9);
+    println!("{wall:.2} GB/s; GB per CPU-second: sender {sender:.2}, receiver {receiver:.2}");
+    Ok(())
+}
+
+fn read_thread_cpu_seconds() -> f64 {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
+    statistics.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9
 }

@@ -4,7 +4,7 @@
 mod framing;
 mod handshake;
 mod link;
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod measurement;
 
 use std::collections::HashMap;
