@@ -1,21 +1,26 @@
 //! Times ingest, flush, merge, search and listing:
 //! `cargo run --release -p recallstore-index --example measure_index [LARGEST_ASSISTANT_SIZE]`.
 //!
-//! Times are CPU time of one thread. Runs are real files in the page cache. The log is a vector
-//! in memory, so a server adds a system call and a checksum per entry read.
+//! Times are CPU time of one thread. Runs are real files in the page cache. Log reads are not
+//! included. A cold search loads its view, and a hot one finds it cached but not in a CPU cache.
 
 #[path = "../tests/index/store.rs"]
 mod store;
 
+use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::hint::black_box;
 
 use fastrand::Rng;
-use recallstore_index::{IndexBatch, IndexTail, ListOrder, Listing, Search, ViewCache};
+use recallstore_index::{
+    EntrySource, IndexBatch, IndexTail, ListOrder, Listing, Search, ViewCache,
+};
 use recallstore_model::filter::Filter;
 use recallstore_model::{
-    Content, DateTime, EmbeddingKind, Entries, EntryDraft, LogPosition, OperationKind,
+    Content, DateTime, EmbeddingKind, Entries, EntryDraft, LogLocation, LogPosition, OperationKind,
+    OwnedEntry,
 };
-use recallstore_storage::{ReadMode, Run, SystemDisk};
+use recallstore_storage::{LogRange, ReadMode, Run, StorageResult, SystemDisk};
 use recallstore_vector::Query;
 use rustix::time::{ClockId, clock_gettime};
 use store::{Store, build_frame, retry_as_blocking};
@@ -100,18 +105,40 @@ fn measure_writes(mut store: Store, rng: &mut Rng, assistant_count: usize) {
     );
 }
 
-fn run_search(
+/// Serves a repeated sequence of reads from copies, so that log lookups are not timed.
+struct ReplayedLog<'a> {
+    store: &'a Store,
+    reads: RefCell<VecDeque<(LogLocation, OwnedEntry)>>,
+}
+
+impl EntrySource for ReplayedLog<'_> {
+    fn read_entry(&self, location: LogLocation, mode: ReadMode) -> StorageResult<OwnedEntry> {
+        let mut reads = self.reads.borrow_mut();
+        let entry = match reads.pop_front_if(|read| read.0 == location) {
+            Some((_, entry)) => entry,
+            None => self.store.read_entry(location, mode)?.as_entry().to_owned_entry(),
+        };
+        reads.push_back((location, entry.clone()));
+        Ok(entry)
+    }
+
+    fn prefetch_entry(&self, _location: LogLocation) {}
+
+    fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
+        self.store.locate_entries(assistant, range)
+    }
+}
+
+/// Returns the mean CPU microseconds of `count` calls, in the median of 7 rounds.
+fn measure_queries(
     store: &Store,
-    cache: &ViewCache,
-    name: &str,
-    query: &Query,
-    filter: Option<&Filter>,
-) {
-    black_box(retry_as_blocking(ReadMode::NonBlocking, |mode| {
-        let view = cache.get_view(&store.as_snapshot(), name, mode)?.unwrap();
-        let mut search = Search::new(query, EmbeddingKind::Client, 10, filter, None, store, mode);
-        search.scan_view(&view).map(|()| search.finish())
-    }));
+    count: usize,
+    run_query: impl Fn(usize, &dyn EntrySource),
+) -> f64 {
+    let log = ReplayedLog { store, reads: RefCell::default() };
+    let mut rounds = [(); 7].map(|()| measure_calls(count, |index| run_query(index, &log)));
+    rounds.sort_by(f64::total_cmp);
+    rounds[3]
 }
 
 fn measure_reads(mut store: Store, rng: &mut Rng, memory_count: usize) {
@@ -127,27 +154,34 @@ fn measure_reads(mut store: Store, rng: &mut Rng, memory_count: usize) {
     let cache = ViewCache::new(2 << 30, 0);
     for (label, json) in FILTERS {
         let filter = Filter::parse(json).ok();
-        let search_assistant = |index: usize| {
-            let (name, query) = (&names[index % names.len()], &queries[index % queries.len()]);
-            run_search(&store, &cache, name, query, filter.as_ref());
+        let run_search = |name: &str, index: usize, log: &dyn EntrySource| {
+            let (query, kind) = (&queries[index % queries.len()], EmbeddingKind::Client);
+            black_box(retry_as_blocking(ReadMode::NonBlocking, |mode| {
+                let view = cache.get_view(&store.as_snapshot(), name, mode)?.unwrap();
+                let mut search = Search::new(query, kind, 10, filter.as_ref(), None, log, mode);
+                search.scan_view(&view).map(|()| search.finish())
+            }));
         };
-        cache.clear();
-        let cold = measure_calls(names.len(), search_assistant);
-        store.read_count.set(0);
-        let hot = measure_calls(20 * names.len(), search_assistant);
-        let read_count = store.read_count.get() as f64 / (20 * names.len()) as f64;
+        let cold = measure_queries(&store, names.len(), |index, log| {
+            if index == 0 {
+                cache.clear();
+            }
+            run_search(&names[index], index, log);
+        });
+        let hot = measure_queries(&store, names.len(), |index, log| {
+            run_search(&names[index], index, log)
+        });
         let repeated =
-            measure_calls(20 * names.len(), |index| search_assistant(index * names.len()));
+            measure_queries(&store, queries.len(), |index, log| run_search(&names[0], index, log));
         println!(
-            "  {label:18} cold {cold:9.1} us, hot {hot:8.1} us, same assistant {repeated:8.1} us, \
-             {read_count:.1} reads"
+            "  {label:18} cold {cold:9.1} us, hot {hot:8.1} us, same assistant {repeated:8.1} us"
         );
     }
     for order in [ListOrder::Id, ListOrder::Newest] {
-        let elapsed = measure_calls(5 * names.len(), |index| {
-            let (name, mode) = (&names[index % names.len()], ReadMode::Blocking);
-            let view = cache.get_view(&store.as_snapshot(), name, mode).unwrap().unwrap();
-            let mut listing = Listing::new(order, None, 100, None, &store, mode);
+        let elapsed = measure_queries(&store, names.len(), |index, log| {
+            let mode = ReadMode::Blocking;
+            let view = cache.get_view(&store.as_snapshot(), &names[index], mode).unwrap().unwrap();
+            let mut listing = Listing::new(order, None, 100, None, log, mode);
             black_box(listing.scan_view(&view).and_then(|()| listing.finish()).unwrap());
         });
         println!("  list 100 by {order:?}: {elapsed:.1} us");
@@ -169,7 +203,8 @@ fn run_in_new_store(measure: fn(Store, &mut Rng, usize), count: usize) {
 
 fn main() {
     let largest_size = std::env::args().nth(1).map(|size| size.parse().expect("a memory count"));
-    for assistant_count in [3_000_000, 750] {
+    // The first rounds also pay for page faults on fresh memory.
+    for assistant_count in [3_000_000, 750].repeat(3) {
         run_in_new_store(measure_writes, assistant_count);
     }
     for memory_count in [133, 3000, 30_000].into_iter().chain(largest_size) {
