@@ -27,7 +27,7 @@ impl Work {
             Self::ScanCodeBytes(count) => count / 25,
             Self::LoadBlockBytes(count) => count / 3,
             Self::FilterEntryBytes(count) => count / 4,
-            Self::VisitSlots(count) => count * 10,
+            Self::VisitSlots(count) => count * 20,
             Self::DecodeValues(count) => count * 50,
             Self::ProcessRecords(count) => count * 200,
             Self::ReadEntries(count) => count * 1500,

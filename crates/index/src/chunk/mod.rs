@@ -10,7 +10,7 @@ pub(crate) use builder::{ChunkBuilder, build_chunks};
 use layout::ChunkTrailer;
 pub(crate) use layout::{BlockBuffer, ChunkData};
 use parking_lot::RwLock;
-use recallstore_model::filter::{Bitmap, Column};
+use recallstore_model::filter::{Bitmap, Column, ColumnName};
 
 pub(crate) const MAX_CHUNK_SLOTS: usize = Bitmap::CAPACITY;
 /// Bounds the memory that filters on ever-changing paths can occupy.
@@ -21,7 +21,7 @@ pub(crate) struct Chunk {
     buffer: BlockBuffer,
     trailer: ChunkTrailer,
     /// Oldest first.
-    columns: RwLock<Vec<(Arc<str>, Arc<Column>)>>,
+    columns: RwLock<Vec<(ColumnName, Arc<Column>)>>,
     column_bytes: AtomicUsize,
 }
 
@@ -41,23 +41,32 @@ impl Chunk {
         size_of::<Self>() + self.buffer.as_bytes().len() + self.column_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn find_column(&self, path: &str) -> Option<Arc<Column>> {
+    pub fn find_column(&self, name: &ColumnName) -> Option<Arc<Column>> {
         let columns = self.columns.read();
-        columns.iter().find(|cached| *cached.0 == *path).map(|(_, column)| column.clone())
+        columns.iter().find(|cached| cached.0 == *name).map(|(_, column)| column.clone())
     }
 
-    /// Builds and caches the column of `path`. It holds no lock while building.
-    pub fn build_column(&self, path: &Arc<str>) -> Arc<Column> {
+    /// Builds and caches a column. It holds no lock while building.
+    pub fn build_column(&self, name: &ColumnName) -> Arc<Column> {
         let data = self.data();
-        let rows = (0..data.slots.len()).map(|index| data.get_metadata(index));
-        let column = Arc::new(Column::build(path, rows));
+        let slots = data.slots.iter();
+        let column = Arc::new(match name {
+            ColumnName::Metadata(path) => {
+                Column::from_metadata(path, (0..slots.len()).map(|index| data.get_metadata(index)))
+            }
+            ColumnName::CreatedAt => Column::from_dates(slots.map(|slot| slot.created_at)),
+            ColumnName::UpdatedAt => Column::from_dates(slots.map(|slot| slot.updated_at)),
+        });
         let mut columns = self.columns.write();
-        columns.retain(|cached| cached.0 != *path);
+        columns.retain(|cached| cached.0 != *name);
         if columns.len() == MAX_CACHED_COLUMNS {
             columns.remove(0);
         }
-        columns.push((path.clone(), column.clone()));
-        let column_bytes = columns.iter().map(|(path, column)| path.len() + column.byte_count());
+        columns.push((name.clone(), column.clone()));
+        let column_bytes = columns.iter().map(|(name, column)| match name {
+            ColumnName::Metadata(path) => path.len() + column.byte_count(),
+            _ => column.byte_count(),
+        });
         self.column_bytes.store(column_bytes.sum(), Ordering::Relaxed);
         column
     }

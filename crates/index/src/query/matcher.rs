@@ -2,13 +2,12 @@
 
 use std::sync::Arc;
 
-use recallstore_model::filter::{Bitmap, Column, DateField, Filter, RowGroup};
-use recallstore_model::{DateTime, LogLocation, OwnedEntry};
+use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
+use recallstore_model::{LogLocation, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
 use crate::chunk::{Chunk, ChunkData};
-use crate::record::Slot;
 use crate::{AssistantView, EntrySource};
 
 pub(super) struct Matcher<'a> {
@@ -26,8 +25,7 @@ impl<'a> Matcher<'a> {
     /// Returns the subset of `slots` that may match.
     pub fn select_slots(&mut self, chunk: &Chunk, slots: Bitmap) -> StorageResult<Bitmap> {
         let Some(filter) = self.filter else { return Ok(slots) };
-        filter
-            .select_rows(slots, &mut ChunkRows { chunk, slots: chunk.data().slots, matcher: self })
+        filter.select_rows(slots, &mut ChunkRows { chunk, matcher: self })
     }
 
     /// Must follow the `select_slots` calls on `view`, even after an error.
@@ -70,28 +68,19 @@ impl<'a> Matcher<'a> {
 
 struct ChunkRows<'a, 'b> {
     chunk: &'a Chunk,
-    slots: &'a [Slot],
     matcher: &'a mut Matcher<'b>,
 }
 
 impl RowGroup for ChunkRows<'_, '_> {
     type Error = StorageError;
 
-    fn get_column(&mut self, path: &Arc<str>) -> StorageResult<Arc<Column>> {
-        if let Some(column) = self.chunk.find_column(path) {
+    fn get_column(&mut self, name: &ColumnName) -> StorageResult<Arc<Column>> {
+        if let Some(column) = self.chunk.find_column(name) {
             return Ok(column);
         }
-        self.matcher.budget.reserve_work(Work::ProcessRecords(self.slots.len()))?;
+        self.matcher.budget.reserve_work(Work::ProcessRecords(self.chunk.data().slots.len()))?;
         self.matcher.has_built_column = true;
-        Ok(self.chunk.build_column(path))
-    }
-
-    #[inline]
-    fn get_date(&self, field: DateField, row: usize) -> DateTime {
-        match field {
-            DateField::CreatedAt => self.slots[row].created_at,
-            DateField::UpdatedAt => self.slots[row].updated_at,
-        }
+        Ok(self.chunk.build_column(name))
     }
 
     fn record_work(&mut self, value_count: usize) -> StorageResult<()> {

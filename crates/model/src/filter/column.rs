@@ -1,23 +1,26 @@
-//! An inverted index of one metadata path over a group of rows.
+//! An inverted index of one field over a group of rows.
 
 use std::ops::Range;
 
 use foldhash::{HashMap, HashMapExt};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::Bitmap;
 use super::json::{find_member, iter_elements};
 use super::predicate::{Lookup, Predicate, Role};
 use super::value::{Kind, Value};
+use crate::DateTime;
 
-/// The distinct terms of a path in sorted order, each with the rows that have it. Equality and
+/// The distinct terms of a field in sorted order, each with the rows that have it. Equality and
 /// range conditions cost a binary search plus one step per matching row, at any cardinality.
 #[derive(Debug)]
 pub struct Column {
     groups: SmallVec<[TermGroup; 2]>,
     /// Term `i` extends from `offsets[i]` to `offsets[i + 1]`.
     offsets: Vec<TermOffsets>,
-    /// The JSON text of the terms. A search decodes only the few that it compares.
+    coarse_keys: Vec<i64>,
+    /// The JSON text of the terms, decoded only where a coarse key does not decide. It is empty
+    /// in a column of dates, whose keys are exact.
     text: Vec<u8>,
     postings: Vec<u16>,
     unknown_rows: Vec<u16>,
@@ -48,7 +51,10 @@ struct DistinctTerm<'a> {
 impl Column {
     /// Indexes `path` in the metadata of at most `Bitmap::CAPACITY` rows. `None` stands for
     /// metadata that is not available, which may satisfy any condition.
-    pub fn build<'a>(path: &str, rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>) -> Self {
+    pub fn from_metadata<'a>(
+        path: &str,
+        rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
+    ) -> Self {
         let keys: SmallVec<[&str; 4]> = path.split('.').collect();
         // The map is never iterated, so its random seed is not observable.
         let mut term_indexes = HashMap::with_capacity(rows.len());
@@ -77,19 +83,36 @@ impl Column {
         Self::from_terms(&terms, &occurrences, unknown_rows)
     }
 
+    /// Indexes the dates of at most `Bitmap::CAPACITY` rows. Each row is one term.
+    pub fn from_dates(dates: impl Iterator<Item = DateTime>) -> Self {
+        let mut terms: Vec<_> = dates.map(|date| date.0).zip(0_u16..).collect();
+        terms.sort_unstable_by_key(|(key, _)| *key);
+        let group = TermGroup { role: Role::Whole, kind: Kind::Instant, terms: 0..terms.len() };
+        let offsets =
+            (0..=terms.len() as u32).map(|postings| TermOffsets { text: 0, postings }).collect();
+        let (coarse_keys, postings) = terms.into_iter().unzip();
+        let (text, unknown_rows) = Default::default();
+        Self { groups: smallvec![group], offsets, coarse_keys, text, postings, unknown_rows }
+    }
+
     /// `occurrences` holds pairs of an index into `terms` and a row.
     fn from_terms(
         terms: &[DistinctTerm<'_>],
         occurrences: &[(u32, u16)],
         unknown_rows: Vec<u16>,
     ) -> Self {
-        let mut order: Vec<usize> = (0..terms.len()).collect();
-        order.sort_unstable_by_key(|index| (terms[*index].role, &terms[*index].value));
+        let to_sort_key =
+            |term: &DistinctTerm<'_>| (term.role, term.value.kind(), term.value.to_coarse_key());
+        let mut order: Vec<_> = terms.iter().map(to_sort_key).zip(0_usize..).collect();
+        order.sort_unstable_by(|left, right| {
+            left.0.cmp(&right.0).then_with(|| terms[left.1].value.cmp(&terms[right.1].value))
+        });
+        let coarse_keys = order.iter().map(|((_, _, key), _)| *key).collect();
         let mut groups = SmallVec::<[TermGroup; 2]>::new();
         let mut text = Vec::with_capacity(terms.iter().map(|term| term.json.len()).sum());
         let mut offsets = vec![TermOffsets::default(); terms.len() + 1];
         let mut next_postings = vec![0; terms.len()];
-        for (rank, term_index) in order.into_iter().enumerate() {
+        for (rank, (_, term_index)) in order.into_iter().enumerate() {
             let DistinctTerm { role, ref value, json, row_count } = terms[term_index];
             match groups.last_mut() {
                 Some(last) if (last.role, last.kind) == (role, value.kind()) => last.terms.end += 1,
@@ -107,12 +130,13 @@ impl Column {
             postings[*next_posting] = row;
             *next_posting += 1;
         }
-        Self { groups, offsets, text, postings, unknown_rows }
+        Self { groups, offsets, coarse_keys, text, postings, unknown_rows }
     }
 
     pub fn byte_count(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&*self.offsets)
+            + size_of_val(&*self.coarse_keys)
             + self.text.len()
             + size_of::<u16>() * (self.postings.len() + self.unknown_rows.capacity())
     }
@@ -125,31 +149,38 @@ impl Column {
 
     /// Returns the rows that are known to satisfy `predicate`, and how many terms it decoded.
     pub(super) fn select_rows(&self, predicate: &Predicate) -> (Bitmap, usize) {
-        let mut selection = Selection { column: self, rows: Bitmap::default(), decoded_count: 0 };
-        self.groups.iter().for_each(|group| selection.add_matches(group, predicate));
+        let mut selection =
+            Selection { column: self, predicate, rows: Bitmap::default(), decoded_count: 0 };
+        self.groups.iter().for_each(|group| selection.add_matches(group));
         (selection.rows, selection.decoded_count)
     }
 }
 
 struct Selection<'a> {
     column: &'a Column,
+    predicate: &'a Predicate,
     rows: Bitmap,
     decoded_count: usize,
 }
 
 impl<'a> Selection<'a> {
-    fn add_matches(&mut self, group: &TermGroup, predicate: &Predicate) {
+    fn add_matches(&mut self, group: &TermGroup) {
+        let predicate = self.predicate;
         let Range { start, end } = group.terms;
         let is_match = |term: &Value<'_>| predicate.matches_term(group.role, term);
         match predicate.plan_lookup(group.role, group.kind) {
             Lookup::Nothing => {}
             Lookup::Everything => self.add_terms(start..end),
-            Lookup::Prefix => {
-                let boundary = self.find_partition_point(start..end, is_match);
+            Lookup::Prefix(operand) => {
+                let boundary =
+                    self.find_partition_point(self.narrow_terms(group, operand), is_match);
                 self.add_terms(start..boundary);
             }
-            Lookup::Suffix => {
-                let boundary = self.find_partition_point(start..end, |term| !is_match(term));
+            Lookup::Suffix(operand) => {
+                let boundary = self
+                    .find_partition_point(self.narrow_terms(group, operand), |term| {
+                        !is_match(term)
+                    });
                 self.add_terms(boundary..end);
             }
             // With many operands, it is cheaper to search the operands once per term.
@@ -157,10 +188,12 @@ impl<'a> Selection<'a> {
                 if !group.kind.is_container() && operands.len() <= (end - start).div_ceil(8) =>
             {
                 for operand in operands {
-                    let first = self.find_partition_point(start..end, |term| term < operand);
                     // Several terms can be equal, such as 2 and 2.0.
-                    let after = (first..end).find(|index| self.decode_term(*index) != *operand);
-                    self.add_terms(first..after.unwrap_or(end));
+                    let terms = self.narrow_terms(group, operand);
+                    let first = self.find_partition_point(terms.clone(), |term| term < operand);
+                    let after =
+                        (first..terms.end).find(|index| self.decode_term(*index) != *operand);
+                    self.add_terms(first..after.unwrap_or(terms.end));
                 }
             }
             Lookup::Equal(_) | Lookup::Scan => {
@@ -173,9 +206,22 @@ impl<'a> Selection<'a> {
         }
     }
 
+    /// Returns the terms of `group` that have the same coarse key as `operand`.
+    fn narrow_terms(&self, group: &TermGroup, operand: &Value<'_>) -> Range<usize> {
+        let (keys, key) = (&self.column.coarse_keys[group.terms.clone()], operand.to_coarse_key());
+        let start = group.terms.start + keys.partition_point(|other| *other < key);
+        start..group.terms.start + keys.partition_point(|other| *other <= key)
+    }
+
     fn decode_term(&mut self, index: usize) -> Value<'a> {
         self.decoded_count += 1;
-        let Column { offsets, text, .. } = self.column;
+        let Column { offsets, coarse_keys, text, .. } = self.column;
+        if text.is_empty() {
+            return Value::from_date(
+                DateTime(coarse_keys[index]),
+                self.predicate.needs_date_text(),
+            );
+        }
         Value::decode(&text[offsets[index].text as usize..offsets[index + 1].text as usize])
     }
 

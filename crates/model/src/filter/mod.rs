@@ -19,10 +19,7 @@ use document::Document;
 use predicate::Predicate;
 use value::Value;
 
-use crate::{DateTime, Entry, StoreError};
-
-/// How many dates can be compared in the time that decoding one value takes.
-const DATES_PER_DECODED_VALUE: usize = 16;
+use crate::{Entry, StoreError};
 
 #[derive(Clone, Debug)]
 pub struct Filter {
@@ -49,14 +46,14 @@ struct Condition {
 
 #[derive(Clone, Debug)]
 enum Field {
-    /// A dotted path through nested objects.
-    Metadata(Arc<str>),
-    Date(DateField),
+    Column(ColumnName),
     Text,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DateField {
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ColumnName {
+    /// A dotted path through nested objects.
+    Metadata(Arc<str>),
     CreatedAt,
     UpdatedAt,
 }
@@ -65,8 +62,7 @@ pub enum DateField {
 pub trait RowGroup {
     type Error;
 
-    fn get_column(&mut self, path: &Arc<str>) -> Result<Arc<Column>, Self::Error>;
-    fn get_date(&self, field: DateField, row: usize) -> DateTime;
+    fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Self::Error>;
     /// Reports the cost of one condition, in decoded values. An error ends the evaluation.
     fn record_work(&mut self, value_count: usize) -> Result<(), Self::Error>;
 }
@@ -137,35 +133,28 @@ impl Expression {
 impl Condition {
     fn matches_entry(&self, entry: Entry<'_>, metadata: &Document<'_>) -> bool {
         let matches_value = |value: &Value<'_>| self.predicate.matches_value(value);
-        let matches_date = |date| self.predicate.build_date_test()(date);
+        let matches_date =
+            |date| matches_value(&Value::from_date(date, self.predicate.needs_date_text()));
         let is_satisfied = match &self.field {
-            Field::Metadata(path) => metadata.find_value(path).is_some_and(matches_value),
-            Field::Date(DateField::CreatedAt) => matches_date(entry.created_at()),
-            Field::Date(DateField::UpdatedAt) => matches_date(entry.updated_at()),
+            Field::Column(ColumnName::Metadata(path)) => {
+                metadata.find_value(path).is_some_and(matches_value)
+            }
+            Field::Column(ColumnName::CreatedAt) => matches_date(entry.created_at()),
+            Field::Column(ColumnName::UpdatedAt) => matches_date(entry.updated_at()),
             Field::Text => matches_value(&Value::from_text(entry.text().as_bytes().into())),
         };
         is_satisfied != self.is_negated
     }
 
     fn select_rows<G: RowGroup>(&self, rows: Bitmap, group: &mut G) -> Result<Bitmap, G::Error> {
-        match &self.field {
-            Field::Metadata(path) => {
-                let column = group.get_column(path)?;
-                let (satisfied, decoded_count) = column.select_rows(&self.predicate);
-                group.record_work(decoded_count)?;
-                if self.is_negated {
-                    return Ok(rows - satisfied);
-                }
-                Ok(rows & (satisfied | column.get_unknown_rows()))
-            }
-            Field::Date(field) => {
-                let is_slow = self.predicate.needs_date_text();
-                group
-                    .record_work(rows.len() / if is_slow { 1 } else { DATES_PER_DECODED_VALUE })?;
-                let matches_date = self.predicate.build_date_test();
-                Ok(rows.filter(|row| matches_date(group.get_date(*field, row)) != self.is_negated))
-            }
-            Field::Text => Ok(rows),
-        }
+        let Field::Column(name) = &self.field else { return Ok(rows) };
+        let column = group.get_column(name)?;
+        let (satisfied, decoded_count) = column.select_rows(&self.predicate);
+        group.record_work(decoded_count)?;
+        Ok(if self.is_negated {
+            rows - satisfied
+        } else {
+            rows & (satisfied | column.get_unknown_rows())
+        })
     }
 }

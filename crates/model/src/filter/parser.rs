@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use super::json::{decode_string, iter_elements, iter_members};
 use super::predicate::{Predicate, fold_case};
 use super::value::{Kind, Value};
-use super::{Condition, DateField, Expression, Field, Filter};
+use super::{ColumnName, Condition, Expression, Field, Filter};
 use crate::StoreError;
 use crate::limits::{
     MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES, MAX_METADATA_BYTES,
@@ -171,15 +171,15 @@ impl Operand<'_> {
 fn parse_field_name(name: &str) -> ParseResult<Field> {
     check_range("filter field length in bytes", name.len(), 0, MAX_METADATA_BYTES)?;
     match name {
-        "$created_at" => Ok(Field::Date(DateField::CreatedAt)),
-        "$updated_at" => Ok(Field::Date(DateField::UpdatedAt)),
+        "$created_at" => Ok(Field::Column(ColumnName::CreatedAt)),
+        "$updated_at" => Ok(Field::Column(ColumnName::UpdatedAt)),
         "$text" => Ok(Field::Text),
         _ if name.starts_with('$') => Err(StoreError::invalid_request(format!(
             "filter has the unknown key {:?}; the keys that start with $ are $and, $or, $not, \
              $created_at, $updated_at and $text",
             abbreviate_text(name.as_bytes()),
         ))),
-        _ => Ok(Field::Metadata(name.into())),
+        _ => Ok(Field::Column(ColumnName::Metadata(name.into()))),
     }
 }
 

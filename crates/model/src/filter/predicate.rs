@@ -1,13 +1,10 @@
 //! The meaning of each operator on one value.
 
-use std::borrow::Cow;
 use std::cmp::Ordering;
 
-use jiff::SignedDuration;
 use memchr::memmem;
 
 use super::value::{Kind, Value};
-use crate::DateTime;
 
 /// A *term* is a field's whole value, or one element if that value is an array. A field
 /// satisfies a predicate if any of its terms does.
@@ -39,10 +36,10 @@ pub(super) enum Lookup<'a> {
     Everything,
     /// The matches are the terms that equal one of these operands.
     Equal(&'a [Value<'static>]),
-    /// The matches precede the other terms.
-    Prefix,
-    /// The matches follow the other terms.
-    Suffix,
+    /// The matches are the terms up to this operand.
+    Prefix(&'a Value<'static>),
+    /// The matches are the terms from this operand on.
+    Suffix(&'a Value<'static>),
     Scan,
 }
 
@@ -72,22 +69,9 @@ impl Predicate {
         }
     }
 
-    /// Whether a date test must format the date, which is far slower than comparing it.
-    #[inline]
+    /// Whether the test of a date reads its text, and not only its instant.
     pub fn needs_date_text(&self) -> bool {
         matches!(self.plan_lookup(Role::Whole, Kind::Instant), Lookup::Scan)
-    }
-
-    /// Returns a test of a date as the RFC 3339 string that a client sees.
-    #[inline]
-    pub fn build_date_test(&self) -> impl Fn(DateTime) -> bool {
-        let needs_text = self.needs_date_text();
-        move |date| {
-            let text =
-                if needs_text { date.to_string().into_bytes().into() } else { Cow::from(&[]) };
-            let term = Value::Instant(SignedDuration::from_micros(date.0), text);
-            self.matches_term(Role::Whole, &term)
-        }
     }
 
     pub fn plan_lookup<'a>(&'a self, role: Role, kind: Kind) -> Lookup<'a> {
@@ -105,7 +89,7 @@ impl Predicate {
                 plan_equality(std::slice::from_ref(operand))
             }
             Self::Compare { operand, direction, .. } if operand.kind() == kind => {
-                if direction.is_lt() { Lookup::Prefix } else { Lookup::Suffix }
+                if direction.is_lt() { Lookup::Prefix(operand) } else { Lookup::Suffix(operand) }
             }
             Self::Compare { operand, .. } | Self::Contains(operand)
                 if kind.is_text() && operand.kind().is_text() =>

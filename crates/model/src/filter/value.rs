@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use jiff::{SignedDuration, civil};
 
 use super::json::{decode_string, iter_elements, iter_members};
+use crate::DateTime;
 use crate::limits::MAX_METADATA_DEPTH;
 
 /// Bounds the recursion on unvalidated text. No operand is deep enough to observe the cut.
@@ -92,6 +93,13 @@ impl<'a> Value<'a> {
         }
     }
 
+    /// Returns the string that a client sees. Formatting is slow, so the text is left empty
+    /// unless `needs_text` is true.
+    pub fn from_date(date: DateTime, needs_text: bool) -> Self {
+        let text = if needs_text { date.to_string() } else { String::new() };
+        Self::Instant(SignedDuration::from_micros(date.0), text.into_bytes().into())
+    }
+
     pub fn into_owned(self) -> Value<'static> {
         match self {
             Self::Null => Value::Null,
@@ -116,6 +124,22 @@ impl<'a> Value<'a> {
             Self::String(_) => Kind::String,
             Self::Array(_) => Kind::Array,
             Self::Object(_) => Kind::Object,
+        }
+    }
+
+    /// Returns an integer that never descends as values of one kind ascend, so that most
+    /// comparisons need no value. For an instant it is the `DateTime`.
+    #[inline]
+    pub fn to_coarse_key(&self) -> i64 {
+        match self {
+            Self::Null | Self::Array(_) | Self::Object(_) => 0,
+            Self::Boolean(boolean) => (*boolean).into(),
+            Self::Number(nearest, _) => nearest.abs().to_bits() as i64 * nearest.signum() as i64,
+            Self::Instant(instant, _) => instant.as_micros() as i64,
+            Self::String(text) => {
+                let prefix = std::array::from_fn(|index| text.get(index).copied().unwrap_or(0));
+                i64::from_be_bytes(prefix) ^ i64::MIN
+            }
         }
     }
 

@@ -8,10 +8,10 @@ mod validation;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use recallstore_model::filter::{Bitmap, Column, DateField, Filter, RowGroup};
+use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
 use recallstore_model::{
-    ClusterId, Content, DateTime, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin,
-    OwnedEntry, Sequence, Stamp, Timestamp,
+    ClusterId, Content, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
+    Sequence, Stamp, Timestamp,
 };
 
 fn build_entry(content: Content<'_>) -> OwnedEntry {
@@ -42,16 +42,16 @@ impl Rows<'_> {
 impl RowGroup for Rows<'_> {
     type Error = Infallible;
 
-    fn get_column(&mut self, path: &Arc<str>) -> Result<Arc<Column>, Infallible> {
-        let rows = self.entries.iter().enumerate().map(|(row, entry)| {
-            (!self.unknown_rows.contains(row)).then(|| entry.as_entry().metadata().as_bytes())
+    fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
+        let entries = self.entries.iter().map(OwnedEntry::as_entry);
+        let rows = entries.clone().enumerate().map(|(row, entry)| {
+            (!self.unknown_rows.contains(row)).then(|| entry.metadata().as_bytes())
         });
-        Ok(Arc::new(Column::build(path, rows)))
-    }
-
-    fn get_date(&self, field: DateField, row: usize) -> DateTime {
-        let entry = self.entries[row].as_entry();
-        if field == DateField::CreatedAt { entry.created_at() } else { entry.updated_at() }
+        Ok(Arc::new(match name {
+            ColumnName::Metadata(path) => Column::from_metadata(path, rows),
+            ColumnName::CreatedAt => Column::from_dates(entries.map(|entry| entry.created_at())),
+            ColumnName::UpdatedAt => Column::from_dates(entries.map(|entry| entry.updated_at())),
+        }))
     }
 
     fn record_work(&mut self, _value_count: usize) -> Result<(), Infallible> {
