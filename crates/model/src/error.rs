@@ -29,7 +29,8 @@ pub enum ErrorCode {
     Stalled,
     /// The request needs stored data that is unreadable and is being repaired.
     Repairing,
-    /// No second copy was confirmed in time. The only code whose outcome is unknown.
+    /// No second copy was confirmed in time, or damage hides whether an earlier attempt is stored.
+    /// The only code whose outcome is unknown.
     ReplicationTimeout,
 }
 

@@ -25,6 +25,8 @@ pub struct Token {
     pub timestamp: Timestamp,
     /// The session's last acknowledged write on each origin, oldest first.
     writes: SmallVec<[(Incarnation, Sequence); 4]>,
+    /// Whether `writes` omits older writes that every member held.
+    is_pruned: bool,
 }
 
 impl Token {
@@ -37,6 +39,7 @@ impl Token {
 
     pub fn merge_token(&mut self, other: &Self) {
         self.timestamp = self.timestamp.max(other.timestamp);
+        self.is_pruned |= other.is_pruned;
         for &(incarnation, sequence) in &other.writes {
             self.record_write(incarnation, sequence);
         }
@@ -47,7 +50,9 @@ impl Token {
         let includes_write = |write: &(Incarnation, Sequence)| {
             self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
         };
-        self.timestamp >= other.timestamp && other.writes.iter().all(includes_write)
+        self.timestamp >= other.timestamp
+            && self.is_pruned >= other.is_pruned
+            && other.writes.iter().all(includes_write)
     }
 
     /// Returns a write of the session that `watermark` lacks.
@@ -55,15 +60,22 @@ impl Token {
         self.writes.iter().copied().find(|write| !watermark.contains(write.0, write.1))
     }
 
-    /// Drops the writes that every member holds. The newest stays, to detect old disks.
-    pub fn prune_writes(&mut self, held_by_all: &VersionVector) {
-        let newest = self.writes.pop();
-        self.writes.retain(|write| !held_by_all.contains(write.0, write.1));
-        self.writes.extend(newest);
+    pub fn is_pruned(&self) -> bool {
+        self.is_pruned
+    }
+
+    /// Drops the writes that every member holds, except for the newest `retained_count`.
+    pub fn prune_writes(&mut self, held_by_all: &VersionVector, retained_count: usize) {
+        for index in (0..self.writes.len().saturating_sub(retained_count)).rev() {
+            if held_by_all.contains(self.writes[index].0, self.writes[index].1) {
+                self.writes.remove(index);
+                self.is_pruned = true;
+            }
+        }
     }
 
     pub fn encode(&self, key: &TokenKey) -> String {
-        let content = (self.timestamp, self.writes.as_slice());
+        let content = (self.timestamp, self.writes.as_slice(), self.is_pruned);
         let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
         bytes.extend(key.sign_payload(&bytes));
@@ -99,7 +111,7 @@ impl Token {
     }
 
     fn decode_payload(payload: &[u8]) -> Option<Self> {
-        let (timestamp, writes): (_, Vec<_>) = postcard::from_bytes(payload).ok()?;
-        Some(Self { timestamp, writes: writes.into() })
+        let (timestamp, writes, is_pruned): (_, Vec<_>, _) = postcard::from_bytes(payload).ok()?;
+        Some(Self { timestamp, writes: writes.into(), is_pruned })
     }
 }

@@ -70,8 +70,11 @@ impl Replica {
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();
         let durable = snapshot.watermark.clone();
+        let mut replicator =
+            Replicator::new(settings.protocol.clone(), *origin, members, durable, now);
+        replicator.set_salvaging(maintenance.has_salvage_files());
         let core = Core {
-            replicator: Replicator::new(settings.protocol.clone(), *origin, members, durable, now),
+            replicator,
             queue: CommitQueue::default(),
             pending: PendingWrites::default(),
             ship_jobs: VecDeque::new(),
@@ -103,7 +106,7 @@ impl Replica {
 
     pub fn handle_tick(&self) {
         let now = self.update_core(|core, now| {
-            if self.stalls.get_time_since_tick(now) > self.config.settings.protocol.peer_timeout {
+            if self.was_paused(now) {
                 core.replicator.restart_catch_up(now);
             }
             core.replicator.handle_tick(now, self.host.get_wall_time());
@@ -114,6 +117,7 @@ impl Replica {
             }
             if now >= core.next_maintenance_at {
                 core.next_maintenance_at = now + MAINTENANCE_INTERVAL;
+                self.maintenance.failed_workers.lock().clear();
                 for worker in [Worker::Flush, Worker::Merge, Worker::Rebuild, Worker::Scrub] {
                     self.host.wake_worker(worker);
                 }
@@ -130,6 +134,11 @@ impl Replica {
         match worker {
             Worker::Commit => self.commit_group(),
             Worker::Ship => Ok(self.ship_entries()),
+            Worker::Flush | Worker::Merge | Worker::Rebuild
+                if self.maintenance.failed_workers.lock().contains(&worker) =>
+            {
+                Ok(false)
+            }
             Worker::Flush => Ok(self.tolerate_failure(worker, self.flush_tail())),
             Worker::Merge => Ok(self.tolerate_failure(worker, self.merge_runs())),
             Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
@@ -147,15 +156,23 @@ impl Replica {
     }
 
     pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
-        let pause = self.stalls.get_time_since_tick(self.host.get_monotonic_time());
+        let was_paused = self.was_paused(self.host.get_monotonic_time());
         let snapshot = self.snapshot.load_full();
-        let was_paused = pause > self.config.settings.protocol.peer_timeout;
         if snapshot.cluster.state == ReplicaState::Ready && !was_paused {
             return Ok(snapshot);
         }
         let message =
             format!("replica {} is catching up with its peers", self.config.origin.replica);
         Err(StoreError::new(ErrorCode::CatchingUp, message))
+    }
+
+    /// Whether the process resumed from a long pause, and no tick has run since.
+    fn was_paused(&self, now: Duration) -> bool {
+        // Peers count from the last heartbeat, which is up to an interval and a tick older than
+        // the pause. A pause that made them close their links must count as long.
+        let protocol = &self.config.settings.protocol;
+        self.stalls.get_time_since_tick(now) + 2 * protocol.heartbeat_interval
+            > protocol.peer_timeout
     }
 
     pub(crate) fn get_physical_time(&self) -> Timestamp {
@@ -166,7 +183,12 @@ impl Replica {
     /// Runs `update` with the monotonic time, then executes the protocol's resulting actions.
     pub(crate) fn update_core<T>(&self, update: impl FnOnce(&mut Core, Duration) -> T) -> T {
         let core = &mut *self.core.lock();
-        let result = update(core, self.host.get_monotonic_time());
+        let now = self.host.get_monotonic_time();
+        // Any thread can resume before the tick does, and must not confirm a write as a ready copy.
+        if self.was_paused(now) && core.replicator.state() == ReplicaState::Ready {
+            core.replicator.restart_catch_up(now);
+        }
+        let result = update(core, now);
         while let Some(action) = core.replicator.poll_action() {
             match action {
                 Action::Send { link, channel, message } => {

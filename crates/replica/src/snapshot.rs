@@ -124,24 +124,27 @@ impl Snapshot {
     }
 
     /// Reads the next entries of an origin, about one message's worth. If it meets damage after
-    /// some entries, it returns those, and the next call reports the damage.
+    /// some entries, it returns those, and the next call reports the damage. No frame starts
+    /// after `max_bytes`, because the receiver commits the span as a whole.
     pub fn read_span(
         &self,
         origin: Incarnation,
         after: Sequence,
+        max_bytes: usize,
     ) -> StorageResult<Option<FrameSpan>> {
         let (mut parts, mut byte_count, mut next) = (Vec::new(), 0, after.next());
-        'extents: while byte_count < TARGET_MESSAGE_BYTES
+        'extents: while byte_count < TARGET_MESSAGE_BYTES.min(max_bytes)
             && self.watermark.contains(origin, next)
             && let Some(range) = self.rows().locate_sequence(origin, next)
         {
             for result in self.log.scan_frames(range) {
-                if result.is_err() && byte_count > 0 {
+                if byte_count >= max_bytes || result.is_err() && byte_count > 0 {
                     break 'extents;
                 }
                 let part = (result?.1).filter_entries(|entry| {
                     entry.incarnation() == origin && entry.sequence() >= next
                 });
+                let part = part.truncate_frames(max_bytes - byte_count);
                 if let Some(last) = part.iter().last() {
                     next = last.sequence().next();
                     byte_count += part.byte_count();

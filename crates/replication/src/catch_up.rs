@@ -33,6 +33,7 @@ impl Replicator {
         if self.state == ReplicaState::CatchingUp && is_caught_up && self.has_enough_contacts(now) {
             tracing::info!("ready");
             self.state = ReplicaState::Ready;
+            self.is_filling = false;
             self.is_view_stale = true;
         }
     }
@@ -46,11 +47,15 @@ impl Replicator {
             && (self.peers.iter().any(Peer::is_ready) || self.has_region_majority())
     }
 
-    /// Lets a cut-off region resume after all its replicas restarted.
+    /// Lets a cut-off region resume after all its replicas restarted. An empty disk does not count
+    /// after it has copied a peer either, because one disk would then be a majority by itself.
     fn has_region_majority(&self) -> bool {
         let region = self.peers.iter().filter(|peer| peer.is_same_region);
-        let non_empty =
-            region.clone().filter(|peer| peer.is_in_contact() && !peer.durable.is_empty());
-        !self.durable.is_empty() && 2 * (non_empty.count() + 1) > region.count() + 1
+        let non_empty = region.clone().filter(|peer| {
+            peer.report().is_some_and(|report| !report.is_filling) && !peer.durable.is_empty()
+        });
+        !self.is_filling
+            && !self.durable.is_empty()
+            && 2 * (non_empty.count() + 1) > region.count() + 1
     }
 }

@@ -35,6 +35,9 @@ pub struct ProtocolSettings {
     pub stream_window_bytes: u64,
     /// Bytes of recently committed frames that are shipped without reading the log.
     pub recent_frame_bytes: u64,
+    /// A token keeps its writes on this many origins. Only a replica that can rule out an old disk
+    /// serves a token that omits any, so a larger count trades token size for availability.
+    pub token_origin_count: usize,
 }
 
 impl Default for ProtocolSettings {
@@ -47,6 +50,7 @@ impl Default for ProtocolSettings {
             batch_interval: Duration::from_millis(20),
             stream_window_bytes: 8 << 20,
             recent_frame_bytes: 16 << 20,
+            token_origin_count: 8,
         }
     }
 }

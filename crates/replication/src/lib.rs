@@ -6,6 +6,7 @@ mod clock;
 mod config;
 mod message;
 mod peer;
+mod pruning;
 mod receiver;
 mod recent;
 mod replicator;

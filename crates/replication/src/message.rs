@@ -39,6 +39,12 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
     pub wall_time: Timestamp,
+    /// Whether the sender started with an empty disk and has not been ready since.
+    pub is_filling: bool,
+    /// Whether the sender is certain to hold every write that any token omits.
+    pub holds_pruned_writes: bool,
+    /// Identifies the process of every member, if the sender is in contact with all.
+    pub membership_digest: Option<u64>,
     /// The peers that the sender is in contact with.
     pub contacts: Vec<ReplicaName>,
     /// The sender's durable vector: whole in a link's first heartbeat, then only the changes.

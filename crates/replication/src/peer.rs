@@ -35,6 +35,9 @@ pub(crate) struct Connection {
 pub(crate) struct Report {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
+    pub is_filling: bool,
+    pub holds_pruned_writes: bool,
+    pub membership_digest: Option<u64>,
     pub contacts: Vec<ReplicaName>,
 }
 

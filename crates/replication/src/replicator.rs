@@ -7,6 +7,7 @@ use std::time::Duration;
 use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
 
 use crate::peer::{Connection, Peer, Report, find_connection, find_peer};
+use crate::pruning::Pruning;
 use crate::receiver::Inbound;
 use crate::recent::RecentFrames;
 use crate::{
@@ -48,8 +49,10 @@ pub struct Replicator {
     pub(crate) peers: Vec<Peer>,
     pub(crate) state: ReplicaState,
     pub(crate) catch_up_started_at: Duration,
+    /// Whether the disk was empty at the start, and the replica has not been ready since.
+    pub(crate) is_filling: bool,
     pub(crate) durable: VersionVector,
-    pub(crate) held_by_all: VersionVector,
+    pub(crate) pruning: Pruning,
     /// Origins that may still grow or that some reachable member disagrees on. Periodic work
     /// visits only these, so its cost does not grow with the number of past restarts.
     pub(crate) active_origins: BTreeSet<Origin>,
@@ -90,9 +93,10 @@ impl Replicator {
             peers,
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
+            is_filling: durable.is_empty(),
             active_origins: durable.iter().map(|(origin, _)| origin).chain([origin]).collect(),
             durable,
-            held_by_all: VersionVector::default(),
+            pruning: Pruning::default(),
             finished: BTreeSet::new(),
             inbound: BTreeMap::new(),
             stream_count: 0,
@@ -116,13 +120,15 @@ impl Replicator {
             self.close_link(older);
         }
         self.peers[index].connection = Some(Connection::new(link, now));
-        self.send_heartbeat(link, wall_time);
+        // All peers learn that the membership digest changed before they get another `Progress`.
+        self.send_heartbeats(wall_time);
     }
 
     pub fn handle_disconnect(&mut self, link: Link) {
         if let Some(peer) = find_peer(&mut self.peers, link) {
             peer.connection = None;
             self.inbound.values_mut().for_each(|inbound| inbound.forget_link(link));
+            self.pruning.forget_target();
             self.is_view_stale = true;
         }
     }
@@ -179,12 +185,11 @@ impl Replicator {
             self.close_link(link);
         }
         self.update_readiness(now);
+        self.update_pruning_target();
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
             self.publish_view();
-            for link in self.list_links() {
-                self.send_heartbeat(link, wall_time);
-            }
+            self.send_heartbeats(wall_time);
         }
         self.update_subscriptions(now);
         self.send_frames(now);
@@ -206,16 +211,32 @@ impl Replicator {
         self.is_view_stale |= self.active_origins.insert(origin);
     }
 
+    fn send_heartbeats(&mut self, wall_time: Timestamp) {
+        for link in self.list_links() {
+            self.send_heartbeat(link, wall_time);
+        }
+    }
+
     fn send_heartbeat(&mut self, link: Link, wall_time: Timestamp) {
         let contacts: Vec<ReplicaName> =
             self.iter_contacts().map(|peer| peer.member.name).collect();
+        let membership_digest = self.compute_membership_digest();
         let Some(connection) = find_connection(&mut self.peers, link) else { return };
         let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
             Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
             None => (self.durable.iter().collect(), self.finished.iter().copied().collect()),
         };
-        let (incarnation, state) = (self.origin.incarnation, self.state);
-        let heartbeat = Heartbeat { incarnation, state, wall_time, contacts, durable, finished };
+        let heartbeat = Heartbeat {
+            incarnation: self.origin.incarnation,
+            state: self.state,
+            wall_time,
+            is_filling: self.is_filling,
+            holds_pruned_writes: self.pruning.holds_pruned_writes,
+            membership_digest,
+            contacts,
+            durable,
+            finished,
+        };
         self.send_control(link, Message::Heartbeat(heartbeat));
     }
 
@@ -226,7 +247,14 @@ impl Replicator {
             return;
         };
         let &Heartbeat { incarnation, state, wall_time, .. } = heartbeat;
-        let report = Report { incarnation, state, contacts: heartbeat.contacts.clone() };
+        let report = Report {
+            incarnation,
+            state,
+            is_filling: heartbeat.is_filling,
+            holds_pruned_writes: heartbeat.holds_pruned_writes,
+            membership_digest: heartbeat.membership_digest,
+            contacts: heartbeat.contacts.clone(),
+        };
         let mut changed = heartbeat.durable.clone();
         if connection.report.replace(report).is_none() {
             *durable = VersionVector::default();

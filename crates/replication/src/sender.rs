@@ -128,6 +128,7 @@ impl Replicator {
         let interval = self.settings.batch_interval.as_nanos() as u64;
         let next_batch_at =
             Duration::from_nanos((now.as_nanos() as u64 + 1).next_multiple_of(interval));
+        let max_joined_bytes = MAX_JOINED_BYTES.min(self.settings.stream_window_bytes);
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let link = connection.link;
             for outbound in connection.outbound.values_mut() {
@@ -136,7 +137,7 @@ impl Replicator {
                 while outbound.is_due(durable, now) {
                     let after = outbound.sent;
                     if let Some(span) =
-                        self.recent.find_span(stream.origin, after, MAX_JOINED_BYTES)
+                        self.recent.find_span(stream.origin, after, max_joined_bytes)
                     {
                         self.actions.push_back(outbound.send_span(link, &span));
                     } else if now >= outbound.retry_read_at {

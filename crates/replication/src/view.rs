@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVector};
+use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, Token, VersionVector};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -27,8 +27,17 @@ pub struct ClusterView {
     /// All origins except the finished ones on which all reachable members agree.
     pub active_origins: Vec<Origin>,
     /// Entries that every member has held at some time.
-    pub held_by_all: VersionVector,
+    held_by_all: VersionVector,
+    token_origin_count: usize,
+    /// Whether this replica is certain to hold every write that any token omits.
+    pub holds_pruned_writes: bool,
     pub clocks: PeerClocks,
+}
+
+impl ClusterView {
+    pub fn prune_token(&self, token: &mut Token) {
+        token.prune_writes(&self.held_by_all, self.token_origin_count);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +54,10 @@ pub struct PeerStatus {
 }
 
 impl Replicator {
+    pub fn state(&self) -> ReplicaState {
+        self.state
+    }
+
     pub fn durable(&self) -> &VersionVector {
         &self.durable
     }
@@ -122,6 +135,7 @@ impl Replicator {
     }
 
     pub(crate) fn publish_view(&mut self) {
+        self.update_held_by_all();
         let mut active_origins = std::mem::take(&mut self.active_origins);
         active_origins.retain(|&origin| !self.settle_origin(origin));
         self.active_origins = active_origins;
@@ -134,7 +148,9 @@ impl Replicator {
             state: self.state,
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),
-            held_by_all: self.held_by_all.clone(),
+            held_by_all: self.pruning.held_by_all.clone(),
+            token_origin_count: self.settings.token_origin_count,
+            holds_pruned_writes: self.pruning.holds_pruned_writes,
             clocks: PeerClocks::new(clock_peers.filter_map(|peer| peer.clock_offset).collect()),
         };
         self.actions.push_back(Action::PublishView(Arc::new(view)));
@@ -144,8 +160,6 @@ impl Replicator {
     /// Updates what is known about `origin`, and returns whether it needs no more attention.
     fn settle_origin(&mut self, origin: Origin) -> bool {
         let own = self.durable.get(origin.incarnation);
-        let held = self.peers.iter().map(|peer| peer.durable.get(origin.incarnation));
-        self.held_by_all.advance_to(origin, held.fold(own, Sequence::min));
         let mut running = self.peers.iter().filter_map(Peer::current_origin).chain([self.origin]);
         match running.find(|running| running.replica == origin.replica) {
             // Corrects a conclusion that was drawn from a link which had not timed out yet.

@@ -38,6 +38,12 @@ impl Volume {
         Ok(file.write_all_at(&[bytemuck::bytes_of(&header)], 0)?)
     }
 
+    /// Returns whether the header of a file that this replica uses is intact on the device.
+    pub(crate) fn verify_stored_header(&self, file: &dyn File) -> bool {
+        file.evict_range(0, FILE_HEADER_BYTES);
+        read_header(file) == Some(FileHeader::new(self.cluster_id, FORMAT_VERSION))
+    }
+
     /// Returns whether the header is intact. An intact header of another cluster or format
     /// version is an error, so that such a file is never mistaken for damage and overwritten.
     pub(crate) fn check_header(
@@ -46,11 +52,7 @@ impl Volume {
         directory: Directory,
         name: &str,
     ) -> StorageResult<bool> {
-        let mut header = FileHeader::zeroed();
-        let read = file.read_exact_at(bytemuck::bytes_of_mut(&mut header), 0, ReadMode::Blocking);
-        if read.is_err() || header != FileHeader::new(header.cluster_id, header.format_version) {
-            return Ok(false);
-        }
+        let Some(header) = read_header(file) else { return Ok(false) };
         let file = format!("{}/{name}", directory.as_str());
         if header.format_version != FORMAT_VERSION {
             return Err(StorageError::UnknownFormat { file, found: header.format_version });
@@ -61,6 +63,12 @@ impl Volume {
         }
         Ok(true)
     }
+}
+
+fn read_header(file: &dyn File) -> Option<FileHeader> {
+    let mut header = FileHeader::zeroed();
+    file.read_exact_at(bytemuck::bytes_of_mut(&mut header), 0, ReadMode::Blocking).ok()?;
+    (header == FileHeader::new(header.cluster_id, header.format_version)).then_some(header)
 }
 
 /// Parses `HEX-HEX` followed by `suffix`, the form of all file names.

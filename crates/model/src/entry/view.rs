@@ -301,6 +301,17 @@ impl Entries {
         Self(parts.concat().into())
     }
 
+    /// Keeps the frames that start before the offset `byte_count`, and at least one.
+    pub fn truncate_frames(mut self, byte_count: usize) -> Self {
+        if byte_count < self.byte_count() {
+            let last_entries = self.iter_with_offsets().filter(|(_, entry)| entry.ends_frame());
+            let end = (last_entries.map(|(offset, entry)| offset + entry.byte_count()))
+                .find(|end| *end >= byte_count);
+            self.0.truncate(end.unwrap_or(usize::MAX));
+        }
+        self
+    }
+
     pub fn as_bytes(&self) -> &Bytes {
         &self.0
     }

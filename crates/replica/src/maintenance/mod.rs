@@ -8,10 +8,11 @@ mod repair;
 mod salvage;
 mod scrub;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use recallstore_storage::{LogRange, StorageResult, Volume};
+use recallstore_storage::{LogRange, StorageError, StorageResult, Volume};
 
 pub(crate) use rebuild::derive_row_run;
 
@@ -22,6 +23,9 @@ pub(crate) struct Maintenance {
     /// The ranges that running jobs will replace, in the row table and in the index.
     busy_row_ranges: Mutex<Vec<LogRange>>,
     busy_index_ranges: Mutex<Vec<LogRange>>,
+    /// These wait for the next maintenance interval. A job wakes the other threads of its kind
+    /// when it starts, so jobs that keep failing would otherwise repeat without a pause.
+    pub failed_workers: Mutex<BTreeSet<Worker>>,
     damage: Mutex<damage::DamageRegistry>,
     scrub: Mutex<scrub::ScrubState>,
     salvage: Mutex<salvage::SalvageState>,
@@ -35,11 +39,16 @@ impl Maintenance {
         Ok(Self {
             busy_row_ranges: Mutex::default(),
             busy_index_ranges: Mutex::default(),
+            failed_workers: Mutex::default(),
             damage: Mutex::new(damage::DamageRegistry::new(salvage.file_count())),
             scrub: Mutex::new(scrub::ScrubState::new(snapshot)),
             salvage: Mutex::new(salvage),
             retired_layouts: Mutex::default(),
         })
+    }
+
+    pub fn has_salvage_files(&self) -> bool {
+        self.damage.lock().salvage_file_count > 0
     }
 }
 
@@ -60,6 +69,9 @@ impl Replica {
     pub(crate) fn tolerate_failure(&self, worker: Worker, result: StorageResult<bool>) -> bool {
         result.unwrap_or_else(|error| {
             tracing::debug!(?worker, "a background job failed and will be repeated");
+            if !matches!(error, StorageError::Damaged(_)) {
+                self.maintenance.failed_workers.lock().insert(worker);
+            }
             self.report_storage_error(&error);
             false
         })

@@ -45,7 +45,7 @@ impl Replica {
         let answered: Vec<_> =
             registry.lock().entries.extract_if(.., |entry| entry.copy.is_some()).collect();
         for (row, copy) in answered.into_iter().filter_map(|entry| Some((entry.row, entry.copy?))) {
-            match snapshot.log.repair_entry(row.position, copy.as_entry()) {
+            match snapshot.log.repair_entry(&self.volume, row.position, copy.as_entry()) {
                 // A copy-on-write file system needs space to overwrite; the next round tries again.
                 Err(StorageError::DiskFull) => continue,
                 result => result?,

@@ -85,6 +85,7 @@ impl Replica {
             files[index].file.remove_file(&self.volume)?;
             files.remove(index);
             self.maintenance.damage.lock().salvage_file_count = files.len();
+            self.update_core(|core, _| core.replicator.set_salvaging(!files.is_empty()));
         } else if let Some(pending) = readable.map(|index| &mut files[index]) {
             pending.remaining =
                 Some(self.enqueue_salvaged_frames(&pending.file.read_entries(&self.volume)?));
@@ -110,8 +111,10 @@ impl Replica {
                 entry.incarnation() == origin.incarnation
                     && (accepted.next()..=reached).contains(&entry.sequence())
             });
-            if let Some(span) = FrameSpan::new(frames) {
-                tracing::info!(%origin, first = %span.first(), last = %reached, "committing salvaged frames");
+            // A span is committed as a whole, so a larger one could exceed the index's capacity.
+            let window_bytes = self.config.settings.protocol.stream_window_bytes as usize;
+            if let Some(span) = FrameSpan::new(frames.truncate_frames(window_bytes)) {
+                tracing::info!(%origin, first = %span.first(), last = %span.last(), "committing salvaged frames");
                 self.enqueue_foreign_span(None, span);
             }
             let accepted =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use recallstore_model::LogPosition;
-use recallstore_storage::{LogRange, Run, RunSet, StorageResult};
+use recallstore_storage::{LogRange, Run, RunSet, StorageResult, Volume};
 
 use crate::Replica;
 use crate::snapshot::Snapshot;
@@ -48,9 +48,9 @@ impl Replica {
         }
         let snapshot = self.snapshot.load_full();
         let result = match &mut state.cursor {
-            Cursor::Log(remaining) => scrub_log(&snapshot, remaining),
-            Cursor::Rows(cursor) => scrub_runs(&snapshot.layout.row_runs, cursor),
-            Cursor::Index(cursor) => scrub_runs(&snapshot.layout.index_runs, cursor),
+            Cursor::Log(remaining) => scrub_log(&self.volume, &snapshot, remaining),
+            Cursor::Rows(cursor) => scrub_runs(&self.volume, &snapshot.layout.row_runs, cursor),
+            Cursor::Index(cursor) => scrub_runs(&self.volume, &snapshot.layout.index_runs, cursor),
         };
         let byte_count = match (result, &state.cursor) {
             (Ok(Some(byte_count)), _) => byte_count,
@@ -80,10 +80,15 @@ impl Replica {
 }
 
 /// Verifies the next frames, and returns their size, or `None` at the end.
-fn scrub_log(snapshot: &Snapshot, remaining: &mut LogRange) -> StorageResult<Option<u64>> {
+fn scrub_log(
+    volume: &Volume,
+    snapshot: &Snapshot,
+    remaining: &mut LogRange,
+) -> StorageResult<Option<u64>> {
     let Some(range) = snapshot.log.split_by_segment(*remaining).next() else { return Ok(None) };
     // After damage the scrub skips to the next segment, because the repair checks the rest.
     remaining.start = range.end;
+    snapshot.log.scrub_header(volume, range.start)?;
     snapshot.log.evict_frames(range.start);
     let byte_count = snapshot.log.read_frames(range)?.byte_count();
     remaining.start = range.start + byte_count;
@@ -91,7 +96,11 @@ fn scrub_log(snapshot: &Snapshot, remaining: &mut LogRange) -> StorageResult<Opt
 }
 
 /// Verifies the next blocks or a footer, and returns their size, or `None` after the last run.
-fn scrub_runs<R: Run>(runs: &RunSet<R>, cursor: &mut RunCursor) -> StorageResult<Option<u64>> {
+fn scrub_runs<R: Run>(
+    volume: &Volume,
+    runs: &RunSet<R>,
+    cursor: &mut RunCursor,
+) -> StorageResult<Option<u64>> {
     const STEP_BYTES: u64 = 512 << 10;
     let Some(run) = runs.iter().find(|run| run.file().range().end > cursor.position) else {
         return Ok(None);
@@ -99,7 +108,7 @@ fn scrub_runs<R: Run>(runs: &RunSet<R>, cursor: &mut RunCursor) -> StorageResult
     let next_run = RunCursor { position: run.file().range().end, block_index: 0 };
     let RunCursor { position, block_index } = std::mem::replace(cursor, next_run);
     let Some(first) = run.get_block(block_index) else {
-        return Ok(Some(run.file().read_footer()?.len() as u64));
+        return run.file().verify_stored_metadata(volume).map(Some);
     };
     let blocks: Vec<_> = ((block_index..).map_while(|index| run.get_block(index)))
         .take_while(|block| block.offset - first.offset < STEP_BYTES)

@@ -70,7 +70,7 @@ impl Replica {
                 let (mut entries, mut byte_count) = (Vec::<OwnedEntry>::new(), 0);
                 let mut after = Sequence(from.0.saturating_sub(1));
                 while entries.len() < limit && byte_count < MAX_BODY_BYTES as u64 {
-                    let span = snapshot.read_span(origin.incarnation, after)?;
+                    let span = snapshot.read_span(origin.incarnation, after, MAX_BODY_BYTES)?;
                     let Some(span) = span.filter(|span| span.origin() == origin) else {
                         return Ok(LogPage { entries, next_sequence: None });
                     };

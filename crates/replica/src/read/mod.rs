@@ -52,6 +52,12 @@ impl Replica {
 }
 
 pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
+    if token.is_pruned() && !snapshot.cluster.holds_pruned_writes {
+        tracing::debug!("refusing a pruned token");
+        let message = "Recall-Token omits older writes, and since its start this replica has not \
+                       reached the peers that can confirm that it holds them";
+        return Err(StoreError::new(ErrorCode::BehindToken, message));
+    }
     let Some((incarnation, sequence)) = token.find_missing_write(&snapshot.watermark) else {
         return Ok(());
     };
@@ -66,6 +72,6 @@ pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
     let mut token = token.clone();
     // The session's next write then supersedes what it read, on any replica.
     token.timestamp = token.timestamp.max(snapshot.max_timestamp);
-    token.prune_writes(&snapshot.cluster.held_by_all);
+    snapshot.cluster.prune_token(&mut token);
     ReadContext { token, watermark: snapshot.watermark.clone(), cluster: snapshot.cluster.clone() }
 }

@@ -146,13 +146,12 @@ impl Replica {
                     let frame =
                         draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
                     first_sequence.0 += frame.iter().count() as u64;
-                    let held_by_all = &snapshot.cluster.held_by_all;
                     pending.push(PendingWrite::new(
                         &frame,
                         false,
                         &request.options,
                         matches,
-                        held_by_all,
+                        &snapshot.cluster,
                         callback,
                     ));
                     frames.push(frame);
@@ -224,13 +223,12 @@ fn resolve_without_commit(
         Plan::Replay(frame) => (frame, true),
         Plan::Commit(_) => (Entries::default(), false),
     };
-    let held_by_all = &snapshot.cluster.held_by_all;
     PendingWrite::new(
         &frame,
         is_replay,
         &write.request.options,
         write.matches,
-        held_by_all,
+        &snapshot.cluster,
         callback,
     )
 }

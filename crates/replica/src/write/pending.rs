@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Entries, ErrorCode, Origin, Sequence, StoreError, VersionVector};
-use recallstore_replication::{Durability, Replicator};
+use recallstore_model::{Entries, ErrorCode, Origin, Sequence, StoreError};
+use recallstore_replication::{ClusterView, Durability, Replicator};
 
 use super::prepare::FilterMatches;
 use crate::{Receipt, WriteCallback, WriteOptions, WriteResponse};
@@ -22,7 +22,7 @@ impl PendingWrite {
         is_replay: bool,
         options: &WriteOptions,
         matches: Option<Box<FilterMatches>>,
-        held_by_all: &VersionVector,
+        cluster: &ClusterView,
         callback: WriteCallback,
     ) -> Self {
         let mut token = options.token.clone();
@@ -31,7 +31,7 @@ impl PendingWrite {
             token.timestamp = token.timestamp.max(last.timestamp());
             token.record_write(last.incarnation(), last.sequence());
         }
-        token.prune_writes(held_by_all);
+        cluster.prune_token(&mut token);
         let receipts = frame.iter().map(|entry| Receipt {
             id: entry.id().to_owned(),
             origin: entry.origin(),

@@ -77,15 +77,19 @@ impl Replica {
         }
         validate_request(request, self.config.dimension)?;
         let snapshot = self.load_ready_snapshot()?;
-        self.stalls.check_not_stalled(self.host.get_monotonic_time())?;
         self.clock.observe_timestamp(request.options.token.timestamp);
-        self.clock.check_bounds(&request.options, self.get_physical_time())?;
+        let admission = (self.stalls.check_not_stalled(self.host.get_monotonic_time()))
+            .and_then(|()| self.clock.check_bounds(&request.options, self.get_physical_time()));
         let identity = request.options.idempotency_key.as_ref().map(|key| RequestIdentity {
             key: RequestKey::new(&request.assistant, key),
             fingerprint: compute_fingerprint(&request.action),
         });
         let mut matches = None;
         let plan = self.plan_write(request, identity, &mut matches, &snapshot, mode)?;
+        // The repeat of a stored attempt is never refused.
+        if let Plan::Commit(_) = plan {
+            admission?;
+        }
         Ok(PreparedWrite {
             request: request.clone(),
             identity,
@@ -130,7 +134,7 @@ impl Replica {
         };
         let attempt =
             identity.map_or(Ok(None), |identity| find_attempt(snapshot, request, identity, mode));
-        if let Some(frame) = attempt.map_err(|failure| self.convert_failure(failure))? {
+        if let Some(frame) = attempt.map_err(|failure| self.convert_lookup_failure(failure))? {
             if let WriteAction::DeleteMatching(_) = action {
                 let has_more = frame.iter().any(|entry| entry.has_more_matches());
                 let context = build_context(snapshot, &options.token);
@@ -178,6 +182,17 @@ impl Replica {
             }
         }
         Ok(Plan::Commit(draft))
+    }
+
+    /// Damage may hide a stored attempt, so the outcome is unknown instead of refused.
+    fn convert_lookup_failure(&self, failure: Failure) -> RequestError {
+        match self.convert_failure(failure) {
+            RequestError::Failed(error) if error.code == ErrorCode::Repairing => {
+                let message = format!("cannot look up the Idempotency-Key: {error}");
+                StoreError::new(ErrorCode::ReplicationTimeout, message).into()
+            }
+            error => error,
+        }
     }
 
     /// Attempts of one request get the same seed on every replica, so their adds merge.

@@ -158,6 +158,10 @@ impl File for SystemFile {
 
     #[cfg(target_os = "linux")]
     fn evict_range(&self, offset: u64, byte_count: u64) {
-        self.advise_range(offset, byte_count, rustix::fs::Advice::DontNeed);
+        // The kernel keeps the pages that the range covers only in part.
+        let page_bytes = rustix::param::page_size() as u64;
+        let start = offset - offset % page_bytes;
+        let end = (offset + byte_count).next_multiple_of(page_bytes);
+        self.advise_range(start, end - start, rustix::fs::Advice::DontNeed);
     }
 }

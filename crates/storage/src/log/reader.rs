@@ -6,7 +6,7 @@ use bytes::Bytes;
 use recallstore_model::{Entries, Entry, EntryError, LogLocation, LogPosition, OwnedEntry};
 
 use super::segment::Segment;
-use crate::{Coverage, Damage, LogRange, ReadMode, StorageError, StorageResult};
+use crate::{Coverage, Damage, LogRange, ReadMode, StorageError, StorageResult, Volume};
 
 /// Size of a sequential read. It fits a core's cache, so parsing does not read memory again.
 const SCAN_BYTES: u64 = 512 << 10;
@@ -106,10 +106,25 @@ impl LogReader {
     }
 
     /// Overwrites a damaged entry with an intact copy of the same entry.
-    pub fn repair_entry(&self, position: LogPosition, entry: Entry<'_>) -> StorageResult<()> {
+    pub fn repair_entry(
+        &self,
+        volume: &Volume,
+        position: LogPosition,
+        entry: Entry<'_>,
+    ) -> StorageResult<()> {
         let (segment, _) = self.find_segment(position);
-        segment.file.write_all_at(&[entry.as_bytes()], segment.to_file_offset(position))?;
-        Ok(segment.file.sync_data()?)
+        let file = segment.open_for_repair(volume)?;
+        file.write_all_at(&[entry.as_bytes()], segment.to_file_offset(position))?;
+        Ok(file.sync_data()?)
+    }
+
+    /// If a segment starts at `position`, verifies its header on the device and repairs it.
+    pub fn scrub_header(&self, volume: &Volume, position: LogPosition) -> StorageResult<()> {
+        let (segment, _) = self.find_segment(position);
+        if segment.start == position && !volume.verify_stored_header(&*segment.file) {
+            segment.rewrite_header(volume)?;
+        }
+        Ok(())
     }
 
     fn read_bytes(&self, start: LogPosition, count: u64, mode: ReadMode) -> StorageResult<Bytes> {

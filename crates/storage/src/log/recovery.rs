@@ -25,9 +25,7 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
             SalvageFile::rename_segment(volume, &segment)?;
         } else {
             if !is_header_intact {
-                tracing::warn!(name, "rewriting a damaged segment header");
-                volume.write_header(&*segment.file)?;
-                segment.file.sync_data()?;
+                segment.rewrite_header(volume)?;
             }
             end = end + frame_bytes as usize;
             segments.push(segment);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use recallstore_model::{Incarnation, LogPosition};
 
-use crate::File;
 use crate::volume::FILE_HEADER_BYTES;
+use crate::{Directory, File, StorageResult, Volume};
 
 pub(super) const SEGMENT_SUFFIX: &str = ".log";
 
@@ -20,6 +20,20 @@ pub(super) struct Segment {
 impl Segment {
     pub fn to_file_offset(&self, position: LogPosition) -> u64 {
         FILE_HEADER_BYTES + (position - self.start)
+    }
+
+    pub fn rewrite_header(&self, volume: &Volume) -> StorageResult<()> {
+        tracing::warn!(start = %self.start, "rewriting a damaged segment header");
+        let file = self.open_for_repair(volume)?;
+        volume.write_header(&*file)?;
+        Ok(file.sync_data()?)
+    }
+
+    /// Opens a second descriptor. Linux reports a failed write-back once per descriptor, so a
+    /// repair that synced `file` could hide the loss of a concurrent commit's frames.
+    pub fn open_for_repair(&self, volume: &Volume) -> StorageResult<Arc<dyn File>> {
+        let name = format_file_name(self.start, self.writer, SEGMENT_SUFFIX);
+        Ok(volume.disk.open_file(Directory::Log, &name)?)
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 
 use super::{Coverage, LogRange};
-use crate::{Damage, Directory, File, ReadMode, StorageError, StorageResult};
+use crate::{Damage, Directory, File, ReadMode, StorageError, StorageResult, Volume};
 
 /// Address and checksum of a block. It is stored apart from the block, so that a lost or
 /// misdirected write is detected too.
@@ -101,13 +101,29 @@ impl RunFile {
 
     /// Reads the footer, after checking that the trailer is intact and has the expected coverage.
     pub fn read_footer(&self) -> StorageResult<Vec<u8>> {
-        let mut trailer = Trailer::zeroed();
-        let offset = self.byte_count.saturating_sub(size_of::<Trailer>() as u64);
+        self.read_block(self.read_trailer()?.footer, ReadMode::Blocking)
+    }
+
+    /// Verifies the header, the footer and the trailer on the device, and returns the footer's size.
+    pub fn verify_stored_metadata(&self, volume: &Volume) -> StorageResult<u64> {
+        if !volume.verify_stored_header(&*self.file) {
+            return Err(self.to_damage().into());
+        }
+        self.file.evict_range(self.get_trailer_offset(), size_of::<Trailer>() as u64);
+        self.verify_stored_blocks(&[self.read_trailer()?.footer])
+    }
+
+    fn get_trailer_offset(&self) -> u64 {
+        self.byte_count.saturating_sub(size_of::<Trailer>() as u64)
+    }
+
+    fn read_trailer(&self) -> StorageResult<Trailer> {
+        let (mut trailer, offset) = (Trailer::zeroed(), self.get_trailer_offset());
         self.read_unverified(bytemuck::bytes_of_mut(&mut trailer), offset, ReadMode::Blocking)?;
         if trailer != Trailer::new(self.coverage, trailer.footer) {
             return Err(self.to_damage().into());
         }
-        self.read_block(trailer.footer, ReadMode::Blocking)
+        Ok(trailer)
     }
 
     fn read_unverified(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> StorageResult<()> {
