@@ -7,6 +7,7 @@ pub mod filter;
 mod ids;
 pub mod limits;
 pub mod metadata;
+pub mod retry;
 mod token;
 mod version;
 mod version_vector;

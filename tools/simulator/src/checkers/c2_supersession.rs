@@ -1,0 +1,46 @@
+//! C2: a write supersedes what its replica held, and what its session wrote or read.
+
+use recallstore_model::{OperationKind, VersionVector};
+use recallstore_replica::{Operation, Precondition, WriteAction};
+
+use crate::clients::{Write, WriteInput};
+use crate::model::{Model, Record};
+
+pub fn check_record(model: &Model, write: &Write, record: &Record, held: &VersionVector) {
+    let entry = record.entry.as_entry();
+    let (assistant, timestamp, seen) =
+        (entry.assistant(), entry.timestamp(), write.session.max_timestamp);
+    require!(
+        "C2",
+        timestamp > seen,
+        "{entry:?} has timestamp {timestamp}, but its session saw {seen}"
+    );
+    if let Some(winner) = model.iter_versions(assistant, entry.id(), held).next() {
+        // An add whose id exists is a late attempt, which must lose.
+        let is_add = entry.operation() == OperationKind::Add;
+        require!(
+            "C2",
+            is_add || record.get_rank() > winner.get_rank(),
+            "{record:?} loses to {winner:?}"
+        );
+    }
+    if let Some(erase) = model.iter_versions(assistant, "", held).next() {
+        require!("C2", record.creation >= erase.revision, "the earlier {erase:?} hides {record:?}");
+    }
+    if entry.operation() == OperationKind::Erase {
+        for live in model.list_live(|name| name == assistant, held) {
+            require!("C2", live.as_entry().timestamp() < timestamp, "{entry:?} precedes {live:?}");
+        }
+    }
+}
+
+/// `If-Match` is atomic on one replica: an update supersedes exactly the version that it names.
+pub fn check_precondition(input: &WriteInput, position: usize, base: Option<&Record>) {
+    if let WriteAction::Batch(operations) = &input.action
+        && let Operation::Update { precondition: Precondition::Matches(tags), .. } =
+            &operations[position]
+    {
+        let is_match = base.is_some_and(|base| tags.contains(&base.entry.as_entry().entity_tag()));
+        require!("C2", is_match, "an update with If-Match {tags:?} replaced {base:?}");
+    }
+}

@@ -1,0 +1,214 @@
+//! One checker per promise of `docs/guarantees.md`. This module routes observations to them.
+
+/// Panics with a violation of `$promise` unless `$condition` holds.
+macro_rules! require {
+    ($promise:expr, $condition:expr, $($message:tt)+) => {
+        assert!($condition, "violation {}: {}", $promise, format_args!($($message)+))
+    };
+}
+
+mod c1_conflict_order;
+mod c2_supersession;
+mod c3_delete_wins;
+mod r1_sequences;
+mod r2_no_orphans;
+mod r3_convergence;
+mod r4_catch_up;
+mod s1_exact_reads;
+mod s2_monotonic_watermark;
+mod s3_read_your_writes;
+mod s4_rebuilds;
+mod s5_vector_ids;
+mod s6_damage;
+mod t1_idempotency;
+mod t2_abandoned_attempts;
+mod traffic;
+mod w1_durability;
+mod w2_refusals;
+mod w3_atomic_batches;
+mod w4_availability;
+mod w5_backpressure;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use recallstore_model::{Entries, Incarnation, Origin, Sequence, VectorId, VersionVector};
+use recallstore_replica::{AuditReport, ReadResponse};
+
+pub use s1_exact_reads::check_log_page;
+pub use s6_damage::check_refusal_cause;
+pub use t2_abandoned_attempts::check_attempt_order;
+pub use w4_availability::check_exit_cause;
+
+use crate::clients::{Answer, Query, Session};
+use crate::disk::scan_entries;
+use crate::model::{Record, get_entry_id};
+use crate::{AttemptIndex, Simulation};
+
+/// What the checkers remember across replicas and restarts.
+#[derive(Default)]
+pub struct Observations {
+    vector_ids: BTreeMap<(String, String), VectorId>,
+    digests_by_watermark: BTreeMap<Vec<(Origin, Sequence)>, String>,
+    max_frame_bytes: u64,
+    /// The processes that started with an empty disk and have not been ready since.
+    empty_processes: BTreeSet<Incarnation>,
+}
+
+/// A query, with the state of its session and its replica when it arrived.
+pub struct Read {
+    pub query: Query,
+    pub session: Session,
+    node: usize,
+    watermark_at_arrival: VersionVector,
+    was_rebuilding: bool,
+}
+
+impl Read {
+    pub fn new(simulation: &Simulation, node: usize, session: Session, query: Query) -> Self {
+        r4_catch_up::check_serving_state(simulation, node);
+        let watermark_at_arrival = simulation.get_process(node).watermark.clone();
+        let was_rebuilding = s4_rebuilds::is_rebuilding(simulation, node);
+        Self { query, session, node, watermark_at_arrival, was_rebuilding }
+    }
+}
+
+pub fn observe_start(simulation: &mut Simulation, node: usize) {
+    r4_catch_up::record_start(simulation, node);
+    let watermark = &simulation.get_process(node).watermark;
+    tracing::trace!(?watermark, "recovered");
+    w3_atomic_batches::check_watermark(simulation, watermark);
+    r2_no_orphans::check_recovered_entries(simulation, node);
+}
+
+pub fn observe_tick(simulation: &mut Simulation, node: usize) {
+    if r4_catch_up::check_readiness_change(simulation, node) {
+        w1_durability::record_ready_copy(simulation, node);
+    }
+}
+
+/// Adds the frames that the node's disk was given to the model.
+pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
+    let appends = std::mem::take(&mut simulation.nodes[node].disk.lock().log_appends);
+    let mut frame_bytes = Vec::new();
+    for entry in appends.iter().flat_map(|bytes| scan_entries(bytes)) {
+        tracing::trace!(timestamp = %entry.timestamp(), "appended {entry:?}");
+        r1_sequences::check_append(simulation, node, entry);
+        if simulation.model.find_entry(get_entry_id(entry)).is_none() {
+            frame_bytes.extend_from_slice(entry.as_bytes());
+            if entry.ends_frame() {
+                let (frame, _) = Entries::parse_frames(std::mem::take(&mut frame_bytes).into());
+                observe_new_frame(simulation, node, &frame);
+            }
+        }
+        simulation.get_process_mut(node).logged.advance_to(entry.origin(), entry.sequence());
+    }
+    require!("W3", frame_bytes.is_empty(), "node {node} appended part of a frame");
+}
+
+fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
+    let index = w2_refusals::find_write(simulation, frame);
+    // The frame's earlier entries are in `held`, but enter the model only one by one below.
+    let held = simulation.get_process(node).logged.clone();
+    let Simulation { model, clients, observations, .. } = simulation;
+    let write = &mut clients.writes[index.0];
+    let stored = write.find_latest_frame(&held).cloned();
+    write.frames.push(frame.clone());
+    w2_refusals::check_frames(write);
+    t1_idempotency::check_new_frame(write, frame, stored.as_ref());
+    check_attempt_order(write);
+    for (position, entry) in frame.iter().enumerate() {
+        tracing::debug!("operation: {:?}", entry.operation());
+        let repeated = stored.as_ref().and_then(|stored| stored.iter().nth(position));
+        // A repeated update keeps its ancestry, unless it follows a put of its own frame.
+        let base = (repeated.and_then(|repeated| model.find_record(get_entry_id(repeated))))
+            .filter(|repeated| repeated.generation != repeated.revision)
+            .or_else(|| model.find_live(entry.assistant(), entry.id(), &held));
+        w3_atomic_batches::check_entry(&write.input, position, entry, base);
+        c3_delete_wins::check_update(entry, base);
+        let record = Record::new(entry, base);
+        if repeated.is_none() {
+            c2_supersession::check_record(model, write, &record, &held);
+            c2_supersession::check_precondition(&write.input, position, base);
+        }
+        model.insert_record(record);
+    }
+    model.insert_frame(frame);
+    observations.max_frame_bytes = observations.max_frame_bytes.max(frame.byte_count() as u64);
+}
+
+pub fn observe_commit(simulation: &mut Simulation, node: usize) {
+    let status = simulation.get_replica(node).get_status();
+    let process = simulation.get_process(node);
+    s2_monotonic_watermark::check_watermark(node, &process.watermark, &status.watermark);
+    r2_no_orphans::check_watermark(simulation, node, &status.watermark);
+    w3_atomic_batches::check_watermark(simulation, &status.watermark);
+    w5_backpressure::check_memory_bounds(simulation, node, &status);
+    simulation.get_process_mut(node).watermark = status.watermark;
+    if r4_catch_up::may_serve(simulation, node) {
+        w1_durability::record_ready_copy(simulation, node);
+    }
+}
+
+pub fn observe_write_result(simulation: &Simulation, node: usize, index: AttemptIndex) {
+    let write = &simulation.clients.writes[index.write];
+    let attempt = &write.attempts[index.number];
+    match attempt.result.as_ref().expect("the attempt has ended") {
+        Ok(response) => {
+            w1_durability::check_acknowledgement(simulation, node, write, response);
+            t1_idempotency::check_receipts(write, response);
+            let may_be_repeat =
+                attempt.request.options.replay_after.is_some() && write.frames.len() > 1;
+            if !response.is_replay && !may_be_repeat {
+                w3_atomic_batches::check_filter_matches(simulation, &write.input, response);
+            }
+        }
+        Err(error) => {
+            w2_refusals::check_frames(write);
+            t1_idempotency::check_failure(write, attempt, error);
+            check_refusal_cause(simulation, node, error);
+        }
+    }
+}
+
+pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadResponse<Answer>) {
+    let (answer, watermark) = (&response.value, &response.context.watermark);
+    s2_monotonic_watermark::check_watermark(read.node, &read.watermark_at_arrival, watermark);
+    s3_read_your_writes::check_watermark(read, watermark);
+    for entry in &answer.entries {
+        s6_damage::check_served_entry(simulation, entry.as_entry());
+        s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());
+    }
+    let expected = s1_exact_reads::evaluate_query(simulation, &read.query, watermark);
+    c1_conflict_order::check_trace(read, answer, &expected);
+    s4_rebuilds::check_answer(read, answer, &expected);
+    s1_exact_reads::check_answer("S1", read, answer, &expected);
+}
+
+pub fn observe_audit(simulation: &mut Simulation, node: usize, report: &AuditReport) {
+    if !s6_damage::has_found_injected_damage(simulation, node, report) {
+        r2_no_orphans::check_audit(simulation, node, report);
+        r3_convergence::check_digest(&mut simulation.observations, node, report);
+    }
+}
+
+/// Checks what holds only in a converged cluster without faults.
+pub fn check_steady_state(simulation: &mut Simulation) {
+    traffic::check_region_crossings(simulation);
+    w4_availability::check_partitioned_writes(simulation);
+}
+
+impl Simulation {
+    /// Ends all faults, demands progress, and checks the final state of every replica.
+    pub fn check_recovery(&mut self) {
+        self.heal_faults();
+        self.wait_for_convergence();
+        w4_availability::check_writes(self, self.list_nodes());
+        self.wait_for_convergence();
+        for node in self.list_nodes() {
+            w1_durability::check_final_state(self, node);
+            r1_sequences::check_stored_log(self, node);
+            s3_read_your_writes::check_tokens_are_served(self, node);
+        }
+        r3_convergence::check_answers(self);
+    }
+}

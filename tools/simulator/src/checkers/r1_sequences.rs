@@ -1,0 +1,47 @@
+//! R1: an origin and sequence name one operation, and each replica applies it once.
+
+use recallstore_model::{Entry, VersionVector};
+
+use crate::Simulation;
+use crate::disk::scan_entries;
+use crate::model::get_entry_id;
+
+pub fn check_append(simulation: &Simulation, node: usize, entry: Entry<'_>) {
+    check_next_entry(simulation, node, &simulation.get_process(node).logged, entry);
+}
+
+/// The synced log of a converged replica holds exactly its watermark, once and in order.
+pub fn check_stored_log(simulation: &Simulation, node: usize) {
+    let mut stored = VersionVector::default();
+    for entry in simulation.nodes[node].disk.lock().image.iter_durable_logs().flat_map(scan_entries)
+    {
+        check_next_entry(simulation, node, &stored, entry);
+        stored.advance_to(entry.origin(), entry.sequence());
+    }
+    let watermark = &simulation.get_process(node).watermark;
+    require!(
+        "R1",
+        stored == *watermark,
+        "node {node} stores {stored:?} at watermark {watermark:?}"
+    );
+}
+
+fn check_next_entry(
+    simulation: &Simulation,
+    node: usize,
+    logged: &VersionVector,
+    entry: Entry<'_>,
+) {
+    if let Some(known) = simulation.model.find_entry(get_entry_id(entry)) {
+        require!("R1", known == entry, "{entry:?} reuses the sequence of {known:?}");
+    } else {
+        let is_own = entry.incarnation() == simulation.get_process(node).incarnation;
+        require!("R1", is_own, "node {node} logged {entry:?} before its origin did");
+    }
+    let previous = logged.get(entry.incarnation());
+    require!(
+        "R1",
+        entry.sequence() == previous.next(),
+        "node {node} logged {entry:?} after sequence {previous}"
+    );
+}

@@ -1,0 +1,91 @@
+//! R3: after the heal, all replicas become ready, equal and idle within 60 s.
+
+use std::time::Duration;
+
+use recallstore_replica::{AuditReport, ReadMode, Replica, ReplicaState};
+
+use super::{Observations, Read, observe_read, r2_no_orphans, s6_damage, traffic};
+use crate::Simulation;
+use crate::clients::Session;
+
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
+/// The index backlog at which a replica starts to delay writes.
+const WRITE_DELAY_BACKLOG: f64 = 0.7;
+const FINAL_QUERY_COUNT: usize = 8;
+
+impl Simulation {
+    pub fn wait_for_convergence(&mut self) {
+        if !self.run_until(CONVERGENCE_TIMEOUT, |this| find_pending_work(this).is_none()) {
+            let (promise, cause) = find_pending_work(self).expect("the wait timed out");
+            panic!("violation {promise}: after {CONVERGENCE_TIMEOUT:?}, {cause}");
+        }
+    }
+}
+
+/// Returns the promise that is not fulfilled yet, and the reason.
+fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> {
+    if let Some(node) = simulation.list_nodes().find(|node| !simulation.is_responsive(*node)) {
+        return Some(("R3", format!("node {node} is not running")));
+    }
+    let expected = &simulation.get_process(0).watermark;
+    let in_replicas = simulation.list_nodes().find_map(|node| {
+        let status = simulation.get_replica(node).get_status();
+        let (promise, cause) = if status.state != ReplicaState::Ready {
+            ("R3", "is not ready".to_owned())
+        } else if status.watermark != *expected
+            || status.watermark != simulation.get_process(node).logged
+        {
+            ("R3", format!("is at {:?}, and node 0 at {expected:?}", status.watermark))
+        } else if status.peers.iter().any(|peer| peer.state != Some(ReplicaState::Ready))
+            || !simulation.has_intact_links(node)
+        {
+            ("R3", "lacks contact with a peer".to_owned())
+        } else if let Some(cause) = s6_damage::find_remaining_damage(simulation, node, &status) {
+            ("S6", cause)
+        } else if status.rebuild.is_some() {
+            ("S4", "has not finished its rebuild".to_owned())
+        } else if simulation.has_busy_thread(node) {
+            ("R3", "has a busy thread".to_owned())
+        } else if status.index.backlog >= WRITE_DELAY_BACKLOG {
+            ("W5", format!("still delays writes: {:?}", status.index))
+        } else {
+            return None;
+        };
+        Some((promise, format!("node {node} {cause}")))
+    });
+    in_replicas.or_else(|| traffic::find_remaining_traffic(simulation))
+}
+
+pub fn check_digest(observations: &mut Observations, node: usize, report: &AuditReport) {
+    let slot = observations.digests_by_watermark.entry(report.watermark.iter().collect());
+    let expected = slot.or_insert_with(|| report.digest.clone());
+    require!(
+        "R3",
+        report.digest == *expected,
+        "node {node} reports {report:?}, not digest {expected}"
+    );
+}
+
+/// Converged replicas have clean audits, and answer the same queries identically.
+pub fn check_answers(simulation: &mut Simulation) {
+    for node in simulation.list_nodes() {
+        let report =
+            simulation.call_replica(node, Replica::run_audit).expect("the replica is ready");
+        r2_no_orphans::check_audit(simulation, node, &report);
+        check_digest(&mut simulation.observations, node, &report);
+    }
+    for _ in 0..FINAL_QUERY_COUNT {
+        let query = simulation.draw_query();
+        let mut answers = Vec::new();
+        for node in simulation.list_nodes() {
+            let read = Read::new(simulation, node, Session::default(), query.clone());
+            let result = simulation.call_replica(node, |replica| {
+                query.execute_on(replica, &read.session.token, ReadMode::Blocking)
+            });
+            result.iter().for_each(|response| observe_read(simulation, &read, response));
+            answers.push(result.map(|response| response.value));
+        }
+        answers.dedup();
+        require!("R3", answers.len() == 1, "{query:?} has the answers {answers:?}");
+    }
+}

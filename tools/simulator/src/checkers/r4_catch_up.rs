@@ -1,0 +1,83 @@
+//! R4: after a start or a long pause, a replica serves only once it has caught up.
+
+use std::time::Duration;
+
+use recallstore_replica::ReplicaState;
+
+use crate::Simulation;
+use crate::model::holds_all;
+
+const MAX_PAUSE: Duration = Duration::from_secs(2);
+
+/// Whether the replica has passed `check_catch_up` since its start and its last long pause.
+pub fn may_serve(simulation: &Simulation, node: usize) -> bool {
+    let process = simulation.get_process(node);
+    process.catching_up_since.is_none() && simulation.now - process.last_tick_at <= MAX_PAUSE
+}
+
+pub fn check_serving_state(simulation: &Simulation, node: usize) {
+    let is_serving = simulation.get_replica(node).check_ready().is_ok();
+    require!(
+        "R4",
+        !is_serving || may_serve(simulation, node),
+        "node {node} serves without catching up"
+    );
+}
+
+pub fn record_start(simulation: &mut Simulation, node: usize) {
+    let process = simulation.get_process(node);
+    let empty = process.watermark.is_empty().then_some(process.incarnation);
+    simulation.observations.empty_processes.extend(empty);
+}
+
+/// Call after each tick. Returns whether the replica became ready.
+pub fn check_readiness_change(simulation: &mut Simulation, node: usize) -> bool {
+    let now = simulation.now;
+    let process = simulation.get_process_mut(node);
+    let previous_tick_at = std::mem::replace(&mut process.last_tick_at, now);
+    if now - previous_tick_at > MAX_PAUSE {
+        process.catching_up_since = Some(previous_tick_at + MAX_PAUSE);
+    }
+    let started_at = process.catching_up_since.take_if(|_| process.replica.check_ready().is_ok());
+    let Some(started_at) = started_at else { return false };
+    let incarnation = process.incarnation;
+    check_catch_up(simulation, node, started_at);
+    simulation.observations.empty_processes.remove(&incarnation);
+    true
+}
+
+fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
+    let process = simulation.get_process(node);
+    let watermark = &process.watermark;
+    let is_non_empty = |incarnation| !simulation.observations.empty_processes.contains(incarnation);
+    let (mut contact_count, mut has_ready_peer, mut non_empty_count) = (0, false, 0);
+    for &link in &process.links {
+        let (own, peer) = simulation.network.get_endpoints(node, link);
+        let Some(state) = own.peer_state.filter(|_| own.opened_at >= started_at) else { continue };
+        let target = &peer.watermark_at_open;
+        require!(
+            "R4",
+            holds_all(watermark, target),
+            "node {node} is ready at {watermark:?}, but {} held {target:?}",
+            link.peer
+        );
+        contact_count += 1;
+        has_ready_peer |= state == ReplicaState::Ready;
+        non_empty_count += usize::from(
+            is_non_empty(&peer.incarnation) && simulation.is_same_region(node, peer.node),
+        );
+    }
+    if contact_count + 1 == simulation.nodes.len() {
+        tracing::debug!("readiness: heard from all members");
+    } else if has_ready_peer {
+        tracing::debug!("readiness: heard from a ready peer");
+    } else {
+        let is_majority = 2 * (non_empty_count + 1) > simulation.list_region(node).len();
+        require!(
+            "R4",
+            is_majority && is_non_empty(&process.incarnation),
+            "node {node} is ready with {contact_count} contacts, none of them ready"
+        );
+        tracing::debug!("readiness: heard from a majority of the region");
+    }
+}

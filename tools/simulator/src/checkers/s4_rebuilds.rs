@@ -1,0 +1,16 @@
+//! S4: reads stay exact while the index has gaps. R3's wait demands that the rebuild ends.
+
+use super::{Read, s1_exact_reads};
+use crate::Simulation;
+use crate::clients::Answer;
+
+pub fn is_rebuilding(simulation: &Simulation, node: usize) -> bool {
+    simulation.get_replica(node).get_status().rebuild.is_some()
+}
+
+pub fn check_answer(read: &Read, answer: &Answer, expected: &Answer) {
+    if read.was_rebuilding {
+        tracing::debug!("check: a read during a rebuild");
+        s1_exact_reads::check_answer("S4", read, answer, expected);
+    }
+}

@@ -1,0 +1,47 @@
+//! S6: damage is never served, is reported only where a bit was flipped, and is repaired.
+
+use recallstore_model::{Entry, ErrorCode, StoreError};
+use recallstore_replica::{AuditReport, Status};
+
+use crate::Simulation;
+use crate::model::get_entry_id;
+
+pub fn check_served_entry(simulation: &Simulation, entry: Entry<'_>) {
+    let written = simulation.model.find_entry(get_entry_id(entry));
+    require!("S6", written == Some(entry), "the served bytes of {entry:?} were never written");
+}
+
+pub fn check_refusal_cause(simulation: &Simulation, node: usize, error: &StoreError) {
+    let has_cause = error.code != ErrorCode::Repairing || simulation.nodes[node].has_had_bit_flip;
+    require!("S6", has_cause, "node {node} has an intact disk, but answered: {error}");
+}
+
+/// An audit stops at the first damage, so the rest of such a report is incomplete.
+pub fn has_found_injected_damage(
+    simulation: &Simulation,
+    node: usize,
+    report: &AuditReport,
+) -> bool {
+    simulation.nodes[node].has_had_bit_flip
+        && matches!(&report.violations[..], [violation] if violation.contains("is damaged"))
+}
+
+pub fn find_remaining_damage(
+    simulation: &Simulation,
+    node: usize,
+    status: &Status,
+) -> Option<String> {
+    let has_cause =
+        status.counters.damage_found_count == 0 || simulation.nodes[node].has_had_bit_flip;
+    require!("S6", has_cause, "node {node} found damage that no fault caused");
+    if status.counters.damage_pending_count > 0 {
+        return Some(format!("has {} pending repairs", status.counters.damage_pending_count));
+    }
+    simulation.nodes[node].disk.lock().image.iter_files().find_map(|(directory, name, inode)| {
+        let (offset, length) = (inode.find_flipped_byte()?, inode.cached.len());
+        Some(format!(
+            "has a flipped bit in {}/{name} at byte {offset} of {length}",
+            directory.as_str()
+        ))
+    })
+}

@@ -1,0 +1,67 @@
+//! W1: an acknowledged write is in the synced bytes of two disks, and is never lost.
+
+use recallstore_model::Entries;
+use recallstore_replica::{Durability, WriteResponse};
+
+use crate::Simulation;
+use crate::clients::Write;
+use crate::model::{get_entry_id, get_last_entry};
+use crate::process::Node;
+
+pub fn record_ready_copy(simulation: &mut Simulation, node: usize) {
+    let watermark = simulation.get_process(node).watermark.clone();
+    simulation.nodes[node].held_while_ready.extend(watermark.iter());
+}
+
+pub fn check_acknowledgement(
+    simulation: &Simulation,
+    node: usize,
+    write: &Write,
+    response: &WriteResponse,
+) {
+    let Some(receipt) = response.receipts.last() else { return };
+    let (incarnation, sequence) = (receipt.origin.incarnation, receipt.sequence);
+    let is_visible = simulation.get_process(node).watermark.contains(incarnation, sequence);
+    require!("W1", is_visible, "node {node} acknowledged {receipt:?} before publishing it");
+    let frame = simulation.model.get_frame((incarnation, sequence));
+    require!(
+        "W1",
+        has_synced(&simulation.nodes[node], frame),
+        "node {node} acknowledged {frame:?} before syncing it"
+    );
+    let durability = write.input.durability;
+    let has_second_copy = simulation.nodes.iter().enumerate().any(|(index, peer)| {
+        index != node
+            && (durability == Durability::Replica || !simulation.is_same_region(node, index))
+            && peer.held_while_ready.contains(incarnation, sequence)
+            && has_synced(peer, frame)
+    });
+    require!(
+        "W1",
+        has_second_copy,
+        "node {node} acknowledged {frame:?} without a ready copy for {durability:?}"
+    );
+}
+
+pub fn check_final_state(simulation: &Simulation, node: usize) {
+    let watermark = &simulation.get_process(node).watermark;
+    let attempts = simulation.clients.writes.iter().flat_map(|write| &write.attempts);
+    let responses = attempts.filter_map(|attempt| attempt.result.as_ref()?.as_ref().ok());
+    for receipt in responses.flat_map(|response| &response.receipts) {
+        let is_held = watermark.contains(receipt.origin.incarnation, receipt.sequence);
+        require!("W1", is_held, "node {node} converged without the acknowledged {receipt:?}");
+    }
+}
+
+/// A fault may destroy a copy while its confirmation is in flight, so such a copy counts too.
+fn has_synced(node: &Node, frame: &Entries) -> bool {
+    let finder = memchr::memmem::Finder::new(frame.as_bytes());
+    node.destroyed_frames.contains(&get_entry_id(get_last_entry(frame)))
+        || node
+            .disk
+            .lock()
+            .image
+            .iter_durable_logs()
+            .rev()
+            .any(|bytes| finder.find(bytes).is_some())
+}

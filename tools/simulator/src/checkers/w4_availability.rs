@@ -1,0 +1,51 @@
+//! W4: a replica takes writes while it reaches one ready peer, and stops only for a documented cause.
+
+use std::time::Duration;
+
+use recallstore_model::ErrorCode;
+use recallstore_replica::StorageError;
+
+use crate::Simulation;
+
+/// The documented 2 s after which a silent peer is noticed, plus ticks and messages in flight.
+const DETECTION_DURATION: Duration = Duration::from_millis(2300);
+
+pub fn check_writes(simulation: &mut Simulation, nodes: impl IntoIterator<Item = usize>) {
+    for node in nodes {
+        let result = simulation.put_memory(node, "probe", "written after the heal");
+        require!("W4", result.is_ok(), "node {node} reaches a ready peer, but answered {result:?}");
+    }
+}
+
+/// Cuts off two replicas together, and then one alone.
+pub fn check_partitioned_writes(simulation: &mut Simulation) {
+    let mut nodes: Vec<_> = simulation.list_nodes().collect();
+    simulation.rng.shuffle(&mut nodes);
+    let (node, peer) = (nodes[0], nodes[1]);
+    simulation.partition_nodes(&[node, peer], Duration::MAX);
+    simulation.run_for(DETECTION_DURATION);
+    check_writes(simulation, [node, peer]);
+    simulation.partition_nodes(&[node], Duration::MAX);
+    simulation.run_for(DETECTION_DURATION);
+    let write = simulation.put_memory(node, "probe", "written without a peer");
+    let read = simulation.get_text(node, "probe");
+    tracing::debug!("check: writes in a partition");
+    require!(
+        "W4",
+        write == Err(ErrorCode::NoPeer) && read.is_ok(),
+        "node {node} has no peer, and answered a write with {write:?} and a read with {read:?}"
+    );
+}
+
+pub fn check_exit_cause(simulation: &Simulation, node: usize, error: &StorageError) {
+    let machine = &simulation.nodes[node];
+    let disk = machine.disk.lock();
+    let has_cause = match error {
+        StorageError::Io(_) => disk.has_failed_sync,
+        StorageError::Damaged(_) => machine.has_had_bit_flip && machine.process.is_some(),
+        // Recovery needs space if it must derive rows or salvage frames.
+        StorageError::DiskFull => disk.faults.capacity_bytes.is_some() && machine.process.is_none(),
+        _ => false,
+    };
+    require!("W4", has_cause, "node {node} stopped without a fault that explains it: {error}");
+}

@@ -1,0 +1,74 @@
+//! Client sessions, and the history of what they sent and received.
+
+mod query;
+mod read;
+mod workload;
+mod write;
+
+use std::collections::BTreeMap;
+
+use recallstore_model::retry::TimeSample;
+use recallstore_model::{Timestamp, Token, VersionVector};
+
+pub use query::{Answer, Condition, Query};
+pub use workload::parse_write_index;
+pub use write::{Attempt, AttemptIndex, RetryStyle, Write, WriteIndex, WriteInput};
+
+use crate::Simulation;
+use crate::random::Draw;
+
+#[derive(Default)]
+pub struct Clients {
+    pub sessions: Vec<Session>,
+    pub writes: Vec<Write>,
+    pub writes_by_key: BTreeMap<[u8; 16], WriteIndex>,
+}
+
+#[derive(Clone, Default)]
+pub struct Session {
+    pub token: Token,
+    /// The session's acknowledged writes, recorded apart from the token.
+    pub acknowledged: VersionVector,
+    /// The greatest timestamp of any version that the session wrote or read.
+    pub max_timestamp: Timestamp,
+    time_sample: Option<TimeSample>,
+    unfinished_write_count: usize,
+}
+
+impl Session {
+    /// Takes the returned token as it is, pruning included, unless another reply came first.
+    fn update_token(&mut self, sent: &Token, returned: &Token) {
+        if self.token == *sent {
+            self.token = returned.clone();
+        } else {
+            self.token.merge_token(returned);
+        }
+    }
+}
+
+impl Simulation {
+    pub fn create_session(&mut self) -> usize {
+        self.clients.sessions.push(Session::default());
+        self.clients.sessions.len() - 1
+    }
+
+    /// Sends random requests until the fault phase ends.
+    pub(crate) fn run_session(&mut self, session: usize) {
+        let node = self.draw_node();
+        match self.rng.u32(..200) {
+            0 => self.send_audit(node),
+            1..4 => self.send_log_read(node),
+            4..110 if self.clients.sessions[session].unfinished_write_count < 2 => {
+                let input = self.draw_write_input();
+                let write = self.create_write(session, input);
+                self.send_next_attempt(write);
+            }
+            _ => {
+                let query = self.draw_query();
+                self.send_query(session, node, query);
+            }
+        }
+        let delay = self.rng.draw_millis(1, self.parameters.workload.max_request_gap_millis);
+        self.schedule_fault_step(delay, move |this| this.run_session(session));
+    }
+}

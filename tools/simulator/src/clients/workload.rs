@@ -1,0 +1,173 @@
+//! Draws requests on a few assistants and ids, so that most writes conflict.
+
+use recallstore_model::{DateTime, Entry, VersionVector};
+use recallstore_replica::{
+    Durability, EmbeddingInput, ListCursor, ListOrder, ListRequest, MemoryChanges, MemoryInput,
+    Operation, Precondition, QueryInput, Scope, SearchRequest, WriteAction,
+};
+
+use super::{Condition, Query, RetryStyle, WriteIndex, WriteInput};
+use crate::Simulation;
+use crate::random::Draw;
+
+const ASSISTANTS: [&str; 4] = ["team/a", "team/ab", "user", "team/b"];
+const PREFIXES: [&str; 4] = ["", "team/", "team/a", "none"];
+const WORDS: [&str; 5] = ["tea", "coffee", "travel", "Zürich", "音楽"];
+
+/// Each text starts with its write's index, which identifies a write that has no key.
+pub fn parse_write_index(entry: Entry<'_>) -> Option<WriteIndex> {
+    entry.text().split(' ').next()?.parse().ok().map(WriteIndex)
+}
+
+impl Simulation {
+    pub(super) fn draw_write_input(&mut self) -> WriteInput {
+        let assistant = self.draw_assistant();
+        let mut condition = None;
+        let action = match self.rng.u32(..100) {
+            0..3 => WriteAction::Erase,
+            3..8 => {
+                WriteAction::DeleteMatching(condition.insert(self.draw_condition()).to_filter())
+            }
+            choice => {
+                let count = if choice < 30 { self.rng.usize(2..=6) } else { 1 };
+                WriteAction::Batch((0..count).map(|_| self.draw_operation(&assistant)).collect())
+            }
+        };
+        let ends_with_text = matches!(&action, WriteAction::Batch(operations)
+            if matches!(operations.last(), Some(Operation::Add { .. } | Operation::Put { .. })));
+        let style = match self.rng.u32(..10) {
+            0 if ends_with_text => RetryStyle::NoKey,
+            1 => RetryStyle::KeyOnly,
+            _ => RetryStyle::Windows,
+        };
+        let is_regional = self.parameters.region_sizes.len() > 1 && self.rng.draw_percent(15);
+        let durability = if is_regional { Durability::Region } else { Durability::Replica };
+        WriteInput { assistant, action, condition, style, durability }
+    }
+
+    pub(crate) fn draw_query(&mut self) -> Query {
+        let (assistant, limit) = (self.draw_assistant(), self.rng.draw_item(&[1, 3, 10, 1000]));
+        let id = self.draw_id(&assistant);
+        let prefix = self.rng.draw_item(&PREFIXES).to_owned();
+        let condition = self.rng.bool().then(|| self.draw_condition());
+        let filter = condition.map(Condition::to_filter);
+        let scope = match self.rng.u32(..5) {
+            0 => Scope::Prefix(prefix.clone()),
+            1 => Scope::Named(vec![assistant.clone(), self.draw_assistant()]),
+            _ => Scope::Named(vec![assistant.clone()]),
+        };
+        match self.rng.u32(..10) {
+            0..2 => Query::Get { assistant, id },
+            2 => Query::Trace { assistant, id },
+            3 => Query::Assistants { prefix, after: self.rng.bool().then_some(assistant), limit },
+            4..6 => {
+                let order = self.rng.draw_item(&[ListOrder::Id, ListOrder::Newest]);
+                let watermark = self.draw_watermark();
+                let record = self.model.find_current(&assistant, &id, &watermark);
+                let updated_at =
+                    record.map_or(DateTime(1), |record| record.entry.as_entry().updated_at());
+                let cursor = self.rng.bool().then_some(ListCursor { assistant, id, updated_at });
+                Query::List(ListRequest { scope, filter, limit, order, cursor }, condition)
+            }
+            choice => {
+                let query = match choice {
+                    6..8 => QueryInput::Text(self.draw_text()),
+                    _ => QueryInput::Embedding(self.draw_embedding()),
+                };
+                let min_score = self.rng.draw_item(&[None, None, Some(0.0), Some(0.6)]);
+                Query::Search(
+                    SearchRequest { scope, query, k: limit, filter, min_score },
+                    condition,
+                )
+            }
+        }
+    }
+
+    fn draw_operation(&mut self, assistant: &str) -> Operation {
+        let (id, memory, watermark) =
+            (self.draw_id(assistant), self.draw_memory(), self.draw_watermark());
+        let live = self.model.find_live(assistant, &id, &watermark);
+        match self.rng.u32(..20) {
+            0..3 => Operation::Add { memory },
+            3..6 => Operation::Delete { id },
+            choice @ 6..14 if live.is_some() || choice == 6 => {
+                let tag =
+                    live.filter(|_| self.rng.bool()).map(|live| live.entry.as_entry().entity_tag());
+                let precondition =
+                    tag.map_or(Precondition::Exists, |tag| Precondition::Matches(vec![tag]));
+                let all = MemoryChanges::from(memory);
+                let changes = match self.rng.u32(..4) {
+                    0 => MemoryChanges { text: all.text, ..MemoryChanges::default() },
+                    1 => MemoryChanges { metadata: all.metadata, ..MemoryChanges::default() },
+                    _ => all,
+                };
+                Operation::Update { id, precondition, changes }
+            }
+            _ => Operation::Put { id, memory },
+        }
+    }
+
+    fn draw_memory(&mut self) -> MemoryInput {
+        let embedding = match self.rng.u32(..10) {
+            0 => EmbeddingInput::None,
+            1..5 => EmbeddingInput::BuiltIn,
+            _ => EmbeddingInput::Client(self.draw_embedding()),
+        };
+        MemoryInput {
+            text: self.draw_text(),
+            metadata: self
+                .rng
+                .draw_percent(80)
+                .then(|| format!(r#"{{"level":{}}}"#, self.rng.u8(..4))),
+            embedding,
+            created_at: None,
+            updated_at: self.rng.draw_percent(20).then(|| DateTime(self.rng.i64(0..3))),
+        }
+    }
+
+    /// The state of some replica, which stands in for an earlier read by the client.
+    fn draw_watermark(&mut self) -> VersionVector {
+        let node = self.draw_node();
+        self.nodes[node].held_while_ready.clone()
+    }
+
+    fn draw_skewed_index(&mut self, count: usize) -> usize {
+        self.rng.usize(..count).min(self.rng.usize(..count))
+    }
+
+    fn draw_assistant(&mut self) -> String {
+        ASSISTANTS[self.draw_skewed_index(self.parameters.workload.assistant_count)].to_owned()
+    }
+
+    /// Sometimes takes the id of a recent entry, so that the ids of adds get updates and deletes.
+    fn draw_id(&mut self, assistant: &str) -> String {
+        let recent = self.clients.writes.iter().rev().take(8).nth(self.rng.usize(..24));
+        let entry = recent.and_then(|write| write.frames.first()?.iter().next());
+        match entry.filter(|entry| entry.assistant() == assistant && !entry.id().is_empty()) {
+            Some(entry) => entry.id().to_owned(),
+            None => format!("m{}", self.draw_skewed_index(self.parameters.workload.id_count)),
+        }
+    }
+
+    fn draw_text(&mut self) -> String {
+        let [first, second] = [(); 2].map(|()| self.rng.draw_item(&WORDS));
+        format!("{} {first} {second}", self.clients.writes.len())
+    }
+
+    /// Vectors form a few clusters with exact duplicates, so that scores are close or tie.
+    fn draw_embedding(&mut self) -> Vec<f32> {
+        let mut center = fastrand::Rng::with_seed(self.rng.u64(..4));
+        let spread = self.rng.draw_item(&[0.0, 0.001, 1.0]);
+        let draw_component = |_| center.f32() - 0.5 + spread * (self.rng.f32() - 0.5);
+        (0..self.parameters.dimension).map(draw_component).collect()
+    }
+
+    fn draw_condition(&mut self) -> Condition {
+        match self.rng.u32(..4) {
+            0 => Condition::LevelEquals(self.rng.u8(..4)),
+            1 => Condition::LevelAtLeast(self.rng.u8(..4)),
+            2 => Condition::LevelMissing,
+            _ => Condition::TextContains(self.rng.draw_item(&WORDS)),
+        }
+    }
+}

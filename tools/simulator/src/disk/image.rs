@@ -1,0 +1,151 @@
+//! The files of one disk, with synced and unsynced directory entries kept apart.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use fastrand::Rng;
+use recallstore_model::Entry;
+use recallstore_replica::Directory;
+
+use super::inode::Inode;
+use crate::simulation::CLUSTER_ID;
+
+type Names = BTreeMap<String, usize>;
+
+/// A create, remove or rename. It survives a power loss as a whole or not at all.
+#[derive(Clone)]
+struct NameChange {
+    inode: usize,
+    from: Option<String>,
+    to: Option<String>,
+}
+
+impl NameChange {
+    fn apply_to(&self, names: &mut Names) {
+        if let Some(from) = self.from.as_ref().filter(|from| names.get(*from) == Some(&self.inode))
+        {
+            names.remove(from);
+        }
+        names.extend(self.to.clone().map(|to| (to, self.inode)));
+    }
+}
+
+#[derive(Clone, Default)]
+struct DirectoryState {
+    names: Names,
+    synced_names: Names,
+    unsynced_changes: Vec<NameChange>,
+}
+
+#[derive(Clone, Default)]
+pub struct Image {
+    /// Removed files stay here, since a process may have them open.
+    pub(crate) inodes: Vec<Inode>,
+    directories: [DirectoryState; 3],
+}
+
+impl Image {
+    pub(crate) fn get_names(&self, directory: Directory) -> &Names {
+        &self.directories[directory as usize].names
+    }
+
+    pub(crate) fn find_inode(&self, directory: Directory, name: &str) -> io::Result<usize> {
+        Ok(*self.get_names(directory).get(name).ok_or(io::ErrorKind::NotFound)?)
+    }
+
+    pub(crate) fn iter_files(&self) -> impl Iterator<Item = (Directory, &str, &Inode)> {
+        Directory::ALL.into_iter().flat_map(move |directory| {
+            let names = self.get_names(directory).iter();
+            names.map(move |(name, inode)| (directory, name.as_str(), &self.inodes[*inode]))
+        })
+    }
+
+    pub(crate) fn add_file(&mut self, directory: Directory, name: &str, content: Inode) -> usize {
+        let inode = self.inodes.len();
+        self.inodes.push(content);
+        self.change_name(directory, NameChange { inode, from: None, to: Some(name.to_owned()) });
+        inode
+    }
+
+    /// Renames the file, or removes it if `to` is `None`.
+    pub(crate) fn move_file(
+        &mut self,
+        directory: Directory,
+        from: &str,
+        to: Option<&str>,
+    ) -> io::Result<()> {
+        let inode = self.find_inode(directory, from)?;
+        let (from, to) = (Some(from.to_owned()), to.map(str::to_owned));
+        self.change_name(directory, NameChange { inode, from, to });
+        Ok(())
+    }
+
+    pub(crate) fn sync_directory(&mut self, directory: Directory) {
+        let state = &mut self.directories[directory as usize];
+        state
+            .unsynced_changes
+            .drain(..)
+            .for_each(|change| change.apply_to(&mut state.synced_names));
+    }
+
+    /// Any subset of the unsynced sectors and name changes survives.
+    pub(crate) fn lose_power(&mut self, rng: &mut Rng) {
+        for state in &mut self.directories {
+            for change in state.unsynced_changes.drain(..) {
+                if rng.bool() {
+                    change.apply_to(&mut state.synced_names);
+                } else {
+                    tracing::debug!(change.from, change.to, "disk: lost a directory change");
+                }
+            }
+            state.names.clone_from(&state.synced_names);
+            state.names.values().for_each(|inode| self.inodes[*inode].lose_power(rng));
+        }
+    }
+
+    /// Does the write-back that a kernel does within some seconds.
+    pub(crate) fn sync_all(&mut self) {
+        self.inodes.iter_mut().for_each(Inode::sync_sectors);
+        Directory::ALL.into_iter().for_each(|directory| self.sync_directory(directory));
+    }
+
+    pub(crate) fn replace_directories(&mut self, source: &Self, directories: &[Directory]) {
+        for &directory in directories {
+            self.directories[directory as usize] = DirectoryState::default();
+            for (name, inode) in source.get_names(directory) {
+                self.add_file(directory, name, source.inodes[*inode].clone());
+            }
+            self.sync_directory(directory);
+        }
+    }
+
+    /// Yields the synced bytes of each segment or salvage file that has a synced name, in log order.
+    pub(crate) fn iter_durable_logs(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+        let DirectoryState { names, synced_names, unsynced_changes } =
+            &self.directories[Directory::Log as usize];
+        let is_synced = |inode: &&usize| {
+            unsynced_changes.is_empty() || synced_names.values().any(|synced| synced == *inode)
+        };
+        names.values().filter(is_synced).map(|inode| self.inodes[*inode].get_durable_bytes())
+    }
+
+    fn change_name(&mut self, directory: Directory, change: NameChange) {
+        let state = &mut self.directories[directory as usize];
+        change.apply_to(&mut state.names);
+        state.unsynced_changes.push(change);
+    }
+}
+
+/// Yields the intact entries in `bytes`, and skips everything else.
+pub fn scan_entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    std::iter::from_fn(move || {
+        loop {
+            bytes = &bytes[Entry::find_start(bytes, CLUSTER_ID)?..];
+            let entry = Entry::parse(bytes).ok();
+            bytes = &bytes[entry.map_or(1, Entry::byte_count)..];
+            if entry.is_some() {
+                return entry;
+            }
+        }
+    })
+}

@@ -1,0 +1,210 @@
+//! Injects random faults, and ends them all for the heal.
+
+mod destructive;
+
+use std::time::Duration;
+
+use recallstore_replica::{Directory, Replica, Worker};
+
+pub use destructive::list_durable_frames;
+
+use crate::disk::{DiskFaults, Image};
+use crate::random::Draw;
+use crate::{Crash, Simulation};
+
+macro_rules! define_faults {
+    ($($name:ident),* $(,)?) => {
+        #[derive(Clone, Copy, Debug)]
+        pub enum Fault { $($name),* }
+
+        impl Fault {
+            pub const ALL: [Self; [$(Fault::$name),*].len()] = [$(Self::$name),*];
+        }
+    };
+}
+
+define_faults!(
+    Partition,
+    RegionPartition,
+    OneWayPartition,
+    PartialPartition,
+    FlappingPartition,
+    ChannelStall,
+    LinkReset,
+    Crash,
+    CrashAtDiskStep,
+    CrashDuringRecovery,
+    RegionPowerLoss,
+    ClusterPowerLoss,
+    Pause,
+    WorkerStarvation,
+    ClockJump,
+    SlowSync,
+    FailedSync,
+    FullDisk,
+    LogBitFlip,
+    RowBitFlip,
+    IndexBitFlip,
+    DeletedDirectory,
+    RequestedRebuild,
+    OldDisk,
+    EmptyDisk,
+);
+
+impl Simulation {
+    pub fn set_disk_faults(&mut self, node: usize, faults: DiskFaults) {
+        self.nodes[node].disk.lock().faults = faults;
+    }
+
+    /// Leaves `free_bytes` of space on the disk.
+    pub fn fill_disk(&mut self, node: usize, free_bytes: usize) {
+        let disk = &mut *self.nodes[node].disk.lock();
+        disk.faults.capacity_bytes = Some(disk.count_used_bytes() + free_bytes);
+    }
+
+    /// Ends all faults. Clocks stay wrong, since progress must not depend on them.
+    pub fn heal_faults(&mut self) {
+        tracing::trace!("healing all faults");
+        self.is_fault_phase = false;
+        self.heal_network();
+        for node in self.list_nodes() {
+            self.set_disk_faults(node, DiskFaults::default());
+            self.start_process(node);
+            self.nodes[node].disk.lock().image.sync_all();
+            for worker in Worker::ALL {
+                self.starve_worker(node, worker, Duration::ZERO);
+            }
+        }
+    }
+
+    pub(crate) fn schedule_next_fault(&mut self) {
+        let delay = self.rng.draw_millis(10, self.parameters.max_fault_gap_millis);
+        let Some(&fault) = self.rng.choice(&self.parameters.faults) else { return };
+        self.schedule_fault_step(delay, move |this| {
+            this.inject_fault(fault);
+            this.schedule_next_fault();
+        });
+    }
+
+    /// Schedules an event that is dropped if the fault phase ends first.
+    pub(crate) fn schedule_fault_step(
+        &mut self,
+        delay: Duration,
+        event: impl FnOnce(&mut Self) + 'static,
+    ) {
+        self.schedule_event(delay, |this| {
+            if this.is_fault_phase {
+                event(this);
+            }
+        });
+    }
+
+    fn inject_fault(&mut self, fault: Fault) {
+        let (node, duration) = (self.draw_node(), self.rng.draw_millis(300, 6000));
+        tracing::debug!(node, ?duration, "fault: {fault:?}");
+        let disk = self.nodes[node].disk.clone();
+        match fault {
+            Fault::Partition => {
+                let side = self.draw_side(node);
+                self.partition_nodes(&side, duration);
+            }
+            Fault::RegionPartition => self.partition_nodes(&self.list_region(node), duration),
+            Fault::OneWayPartition => {
+                let is_outbound = self.rng.bool();
+                for other in self.list_nodes() {
+                    let (sender, receiver) =
+                        if is_outbound { (node, other) } else { (other, node) };
+                    self.block_traffic(sender, receiver, duration);
+                }
+            }
+            Fault::PartialPartition => {
+                for other in self.draw_side((node + 1) % self.nodes.len()) {
+                    self.block_traffic(node, other, duration);
+                    self.block_traffic(other, node, duration);
+                }
+            }
+            Fault::FlappingPartition => {
+                let side = self.draw_side(node);
+                for index in 0..6 {
+                    let side = side.clone();
+                    self.schedule_fault_step(duration * index / 2, move |this| {
+                        this.partition_nodes(&side, duration * 2 / 5);
+                    });
+                }
+            }
+            Fault::ChannelStall => self.stall_random_channel(2 * duration),
+            Fault::LinkReset => {
+                self.schedule_on_process(node, Duration::ZERO, move |this| {
+                    this.reset_random_link(node)
+                });
+            }
+            Fault::Crash => self.crash_and_restart(node),
+            Fault::CrashAtDiskStep => {
+                disk.lock().faults.steps_until_crash = Some(self.rng.u32(..40))
+            }
+            Fault::CrashDuringRecovery => {
+                self.crash_and_restart(node);
+                disk.lock().faults.steps_until_crash = Some(self.rng.u32(..8));
+            }
+            Fault::RegionPowerLoss => self.cut_power(self.list_region(node)),
+            Fault::ClusterPowerLoss => self.cut_power(self.list_nodes()),
+            Fault::Pause => self.pause_process(node, duration),
+            Fault::WorkerStarvation => {
+                let worker = self.rng.draw_item(&Worker::ALL);
+                for node in self.draw_side(node) {
+                    self.starve_worker(node, worker, duration);
+                }
+            }
+            Fault::ClockJump => {
+                let offset = self.rng.draw_millis(50, 1_200_000).as_nanos() as i64;
+                self.nodes[node].clock_offset_nanoseconds = offset * self.rng.i64(-1..=1);
+            }
+            Fault::SlowSync => disk.lock().faults.next_sync_delay = duration,
+            Fault::FailedSync => disk.lock().faults.syncs_until_failure = Some(self.rng.u32(..10)),
+            Fault::FullDisk => {
+                let free_bytes = self.rng.draw_item(&[0, 500, 6000]);
+                self.fill_disk(node, free_bytes);
+                self.schedule_event(duration, move |_| disk.lock().faults.capacity_bytes = None);
+            }
+            Fault::LogBitFlip => self.flip_random_bit(node, Directory::Log),
+            Fault::RowBitFlip => self.flip_random_bit(node, Directory::Rows),
+            Fault::IndexBitFlip => self.flip_random_bit(node, Directory::Index),
+            Fault::DeletedDirectory => {
+                let derived = [Directory::Rows, Directory::Index];
+                let directories = self.rng.draw_item(&[&derived[..1], &derived[1..], &derived]);
+                self.crash_and_restart(node);
+                self.restore_directories(node, &Image::default(), directories);
+            }
+            Fault::RequestedRebuild => {
+                self.schedule_on_process(node, Duration::ZERO, move |this| {
+                    this.call_replica(node, Replica::start_rebuild);
+                })
+            }
+            Fault::OldDisk => {
+                let backup = self.copy_disk(node);
+                self.schedule_fault_step(duration, move |this| {
+                    // A restore of one directory leaves runs that belong to another log.
+                    let single = [this.rng.draw_item(&Directory::ALL)];
+                    let directories = this.rng.draw_item(&[&single[..], &Directory::ALL]);
+                    this.crash_and_restart(node);
+                    this.restore_directories(node, &backup, directories);
+                });
+            }
+            Fault::EmptyDisk => {
+                self.crash_and_restart(node);
+                self.wipe_disk(node);
+            }
+        }
+    }
+
+    fn draw_side(&mut self, member: usize) -> Vec<usize> {
+        self.list_nodes().filter(|node| *node == member || self.rng.draw_percent(30)).collect()
+    }
+
+    fn cut_power(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            self.crash_process(node, Crash::PowerLoss);
+            self.schedule_restart(node);
+        }
+    }
+}

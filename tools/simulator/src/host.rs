@@ -1,0 +1,79 @@
+//! The `Host` of one simulated process. It records outputs for the event loop to execute.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use recallstore_model::{StoreError, Timestamp};
+use recallstore_replica::{Channel, Host, Link, Message, Worker, WriteResponse};
+
+use crate::AttemptIndex;
+use crate::disk::ProcessDisk;
+
+const START_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+pub enum Output {
+    Send(Link, Channel, Message),
+    CloseLink(Link),
+    WakeWorker(Worker),
+    WatermarkChanged,
+    WriteResult(AttemptIndex, Box<Result<WriteResponse, StoreError>>),
+}
+
+pub struct SimulatedHost {
+    pub disk: ProcessDisk,
+    started_at: Duration,
+    monotonic_nanoseconds: AtomicU64,
+    wall_nanoseconds: AtomicU64,
+    outputs: Mutex<Vec<Output>>,
+}
+
+impl SimulatedHost {
+    pub fn new(disk: ProcessDisk, started_at: Duration) -> Self {
+        let (monotonic_nanoseconds, wall_nanoseconds, outputs) = Default::default();
+        Self { disk, started_at, monotonic_nanoseconds, wall_nanoseconds, outputs }
+    }
+
+    pub fn set_clocks(&self, now: Duration, offset_nanoseconds: i64) {
+        let monotonic = (now - self.started_at).as_nanos() as u64;
+        let wall = (START_WALL_TIME + now).as_nanos() as i64 + offset_nanoseconds;
+        self.monotonic_nanoseconds.store(monotonic, Ordering::Relaxed);
+        self.wall_nanoseconds.store(wall as u64, Ordering::Relaxed);
+    }
+
+    pub fn push_output(&self, output: Output) {
+        if !self.disk.has_crashed() {
+            self.outputs.lock().push(output);
+        }
+    }
+
+    pub fn take_outputs(&self) -> Vec<Output> {
+        std::mem::take(&mut self.outputs.lock())
+    }
+}
+
+impl Host for SimulatedHost {
+    fn get_monotonic_time(&self) -> Duration {
+        Duration::from_nanos(self.monotonic_nanoseconds.load(Ordering::Relaxed))
+    }
+
+    fn get_wall_time(&self) -> Timestamp {
+        Timestamp(self.wall_nanoseconds.load(Ordering::Relaxed))
+    }
+
+    fn send_message(&self, link: Link, channel: Channel, message: Message) {
+        self.push_output(Output::Send(link, channel, message));
+    }
+
+    fn close_link(&self, link: Link) {
+        self.push_output(Output::CloseLink(link));
+    }
+
+    fn wake_worker(&self, worker: Worker) {
+        self.push_output(Output::WakeWorker(worker));
+    }
+
+    fn notify_watermark(&self) {
+        self.push_output(Output::WatermarkChanged);
+    }
+}

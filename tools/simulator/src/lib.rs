@@ -1,0 +1,31 @@
+//! A deterministic simulator that runs whole clusters of the shipped `Replica` on one thread.
+//!
+//! [`run_seed`] draws a cluster, a workload and faults from a seed, and [`Simulation`] also takes
+//! scripted steps. A broken promise panics with `violation`, then the promise's label in
+//! `docs/guarantees.md`. `journal/simulator.md` describes the design and what is faked.
+
+mod checkers;
+mod clients;
+mod counters;
+mod disk;
+mod faults;
+mod host;
+mod model;
+mod network;
+mod parameters;
+mod process;
+mod random;
+mod run;
+mod script;
+mod simulation;
+mod task;
+mod threads;
+
+pub use clients::{AttemptIndex, WriteIndex};
+pub use counters::{Counters, get_count, set_verbose};
+pub use disk::DiskFaults;
+pub use faults::Fault;
+pub use parameters::Parameters;
+pub use process::Crash;
+pub use run::{Report, run_seed};
+pub use simulation::Simulation;

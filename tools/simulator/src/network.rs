@@ -1,0 +1,281 @@
+//! Links between replicas. A link is two ordered channels, so packet loss is a stall or a reset.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use recallstore_model::{Incarnation, VersionVector};
+use recallstore_replica::{Channel, Link, Message, ReplicaState};
+
+use crate::random::Draw;
+use crate::simulation::POLL_INTERVAL;
+use crate::{Crash, Simulation};
+
+const DIAL_INTERVAL: Duration = Duration::from_millis(150);
+
+pub struct Network {
+    connections: BTreeMap<u64, Connection>,
+    connection_count: u64,
+    /// Indexed by sender, then receiver.
+    blocked_until: Vec<Vec<Duration>>,
+    /// When a message other than a heartbeat was last sent.
+    pub last_activity_at: Duration,
+    pub cross_region_frame_bytes: usize,
+}
+
+/// The dialing end, then the accepting end.
+type Connection = [Endpoint; 2];
+
+#[derive(Default)]
+pub struct Endpoint {
+    pub node: usize,
+    pub opened_at: Duration,
+    pub watermark_at_open: VersionVector,
+    /// The state in the last heartbeat that this end received.
+    pub peer_state: Option<ReplicaState>,
+    pub incarnation: Incarnation,
+    is_closed: bool,
+    /// The packets on their way to this end, by channel.
+    queues: [PacketQueue; 2],
+}
+
+#[derive(Default)]
+struct PacketQueue {
+    /// Each with its earliest arrival time. A delivery is scheduled whenever this is not empty.
+    packets: VecDeque<(Duration, Packet)>,
+    stalled_until: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Address {
+    connection_id: u64,
+    side: usize,
+    channel: Channel,
+}
+
+enum Packet {
+    Open,
+    Message(Bytes),
+    Close,
+}
+
+impl Network {
+    pub fn new(node_count: usize) -> Self {
+        Self {
+            connections: BTreeMap::new(),
+            connection_count: 0,
+            blocked_until: vec![vec![Duration::ZERO; node_count]; node_count],
+            last_activity_at: Duration::ZERO,
+            cross_region_frame_bytes: 0,
+        }
+    }
+
+    /// Returns the end of `node` and the peer's end of an open link.
+    pub fn get_endpoints(&self, node: usize, link: Link) -> (&Endpoint, &Endpoint) {
+        let [first, second] = &self.connections[&link.id];
+        if first.node == node { (first, second) } else { (second, first) }
+    }
+
+    /// Returns the address of the peer, unless `node` has closed its end.
+    fn find_peer_address(
+        &self,
+        node: usize,
+        connection_id: u64,
+        channel: Channel,
+    ) -> Option<Address> {
+        let ends = self.connections.get(&connection_id)?;
+        let own_side = ends.iter().position(|end| end.node == node && !end.is_closed)?;
+        Some(Address { connection_id, side: 1 - own_side, channel })
+    }
+}
+
+impl Simulation {
+    /// Delays everything that `sender` sends to `receiver` until `duration` has passed.
+    pub fn block_traffic(&mut self, sender: usize, receiver: usize, duration: Duration) {
+        let until = &mut self.network.blocked_until[sender][receiver];
+        *until = self.now.saturating_add(duration).max(*until);
+    }
+
+    /// Blocks both directions between `side` and all other nodes.
+    pub fn partition_nodes(&mut self, side: &[usize], duration: Duration) {
+        for outside in self.list_nodes().filter(|node| !side.contains(node)) {
+            for &inside in side {
+                self.block_traffic(inside, outside, duration);
+                self.block_traffic(outside, inside, duration);
+            }
+        }
+    }
+
+    pub fn heal_network(&mut self) {
+        self.network.blocked_until.iter_mut().for_each(|row| row.fill(Duration::ZERO));
+        let ends = self.network.connections.values_mut().flatten();
+        ends.flat_map(|end| &mut end.queues).for_each(|queue| queue.stalled_until = Duration::ZERO);
+    }
+
+    /// Whether no link of `node` is closed at its other end.
+    pub(crate) fn has_intact_links(&self, node: usize) -> bool {
+        let mut links = self.get_process(node).links.iter();
+        links.all(|link| !self.network.get_endpoints(node, *link).1.is_closed)
+    }
+
+    /// Stalls one direction of one channel of one link.
+    pub(crate) fn stall_random_channel(&mut self, duration: Duration) {
+        if let Some(ends) = self.rng.choice(self.network.connections.values_mut()) {
+            ends[self.rng.usize(..2)].queues[self.rng.usize(..2)].stalled_until =
+                self.now + duration;
+        }
+    }
+
+    /// Breaks a link at `node`. The peer may learn of it only from the silence.
+    pub(crate) fn reset_random_link(&mut self, node: usize) {
+        let links = self.get_process(node).links.clone();
+        if let Some(link) = self.rng.choice(links) {
+            let notifies_peer = self.rng.bool();
+            self.disconnect_link(node, link, notifies_peer);
+        }
+    }
+
+    /// Each node dials the nodes with greater numbers.
+    pub(crate) fn dial_peers(&mut self, node: usize) {
+        for peer in node + 1..self.nodes.len() {
+            let (name, blocked) = (self.nodes[peer].member.name, &self.network.blocked_until);
+            if self.is_responsive(peer)
+                && self.now >= blocked[node][peer].max(blocked[peer][node])
+                && !self.get_process(node).links.iter().any(|link| link.peer == name)
+            {
+                self.network.connection_count += 1;
+                let connection_id = self.network.connection_count;
+                let ends = [node, peer].map(|node| Endpoint { node, ..Endpoint::default() });
+                self.network.connections.insert(connection_id, ends);
+                let address = Address { connection_id, side: 0, channel: Channel::Control };
+                self.send_packet(Address { side: 1, ..address }, Packet::Open);
+                self.receive_packet(address, Packet::Open);
+            }
+        }
+        self.schedule_on_process(node, DIAL_INTERVAL, move |this| this.dial_peers(node));
+    }
+
+    pub(crate) fn send_message(
+        &mut self,
+        node: usize,
+        link: Link,
+        channel: Channel,
+        message: &Message,
+    ) {
+        let Some(address) = self.network.find_peer_address(node, link.id, channel) else { return };
+        if !matches!(message, Message::Heartbeat(_)) {
+            self.network.last_activity_at = self.now;
+        }
+        let (head, payload) = message.encode();
+        if !self.is_same_region(node, self.network.get_endpoints(node, link).1.node) {
+            self.network.cross_region_frame_bytes += payload.len();
+        }
+        let bytes = Bytes::from([&head[..], &payload].concat());
+        if self.is_fault_phase && self.rng.draw_percent(self.parameters.duplicate_percent) {
+            tracing::debug!("network: duplicated a message");
+            self.send_packet(address, Packet::Message(bytes.clone()));
+        }
+        self.send_packet(address, Packet::Message(bytes));
+    }
+
+    pub(crate) fn close_link(&mut self, node: usize, link: Link) {
+        self.get_process_mut(node).links.remove(&link);
+        self.close_endpoint(node, link.id, true);
+    }
+
+    pub(crate) fn close_connections(&mut self, node: usize, crash: Crash) {
+        for connection_id in self.network.connections.keys().copied().collect::<Vec<_>>() {
+            self.close_endpoint(node, connection_id, crash == Crash::Kill);
+        }
+    }
+
+    fn disconnect_link(&mut self, node: usize, link: Link, notifies_peer: bool) {
+        self.get_process_mut(node).links.remove(&link);
+        self.close_endpoint(node, link.id, notifies_peer);
+        self.call_replica(node, |replica| replica.handle_disconnect(link));
+    }
+
+    fn close_endpoint(&mut self, node: usize, connection_id: u64, notifies_peer: bool) {
+        let Some(peer) = self.network.find_peer_address(node, connection_id, Channel::Control)
+        else {
+            return;
+        };
+        let ends = self.get_connection(peer);
+        ends[1 - peer.side].is_closed = true;
+        if ends[peer.side].is_closed {
+            self.network.connections.remove(&connection_id);
+        } else if notifies_peer {
+            let channel = self.rng.draw_item(&[Channel::Control, Channel::Bulk]);
+            self.send_packet(Address { channel, ..peer }, Packet::Close);
+        }
+    }
+
+    fn get_connection(&mut self, address: Address) -> &mut Connection {
+        self.network.connections.get_mut(&address.connection_id).expect("one end is open")
+    }
+
+    fn send_packet(&mut self, address: Address, packet: Packet) {
+        let [first, second] = self.get_connection(address).each_ref().map(|end| end.node);
+        let mut delay = self.rng.draw_micros(50, self.parameters.max_local_delay_micros);
+        if !self.is_same_region(first, second) {
+            delay += self.parameters.region_delay;
+        }
+        let arrival = self.now + delay;
+        let queue =
+            &mut self.get_connection(address)[address.side].queues[address.channel as usize];
+        queue.packets.push_back((arrival, packet));
+        if queue.packets.len() == 1 {
+            self.schedule_delivery(address, delay);
+        }
+    }
+
+    fn schedule_delivery(&mut self, address: Address, delay: Duration) {
+        let node = self.get_connection(address)[address.side].node;
+        self.schedule_on_process(node, delay, move |this| this.deliver_packet(address));
+    }
+
+    fn deliver_packet(&mut self, address: Address) {
+        let ends = self.network.connections.get_mut(&address.connection_id);
+        let Some(ends) = ends.filter(|ends| !ends[address.side].is_closed) else { return };
+        let (sender, receiver) = (ends[1 - address.side].node, ends[address.side].node);
+        let queue = &mut ends[address.side].queues[address.channel as usize];
+        if self.now < queue.stalled_until.max(self.network.blocked_until[sender][receiver]) {
+            return self.schedule_delivery(address, POLL_INTERVAL);
+        }
+        let (_, packet) = queue.packets.pop_front().expect("a delivery has a packet");
+        if let Some(&(arrival, _)) = queue.packets.front() {
+            self.schedule_delivery(address, arrival.saturating_sub(self.now));
+        }
+        self.receive_packet(address, packet);
+    }
+
+    fn receive_packet(&mut self, address: Address, packet: Packet) {
+        let ends = self.network.connections.get_mut(&address.connection_id).expect("it is open");
+        let peer = self.nodes[ends[1 - address.side].node].member.name;
+        let (link, end) = (Link { peer, id: address.connection_id }, &mut ends[address.side]);
+        let node = end.node;
+        match packet {
+            Packet::Open => {
+                let process = self.nodes[node].process.as_mut().expect("the end is open");
+                (end.opened_at, end.watermark_at_open) = (self.now, process.watermark.clone());
+                end.incarnation = process.incarnation;
+                process.links.insert(link);
+                self.call_replica(node, |replica| replica.handle_connect(link));
+            }
+            Packet::Message(bytes) => {
+                let message = Message::decode(bytes).expect("an encoded message decodes");
+                match &message {
+                    Message::Heartbeat(heartbeat) => end.peer_state = Some(heartbeat.state),
+                    Message::Frames { payload, .. } | Message::RepairResponse { payload } => {
+                        let list_entries =
+                            || crate::disk::scan_entries(payload).collect::<Vec<_>>();
+                        tracing::trace!(node, %peer, "received {:?}", list_entries());
+                    }
+                    _ => tracing::trace!(node, %peer, "received {message:?}"),
+                }
+                self.call_replica(node, |replica| replica.handle_message(link, message));
+            }
+            Packet::Close => self.disconnect_link(node, link, false),
+        }
+    }
+}

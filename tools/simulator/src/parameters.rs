@@ -1,0 +1,144 @@
+//! Everything that a seed decides before its run starts.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use recallstore_replica::{ProtocolSettings, Settings, TICK_INTERVAL};
+
+use crate::faults::Fault;
+use crate::random::Draw;
+
+#[derive(Clone, Debug)]
+pub struct Parameters {
+    pub seed: u64,
+    /// The number of replicas in each region. Nodes are numbered in this order.
+    pub region_sizes: Vec<usize>,
+    pub settings: Settings,
+    /// How long the other threads keep running after a worker's fatal error.
+    pub(crate) exit_delay: Duration,
+    pub(crate) dimension: usize,
+    pub(crate) tick_interval: Duration,
+    pub(crate) disk: DiskParameters,
+    pub(crate) max_local_delay_micros: u64,
+    pub(crate) region_delay: Duration,
+    pub(crate) duplicate_percent: u32,
+    pub(crate) workload: WorkloadParameters,
+    pub(crate) faults: Vec<Fault>,
+    pub(crate) max_fault_gap_millis: u64,
+    pub(crate) fault_phase_duration: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiskParameters {
+    pub sector_bytes: usize,
+    pub max_latency_micros: u64,
+    /// How often a call other than a sync suspends its thread, or fails with `WouldBlock`.
+    pub wait_percent: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct WorkloadParameters {
+    pub session_count: usize,
+    pub assistant_count: usize,
+    pub id_count: usize,
+    pub max_request_gap_millis: u64,
+    /// How often a request is delayed by seconds, and how often a reply is lost.
+    pub loss_percent: u32,
+    pub min_hedge_delay_millis: u64,
+}
+
+impl Parameters {
+    /// Each seed enables only some faults, because one kind of fault can mask another's bugs.
+    pub fn from_seed(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(seed).fork();
+        // Small clusters are cheaper, and have fewer copies to hide a loss.
+        let replica_count = if rng.draw_percent(88) { rng.usize(2..=5) } else { rng.usize(6..=12) };
+        let mut region_sizes = vec![1; rng.usize(1..=replica_count.min(3))];
+        for _ in region_sizes.len()..replica_count {
+            *rng.choice(&mut region_sizes).expect("there is a region") += 1;
+        }
+        let fault_percent = rng.draw_item(&[15, 30, 50, 100]);
+        let mut faults = Vec::new();
+        for fault in Fault::ALL {
+            let weight =
+                if rng.draw_percent(fault_percent) { rng.draw_item(&[1, 1, 4]) } else { 0 };
+            faults.extend(std::iter::repeat_n(fault, weight));
+        }
+        Self {
+            seed,
+            region_sizes,
+            settings: draw_settings(rng),
+            exit_delay: rng.draw_millis(1, 500),
+            dimension: rng.draw_item(&[2, 5, 16, 33]),
+            tick_interval: TICK_INTERVAL * rng.u32(1..=4).max(replica_count as u32 / 2),
+            disk: DiskParameters {
+                sector_bytes: rng.draw_item(&[64, 512, 4096]),
+                max_latency_micros: rng.draw_item(&[200, 4000, 40_000]),
+                wait_percent: rng.draw_item(&[0, 5, 30]),
+            },
+            max_local_delay_micros: rng.draw_item(&[200, 2000, 40_000]),
+            region_delay: rng.draw_millis(5, 80),
+            duplicate_percent: rng.draw_item(&[0, 0, 1, 10]),
+            workload: WorkloadParameters {
+                session_count: rng.usize(2..=6),
+                assistant_count: rng.usize(1..=4),
+                id_count: rng.draw_item(&[1, 3, 8, 30]),
+                max_request_gap_millis: rng.draw_item(&[100, 300, 1000]),
+                loss_percent: rng.draw_item(&[0, 3, 20]),
+                min_hedge_delay_millis: rng.draw_item(&[1, 30, 300]),
+            },
+            faults,
+            max_fault_gap_millis: rng.draw_item(&[500, 2000, 5000]),
+            fault_phase_duration: rng.draw_millis(4000, 12_000),
+        }
+    }
+
+    /// A cluster with fast disks and links, in which only the script causes faults.
+    pub fn for_script(region_sizes: &[usize]) -> Self {
+        Self {
+            region_sizes: region_sizes.to_vec(),
+            settings: Settings {
+                protocol: ProtocolSettings {
+                    stream_window_bytes: 1024,
+                    token_origin_count: 1,
+                    ..Default::default()
+                },
+                segment_bytes: 4096,
+                tail_bytes: 2048,
+                backlog_commit_bytes: 512,
+                reserved_disk_bytes: 0,
+                scrub_bytes_per_second: 32 << 20,
+                ..Settings::for_memory_budget(1 << 20)
+            },
+            exit_delay: Duration::from_secs(1),
+            dimension: 4,
+            tick_interval: TICK_INTERVAL,
+            disk: DiskParameters { sector_bytes: 64, max_latency_micros: 200, wait_percent: 0 },
+            max_local_delay_micros: 200,
+            region_delay: Duration::from_millis(30),
+            duplicate_percent: 0,
+            faults: Vec::new(),
+            ..Self::from_seed(0)
+        }
+    }
+}
+
+/// Sizes of a few entries, so that flushes, merges, evictions and backpressure are constant.
+fn draw_settings(rng: &mut Rng) -> Settings {
+    Settings {
+        protocol: ProtocolSettings {
+            stream_window_bytes: rng.draw_item(&[512, 4096, 65_536]),
+            recent_frame_bytes: rng.draw_item(&[0, 2048, 65_536]),
+            token_origin_count: rng.draw_item(&[1, 1, 8]),
+            ..ProtocolSettings::default()
+        },
+        segment_bytes: rng.draw_item(&[1024, 8192, 65_536]),
+        tail_bytes: rng.draw_item(&[1024, 4096, 16_384]),
+        cache_bytes: rng.draw_item(&[1024, 8192, 1 << 20]),
+        write_queue_bytes: rng.draw_item(&[512, 8192]),
+        backlog_commit_bytes: rng.draw_item(&[256, 8192]),
+        reserved_disk_bytes: rng.draw_item(&[0, 4096]),
+        scrub_bytes_per_second: rng.draw_item(&[8 << 20, 32 << 20]),
+        ..Settings::for_memory_budget(0)
+    }
+}

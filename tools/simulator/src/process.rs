@@ -1,0 +1,232 @@
+//! Machines, and the life of a replica process on one: start, pause, crash and exit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use recallstore_model::{Incarnation, Origin, VersionVector};
+use recallstore_replica::{Link, Member, Replica, ReplicaConfig, StorageError};
+
+use crate::disk::{DiskState, ProcessDisk};
+use crate::host::{Output, SimulatedHost};
+use crate::model::EntryId;
+use crate::parameters::DiskParameters;
+use crate::random::Draw;
+use crate::simulation::{CLUSTER_ID, Event};
+use crate::threads::Threads;
+use crate::{Simulation, checkers, counters};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// The page cache survives, and the kernel closes the connections.
+    Kill,
+    PowerLoss,
+}
+
+pub struct Node {
+    pub member: Member,
+    pub disk: Arc<Mutex<DiskState>>,
+    pub process: Option<Process>,
+    pub clock_offset_nanoseconds: i64,
+    pub has_had_bit_flip: bool,
+    /// The frames, by last entry, that were synced here until a fault destroyed them.
+    pub destroyed_frames: BTreeSet<EntryId>,
+    /// The entries that a ready process on this node has held.
+    pub held_while_ready: VersionVector,
+}
+
+impl Node {
+    pub fn new(member: Member, parameters: DiskParameters, rng: Rng) -> Self {
+        Self {
+            member,
+            disk: Arc::new(Mutex::new(DiskState::new(parameters, rng))),
+            process: None,
+            clock_offset_nanoseconds: 0,
+            has_had_bit_flip: false,
+            destroyed_frames: BTreeSet::new(),
+            held_while_ready: VersionVector::default(),
+        }
+    }
+}
+
+pub struct Process {
+    pub incarnation: Incarnation,
+    pub replica: Arc<Replica>,
+    pub host: Arc<SimulatedHost>,
+    pub threads: Threads,
+    pub links: BTreeSet<Link>,
+    pub pause: Option<Pause>,
+    pub last_tick_at: Duration,
+    /// The entries that were recovered or that the disk saw appended.
+    pub logged: VersionVector,
+    pub watermark: VersionVector,
+    /// `None` once the replica has become ready.
+    pub catching_up_since: Option<Duration>,
+}
+
+/// The events that fell due during a pause.
+pub type Pause = Vec<Event>;
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.host.disk.mark_crashed();
+    }
+}
+
+impl Simulation {
+    /// Recovers and starts the replica, unless it is running.
+    pub fn start_process(&mut self, node: usize) {
+        let Node { member, disk, process: None, .. } = &self.nodes[node] else { return };
+        let incarnation = Incarnation(self.rng.u64(..));
+        let config = ReplicaConfig {
+            cluster_id: CLUSTER_ID,
+            origin: Origin { incarnation, replica: member.name },
+            members: self.nodes.iter().map(|node| node.member.clone()).collect(),
+            dimension: self.parameters.dimension,
+            settings: self.parameters.settings.clone(),
+        };
+        counters::set_context(self.now, Some(member.name));
+        tracing::debug!(%incarnation, "process: started");
+        let host = Arc::new(SimulatedHost::new(ProcessDisk::new(disk.clone()), self.now));
+        match Replica::open(config, Arc::new(host.disk.clone()), host.clone()) {
+            _ if host.disk.has_crashed() => {
+                tracing::debug!("process: crashed during recovery");
+                self.crash_and_restart(node);
+            }
+            Err(error) => self.exit_process(node, &error),
+            Ok(replica) => {
+                let watermark = replica.get_status().watermark;
+                self.nodes[node].process = Some(Process {
+                    incarnation,
+                    replica: Arc::new(replica),
+                    host,
+                    threads: Threads::default(),
+                    links: BTreeSet::new(),
+                    pause: None,
+                    last_tick_at: self.now,
+                    logged: watermark.clone(),
+                    watermark,
+                    catching_up_since: Some(self.now),
+                });
+                checkers::observe_start(self, node);
+                self.schedule_on_process(node, Duration::ZERO, move |this| this.run_tick(node));
+                self.schedule_on_process(node, Duration::ZERO, move |this| this.dial_peers(node));
+            }
+        }
+    }
+
+    pub fn crash_process(&mut self, node: usize, crash: Crash) {
+        tracing::debug!(node, "process: ended by {crash:?}");
+        self.nodes[node].process = None;
+        self.close_connections(node, crash);
+        if crash == Crash::PowerLoss {
+            self.nodes[node].disk.lock().image.lose_power(&mut self.rng);
+        }
+    }
+
+    /// Freezes all threads of the process. They resume in a random order.
+    pub fn pause_process(&mut self, node: usize, duration: Duration) {
+        if !self.is_responsive(node) {
+            return;
+        }
+        let process = self.get_process_mut(node);
+        process.pause = Some(Pause::new());
+        let incarnation = process.incarnation;
+        self.schedule_event(duration, move |this| {
+            let pause =
+                this.find_process(node, incarnation).and_then(|process| process.pause.take());
+            for event in pause.into_iter().flatten() {
+                let delay = this.rng.draw_micros(1, 2000);
+                this.schedule_on_process(node, delay, event);
+            }
+        });
+    }
+
+    pub(crate) fn crash_and_restart(&mut self, node: usize) {
+        let crash = self.rng.draw_item(&[Crash::Kill, Crash::PowerLoss]);
+        self.crash_process(node, crash);
+        self.schedule_restart(node);
+    }
+
+    pub(crate) fn exit_process(&mut self, node: usize, error: &StorageError) {
+        tracing::debug!(%error, "process: exited after an error");
+        checkers::check_exit_cause(self, node, error);
+        self.crash_process(node, Crash::Kill);
+        self.schedule_restart(node);
+    }
+
+    pub(crate) fn schedule_restart(&mut self, node: usize) {
+        let delay = self.rng.draw_millis(20, 3000);
+        self.schedule_event(delay, move |this| this.start_process(node));
+    }
+
+    /// Whether the node has a process that is not paused.
+    pub(crate) fn is_responsive(&self, node: usize) -> bool {
+        self.nodes[node].process.as_ref().is_some_and(|process| process.pause.is_none())
+    }
+
+    pub(crate) fn get_process(&self, node: usize) -> &Process {
+        self.nodes[node].process.as_ref().expect("the process is running")
+    }
+
+    pub(crate) fn get_process_mut(&mut self, node: usize) -> &mut Process {
+        self.nodes[node].process.as_mut().expect("the process is running")
+    }
+
+    /// Returns the running replica, with its clocks set to the present.
+    pub fn get_replica(&self, node: usize) -> &Arc<Replica> {
+        let process = self.get_process(node);
+        process.host.set_clocks(self.now, self.nodes[node].clock_offset_nanoseconds);
+        counters::set_context(self.now, Some(self.nodes[node].member.name));
+        &process.replica
+    }
+
+    /// Makes a call that does not block, and executes its outputs.
+    pub(crate) fn call_replica<T>(&mut self, node: usize, call: impl FnOnce(&Replica) -> T) -> T {
+        let result = call(self.get_replica(node));
+        self.execute_outputs(node);
+        result
+    }
+
+    /// Schedules an event that waits during a pause, and is dropped if the current process ends.
+    pub(crate) fn schedule_on_process(
+        &mut self,
+        node: usize,
+        delay: Duration,
+        event: impl FnOnce(&mut Self) + 'static,
+    ) {
+        let Some(Process { incarnation, .. }) = self.nodes[node].process else { return };
+        self.schedule_event(delay, move |this| match this.find_process(node, incarnation) {
+            Some(Process { pause: Some(pause), .. }) => pause.push(Box::new(event)),
+            Some(_) => event(this),
+            None => {}
+        });
+    }
+
+    pub(crate) fn execute_outputs(&mut self, node: usize) {
+        for output in self.get_process(node).host.take_outputs() {
+            match output {
+                Output::Send(link, channel, message) => {
+                    self.send_message(node, link, channel, &message)
+                }
+                Output::CloseLink(link) => self.close_link(node, link),
+                Output::WakeWorker(worker) => self.wake_worker(node, worker),
+                Output::WatermarkChanged => checkers::observe_commit(self, node),
+                Output::WriteResult(attempt, result) => self.finish_attempt(attempt, node, *result),
+            }
+        }
+    }
+
+    fn find_process(&mut self, node: usize, incarnation: Incarnation) -> Option<&mut Process> {
+        self.nodes[node].process.as_mut().filter(|process| process.incarnation == incarnation)
+    }
+
+    fn run_tick(&mut self, node: usize) {
+        self.call_replica(node, Replica::handle_tick);
+        checkers::observe_tick(self, node);
+        let delay = self.parameters.tick_interval + self.rng.draw_micros(1, 1000);
+        self.schedule_on_process(node, delay, move |this| this.run_tick(node));
+    }
+}

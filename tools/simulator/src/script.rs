@@ -1,0 +1,100 @@
+//! Client steps that wait for their result, for scenario tests and for the checks after the heal.
+
+use std::time::Duration;
+
+use recallstore_model::ErrorCode;
+use recallstore_replica::{
+    Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction, WriteResponse,
+};
+
+use crate::clients::{RetryStyle, WriteInput};
+use crate::{AttemptIndex, Parameters, Simulation, WriteIndex};
+
+const ASSISTANT: &str = "user";
+const STEP_TIMEOUT: Duration = Duration::from_secs(20);
+
+impl Simulation {
+    /// Starts a cluster for a script, and waits until it is ready.
+    pub fn start_cluster(region_sizes: &[usize]) -> Self {
+        let mut simulation = Self::new(Parameters::for_script(region_sizes));
+        simulation.wait_for_convergence();
+        simulation
+    }
+
+    /// Begins a write without sending it.
+    pub fn begin_write(&mut self, session: usize, operation: Operation) -> WriteIndex {
+        let input = WriteInput {
+            assistant: ASSISTANT.to_owned(),
+            action: WriteAction::Batch(vec![operation]),
+            condition: None,
+            style: RetryStyle::Windows,
+            durability: Durability::Replica,
+        };
+        self.create_write(session, input)
+    }
+
+    pub fn begin_put(&mut self, id: &str, text: &str) -> WriteIndex {
+        let session = self.create_session();
+        self.begin_put_in_session(session, id, text)
+    }
+
+    pub fn begin_put_in_session(&mut self, session: usize, id: &str, text: &str) -> WriteIndex {
+        let memory = MemoryInput { text: text.to_owned(), ..MemoryInput::default() };
+        self.begin_write(session, Operation::Put { id: id.to_owned(), memory })
+    }
+
+    /// Delivers the attempt and returns its result. Its client sees that only in `receive_reply`.
+    pub fn execute_attempt(
+        &mut self,
+        index: AttemptIndex,
+        node: usize,
+    ) -> Result<WriteResponse, ErrorCode> {
+        self.deliver_attempt(index, node);
+        let get_result =
+            |this: &Self| this.clients.writes[index.write].attempts[index.number].result.clone();
+        let has_result = self.run_until(STEP_TIMEOUT, |this| get_result(this).is_some());
+        assert!(has_result, "node {node} did not answer {index:?} within {STEP_TIMEOUT:?}");
+        get_result(self).expect("checked above").map_err(|error| error.code)
+    }
+
+    /// Sends attempts to `node` until one is not refused for its timestamp window.
+    pub fn complete_write(&mut self, write: WriteIndex, node: usize) -> Result<(), ErrorCode> {
+        let mut result = Err(ErrorCode::NotAfterExceeded);
+        for _ in 0..5 {
+            if result == Err(ErrorCode::NotAfterExceeded) {
+                let attempt = self.create_attempt(write, node);
+                result = self.execute_attempt(attempt, node).map(drop);
+                self.receive_reply(attempt);
+            }
+        }
+        result
+    }
+
+    pub fn put_memory(&mut self, node: usize, id: &str, text: &str) -> Result<(), ErrorCode> {
+        let write = self.begin_put(id, text);
+        self.complete_write(write, node)
+    }
+
+    pub fn get_text(&mut self, node: usize, id: &str) -> Result<String, ErrorCode> {
+        let session = self.create_session();
+        self.get_text_in_session(session, node, id)
+    }
+
+    pub fn get_text_in_session(
+        &mut self,
+        session: usize,
+        node: usize,
+        id: &str,
+    ) -> Result<String, ErrorCode> {
+        let token = self.clients.sessions[session].token.clone();
+        match self.call_replica(node, |replica| {
+            replica.get_memory(ASSISTANT, id, &token, ReadMode::Blocking)
+        }) {
+            Ok(response) => {
+                Ok(response.value.ok_or(ErrorCode::NotFound)?.as_entry().text().to_owned())
+            }
+            Err(RequestError::Failed(error)) => Err(error.code),
+            Err(RequestError::WouldBlock) => unreachable!("the mode is Blocking"),
+        }
+    }
+}

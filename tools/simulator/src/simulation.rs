@@ -1,0 +1,118 @@
+//! The simulated world and its event loop.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use recallstore_model::ClusterId;
+use recallstore_replica::Member;
+
+use crate::checkers::Observations;
+use crate::clients::Clients;
+use crate::model::Model;
+use crate::network::Network;
+use crate::process::Node;
+use crate::{Parameters, counters};
+
+pub const CLUSTER_ID: ClusterId = ClusterId(0x9d3c_51e7_a2b8_46f1);
+/// How often a wait checks its condition again.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+pub type Event = Box<dyn FnOnce(&mut Simulation)>;
+
+pub struct Simulation {
+    pub(crate) parameters: Parameters,
+    pub(crate) rng: Rng,
+    pub(crate) now: Duration,
+    pub(crate) nodes: Vec<Node>,
+    pub(crate) network: Network,
+    pub(crate) clients: Clients,
+    pub(crate) model: Model,
+    pub(crate) observations: Observations,
+    /// Random faults and requests start only while this is set.
+    pub(crate) is_fault_phase: bool,
+    pub(crate) event_count: u64,
+    events: BTreeMap<(Duration, u64), Event>,
+}
+
+impl Simulation {
+    /// Starts every replica on an empty disk.
+    pub fn new(parameters: Parameters) -> Self {
+        counters::start_counting();
+        let mut rng = Rng::with_seed(parameters.seed);
+        let mut nodes = Vec::new();
+        for (region, &size) in ('a'..).zip(&parameters.region_sizes) {
+            for _ in 0..size {
+                let name = format!("{region}{}", nodes.len()).parse().expect("a valid name");
+                let member = Member { name, region: region.to_string() };
+                nodes.push(Node::new(member, parameters.disk, rng.fork()));
+            }
+        }
+        let mut simulation = Self {
+            network: Network::new(nodes.len()),
+            parameters,
+            rng,
+            now: Duration::ZERO,
+            nodes,
+            clients: Clients::default(),
+            model: Model::default(),
+            observations: Observations::default(),
+            is_fault_phase: false,
+            event_count: 0,
+            events: BTreeMap::new(),
+        };
+        simulation.list_nodes().for_each(|node| simulation.start_process(node));
+        simulation
+    }
+
+    pub fn list_nodes(&self) -> Range<usize> {
+        0..self.nodes.len()
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while let Some(first) = self.events.first_entry().filter(|first| first.key().0 <= end) {
+            self.now = first.key().0;
+            counters::set_context(self.now, None);
+            first.remove()(self);
+        }
+        self.now = end;
+    }
+
+    /// Returns whether `condition` became true within `timeout`.
+    #[must_use]
+    pub fn run_until(&mut self, timeout: Duration, condition: impl Fn(&Self) -> bool) -> bool {
+        let start = self.now;
+        while !condition(self) {
+            let elapsed = self.now - start;
+            if elapsed >= timeout {
+                return false;
+            }
+            self.run_for((elapsed / 2).clamp(Duration::from_millis(1), 4 * POLL_INTERVAL));
+        }
+        true
+    }
+
+    pub(crate) fn schedule_event(
+        &mut self,
+        delay: Duration,
+        event: impl FnOnce(&mut Self) + 'static,
+    ) {
+        self.event_count += 1;
+        self.events.insert((self.now + delay, self.event_count), Box::new(event));
+    }
+
+    pub(crate) fn draw_node(&mut self) -> usize {
+        self.rng.usize(..self.nodes.len())
+    }
+
+    pub(crate) fn is_same_region(&self, left: usize, right: usize) -> bool {
+        self.nodes[left].member.region == self.nodes[right].member.region
+    }
+
+    /// Lists the nodes of the region of `node`, including `node`.
+    pub(crate) fn list_region(&self, node: usize) -> Vec<usize> {
+        self.list_nodes().filter(|other| self.is_same_region(node, *other)).collect()
+    }
+}

@@ -1,0 +1,59 @@
+//! W5: starved flushes and a full disk cause refusals that end unaided.
+
+use recallstore_model::ErrorCode::{DiskFull, IndexBacklog};
+use recallstore_replica::Worker;
+use recallstore_simulator::{DiskFaults, Parameters, Simulation, get_count};
+
+use crate::{SECOND, UNTIL_HEALED, put_memories};
+
+#[test]
+fn starved_flushes_refuse_writes_until_they_run_again() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.starve_worker(0, Worker::Flush, UNTIL_HEALED);
+    let refusal = (0..100).find_map(|_| cluster.put_memory(0, "drink", "tea").err());
+    assert_eq!(refusal, Some(IndexBacklog));
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
+    cluster.check_recovery();
+}
+
+/// A message could exceed the stream's window many times, and one commit of it filled the tails.
+#[test]
+fn a_replayed_backlog_leaves_index_capacity_for_local_writes() {
+    for recent_frame_bytes in [0, 1 << 20] {
+        let mut parameters = Parameters::for_script(&[2, 2]);
+        parameters.settings.protocol.recent_frame_bytes = recent_frame_bytes;
+        let mut cluster = Simulation::new(parameters);
+        cluster.wait_for_convergence();
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        cluster.run_for(3 * SECOND);
+        put_memories(&mut cluster, 2, 100);
+        cluster.starve_worker(0, Worker::Flush, UNTIL_HEALED);
+        cluster.heal_network();
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.put_memory(0, "drink", "tea"), Ok(()));
+        cluster.check_recovery();
+    }
+}
+
+#[test]
+fn a_full_disk_refuses_writes_and_serves_reads() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.fill_disk(0, 0);
+    assert_eq!(cluster.put_memory(0, "drink", "coffee"), Err(DiskFull));
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
+    cluster.check_recovery();
+    assert_eq!(get_count("process: started"), 2);
+}
+
+/// A job woke the other threads of its kind and then failed, so they woke each other without end.
+#[test]
+fn a_rebuild_on_a_full_disk_waits_between_attempts() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    put_memories(&mut cluster, 0, 20);
+    cluster.set_disk_faults(0, DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() });
+    cluster.get_replica(0).start_rebuild();
+    cluster.run_for(SECOND);
+    assert!((1..=10).contains(&get_count("a background job failed and will be repeated")));
+    cluster.check_recovery();
+}

@@ -1,0 +1,98 @@
+//! R4: whom a starting replica must hear from, and what it must fetch, before it serves.
+
+use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NoPeer};
+use recallstore_replica::Directory;
+use recallstore_simulator::{Crash, Parameters, Simulation};
+
+use crate::{SECOND, UNTIL_HEALED};
+
+#[test]
+fn a_new_cluster_waits_for_all_members() {
+    let mut cluster = Simulation::new(Parameters::for_script(&[3]));
+    cluster.crash_process(2, Crash::Kill);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.put_memory(0, "drink", "tea"), Err(CatchingUp));
+
+    cluster.start_process(2);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.put_memory(0, "drink", "tea"), Ok(()));
+}
+
+#[test]
+fn an_old_disk_catches_up_from_one_ready_peer() {
+    let mut cluster = Simulation::start_cluster(&[5]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let backup = cluster.copy_disk(0);
+    cluster.put_memory(1, "drink", "coffee").unwrap();
+    [0, 2, 3, 4].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
+    cluster.restore_directories(0, &backup, &Directory::ALL);
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.start_process(0);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    assert_eq!(cluster.put_memory(1, "food", "rice"), Err(NoPeer));
+
+    cluster.heal_network();
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+    assert_eq!(cluster.put_memory(1, "food", "rice"), Ok(()));
+}
+
+/// The empty replica copied its one peer, and the two then counted as a majority.
+#[test]
+fn a_cut_off_region_resumes_with_a_majority_of_non_empty_disks() {
+    let mut cluster = Simulation::start_cluster(&[3, 1]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[3], UNTIL_HEALED);
+    (0..3).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.wipe_disk(1);
+    (0..2).for_each(|node| cluster.start_process(node));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    assert_eq!(cluster.get_text(1, "drink"), Err(CatchingUp));
+
+    cluster.start_process(2);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+    assert_eq!(cluster.put_memory(0, "food", "rice"), Ok(()));
+}
+
+/// After the pause, the commit thread confirmed a write before the tick thread noticed the pause.
+#[test]
+fn a_replica_that_resumes_from_a_long_pause_is_no_second_copy() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    for _ in 0..50 {
+        cluster.pause_process(1, 3 * SECOND);
+        let write = cluster.begin_put("drink", "tea");
+        let attempt = cluster.create_attempt(write, 0);
+        cluster.deliver_attempt(attempt, 0);
+        cluster.run_for(SECOND / 10);
+        cluster.pause_process(0, 3 * SECOND - SECOND / 10);
+        cluster.wait_for_convergence();
+    }
+}
+
+/// A token dropped a write that all members held. A cut-off replica then lost that write, kept
+/// the session's newest one, and served the session.
+#[test]
+fn a_replica_that_may_have_lost_a_pruned_write_refuses_the_token() {
+    let mut cluster = Simulation::start_cluster(&[1, 2]);
+    let session = cluster.create_session();
+    for (node, id) in [(0, "first"), (1, "second"), (2, "third")] {
+        let write = cluster.begin_put_in_session(session, id, "tea");
+        cluster.complete_write(write, node).unwrap();
+        cluster.wait_for_convergence();
+    }
+    let second_entry_offset = 230;
+    cluster.flip_bit(0, Directory::Log, 0, second_entry_offset);
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.start_process(0);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text(0, "third").unwrap(), "tea");
+    assert_eq!(cluster.get_text_in_session(session, 0, "second"), Err(BehindToken));
+
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text_in_session(session, 0, "second").unwrap(), "tea");
+}

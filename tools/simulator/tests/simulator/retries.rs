@@ -1,0 +1,74 @@
+//! T1 and T2: repeats are answered from the log, and abandoned attempts undo nothing.
+
+use recallstore_model::ErrorCode::ReplicationTimeout;
+use recallstore_replica::{Directory, MemoryChanges, Operation, Precondition};
+use recallstore_simulator::Simulation;
+
+use crate::{SECOND, UNTIL_HEALED};
+
+fn update_text(cluster: &mut Simulation, node: usize, id: &str, text: &str) {
+    let changes = MemoryChanges { text: Some(text.to_owned()), ..MemoryChanges::default() };
+    let update =
+        Operation::Update { id: id.to_owned(), precondition: Precondition::Exists, changes };
+    let session = cluster.create_session();
+    let write = cluster.begin_write(session, update);
+    cluster.complete_write(write, node).unwrap();
+}
+
+#[test]
+fn a_hedge_that_commits_after_the_first_acknowledgement_undoes_no_update() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let put = cluster.begin_put("drink", "tea");
+    let (first, hedge) = (cluster.create_attempt(put, 0), cluster.create_attempt(put, 2));
+    cluster.execute_attempt(first, 0).unwrap();
+    assert!(!cluster.receive_reply(first), "the hedge is in doubt");
+    cluster.complete_write(put, 0).unwrap();
+    update_text(&mut cluster, 0, "drink", "coffee");
+
+    assert!(!cluster.execute_attempt(hedge, 2).unwrap().is_replay);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+}
+
+#[test]
+fn a_third_attempt_does_not_replay_the_first_while_the_second_is_committed_elsewhere() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let put = cluster.begin_put("drink", "tea");
+    for node in [0, 2] {
+        let unanswered = cluster.create_attempt(put, node);
+        cluster.execute_attempt(unanswered, node).unwrap();
+    }
+
+    let third = cluster.create_attempt(put, 1);
+    assert!(!cluster.execute_attempt(third, 1).unwrap().is_replay);
+    assert!(cluster.receive_reply(third));
+    update_text(&mut cluster, 1, "drink", "coffee");
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+}
+
+/// The stall check ran before the lookup of the key, so a stored write was reported as refused.
+#[test]
+fn a_repeat_that_waited_through_a_stall_gets_its_receipt() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let put = cluster.begin_put("drink", "tea");
+    let (first, repeat) = (cluster.create_attempt(put, 0), cluster.create_attempt(put, 0));
+    cluster.execute_attempt(first, 0).unwrap();
+    cluster.pause_process(0, SECOND * 3 / 2);
+    assert!(cluster.execute_attempt(repeat, 0).unwrap().is_replay);
+}
+
+/// The failed lookup of the key gave `repairing`, which is a refusal.
+#[test]
+fn a_repeat_whose_stored_attempt_is_damaged_has_an_unknown_outcome() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let put = cluster.begin_put("drink", "tea");
+    let (first, repeat) = (cluster.create_attempt(put, 0), cluster.create_attempt(put, 0));
+    cluster.execute_attempt(first, 0).unwrap();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.flip_bit(0, Directory::Log, 0, -1);
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.execute_attempt(repeat, 0).err(), Some(ReplicationTimeout));
+}
