@@ -44,14 +44,6 @@ impl Query {
         self.scan_codes(codes, factors, Some(selected), bounds);
     }
 
-    /// Returns the upper bound of one code. It equals the bound from a scan, whose 16-bit query
-    /// leaves nothing to refine.
-    pub fn refine_upper_bound(&self, code: &[u8], factors: CodeFactors) -> f32 {
-        let mut bounds = [0.0];
-        self.compute_upper_bounds(code, &[factors], &mut bounds);
-        bounds[0]
-    }
-
     /// Returns the cosine, in -1..=1 and never -0.0. It is 0 if a vector is zero or not finite.
     pub fn compute_score(&self, embedding_le_bytes: &[u8]) -> f64 {
         self.kernel.compute_cosine(&self.embedding_le_bytes, embedding_le_bytes)
