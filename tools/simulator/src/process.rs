@@ -35,6 +35,7 @@ pub struct Node {
     pub destroyed_frames: BTreeSet<EntryId>,
     /// The entries that a ready process on this node has held.
     pub held_while_ready: VersionVector,
+    pub logged_at_exit: VersionVector,
 }
 
 impl Node {
@@ -47,6 +48,7 @@ impl Node {
             has_had_bit_flip: false,
             destroyed_frames: BTreeSet::new(),
             held_while_ready: VersionVector::default(),
+            logged_at_exit: VersionVector::default(),
         }
     }
 }
@@ -119,7 +121,9 @@ impl Simulation {
 
     pub fn crash_process(&mut self, node: usize, crash: Crash) {
         tracing::debug!(node, "process: ended by {crash:?}");
-        self.nodes[node].process = None;
+        if let Some(process) = self.nodes[node].process.take() {
+            self.nodes[node].logged_at_exit = process.logged.clone();
+        }
         self.close_connections(node, crash);
         if crash == Crash::PowerLoss {
             self.nodes[node].disk.lock().image.lose_power(&mut self.rng);

@@ -147,6 +147,8 @@ impl Simulation {
         match step {
             _ if self.get_process(node).host.disk.has_crashed() => {
                 tracing::debug!("process: crashed at a disk step");
+                // It may hold a lock that the other tasks need to end.
+                drop(task);
                 self.crash_and_restart(node);
             }
             CoroutineResult::Return(finish) => finish(self),

@@ -39,7 +39,9 @@ impl Replica {
                 Ok(value) => {
                     return Ok(ReadResponse { value, context: build_context(&snapshot, token) });
                 }
-                Err(Failure::StaleSnapshot) if !is_last => {}
+                Err(Failure::StaleSnapshot) if !is_last => {
+                    tracing::debug!("repeating a read on a newer snapshot");
+                }
                 Err(Failure::Storage(
                     error @ StorageError::Damaged(Damage::Run {
                         directory: Directory::Index, ..

@@ -97,6 +97,7 @@ impl Replica {
             let PreparedWrite { plan, planned_at, .. } = &local.write;
             let read_keys = if let Plan::Commit(draft) = plan { &draft.read_keys[..] } else { &[] };
             if read_keys.iter().any(|key| written_keys.contains(key)) {
+                tracing::debug!("deferring a write to the next commit");
                 deferred.push(local);
             } else if read_keys
                 .iter()

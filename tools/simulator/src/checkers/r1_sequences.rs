@@ -13,8 +13,8 @@ pub fn check_append(simulation: &Simulation, node: usize, entry: Entry<'_>) {
 /// The synced log of a converged replica holds exactly its watermark, once and in order.
 pub fn check_stored_log(simulation: &Simulation, node: usize) {
     let mut stored = VersionVector::default();
-    for entry in simulation.nodes[node].disk.lock().image.iter_durable_logs().flat_map(scan_entries)
-    {
+    let disk = simulation.nodes[node].disk.lock();
+    for entry in disk.image.iter_durable_logs().flat_map(|(_, bytes)| scan_entries(bytes)) {
         check_next_entry(simulation, node, &stored, entry);
         stored.advance_to(entry.origin(), entry.sequence());
     }

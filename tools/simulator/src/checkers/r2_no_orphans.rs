@@ -4,7 +4,7 @@ use recallstore_model::{Sequence, VersionVector};
 use recallstore_replica::AuditReport;
 
 use crate::Simulation;
-use crate::faults::list_durable_frames;
+use crate::faults::list_recoverable_frames;
 use crate::model::holds_all;
 
 pub fn check_watermark(simulation: &Simulation, node: usize, watermark: &VersionVector) {
@@ -19,7 +19,7 @@ pub fn check_watermark(simulation: &Simulation, node: usize, watermark: &Version
 /// Recovery may publish only frames that are on the device, or were until a fault damaged them.
 pub fn check_recovered_entries(simulation: &Simulation, node: usize) {
     let (durable, destroyed) =
-        (list_durable_frames(simulation, node), &simulation.nodes[node].destroyed_frames);
+        (list_recoverable_frames(simulation, node), &simulation.nodes[node].destroyed_frames);
     for (origin, last) in simulation.get_process(node).watermark.iter() {
         for id in (1..=last.0).map(|sequence| (origin.incarnation, Sequence(sequence))) {
             let is_stored = simulation.model.find_entry(id).is_some_and(|entry| {

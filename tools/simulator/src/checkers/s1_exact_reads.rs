@@ -11,6 +11,8 @@ use crate::Simulation;
 use crate::clients::{Answer, Condition, Query};
 use crate::model::EntryId;
 
+const MAX_TRACE_VERSION_COUNT: usize = 1000;
+
 pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &Answer) {
     let Read { node, query, .. } = read;
     require!(
@@ -56,10 +58,14 @@ pub fn evaluate_query(simulation: &Simulation, query: &Query, watermark: &Versio
         ),
         Query::Trace { assistant, id } => {
             let current = model.find_current(assistant, id, watermark).map(|record| &record.entry);
-            let versions =
+            let mut versions =
                 model.iter_versions(assistant, id, watermark).map(|record| &record.entry);
-            let history = versions.filter(|entry| Some(*entry) != current);
-            Answer::from_entries(current.into_iter().chain(history).cloned())
+            let history = versions
+                .by_ref()
+                .take(MAX_TRACE_VERSION_COUNT)
+                .filter(|entry| Some(*entry) != current);
+            let answer = Answer::from_entries(current.into_iter().chain(history).cloned());
+            Answer { has_more: versions.next().is_some(), ..answer }
         }
         Query::Search(request, condition) => evaluate_search(
             request,

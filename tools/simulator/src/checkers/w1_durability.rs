@@ -56,12 +56,7 @@ pub fn check_final_state(simulation: &Simulation, node: usize) {
 /// A fault may destroy a copy while its confirmation is in flight, so such a copy counts too.
 fn has_synced(node: &Node, frame: &Entries) -> bool {
     let finder = memchr::memmem::Finder::new(frame.as_bytes());
+    let disk = node.disk.lock();
     node.destroyed_frames.contains(&get_entry_id(get_last_entry(frame)))
-        || node
-            .disk
-            .lock()
-            .image
-            .iter_durable_logs()
-            .rev()
-            .any(|bytes| finder.find(bytes).is_some())
+        || disk.image.iter_durable_logs().rev().any(|(_, bytes)| finder.find(bytes).is_some())
 }

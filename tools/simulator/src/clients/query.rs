@@ -83,8 +83,9 @@ impl Query {
             }
             Self::Trace { assistant, id } => {
                 map_response(replica.trace_memory(assistant, id, token, mode)?, |trace| {
+                    let has_more = trace.as_ref().is_some_and(|trace| trace.is_truncated);
                     let entries = trace.map(|trace| [vec![trace.current], trace.history].concat());
-                    Answer::from_entries(entries.unwrap_or_default())
+                    Answer { has_more, ..Answer::from_entries(entries.unwrap_or_default()) }
                 })
             }
             Self::Search(request, _) => {

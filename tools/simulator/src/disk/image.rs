@@ -120,13 +120,14 @@ impl Image {
     }
 
     /// Yields the synced bytes of each segment or salvage file that has a synced name, in log order.
-    pub(crate) fn iter_durable_logs(&self) -> impl DoubleEndedIterator<Item = &[u8]> {
+    pub(crate) fn iter_durable_logs(&self) -> impl DoubleEndedIterator<Item = (&str, &[u8])> {
         let DirectoryState { names, synced_names, unsynced_changes } =
             &self.directories[Directory::Log as usize];
-        let is_synced = |inode: &&usize| {
+        let is_synced = |(_, inode): &(&String, &usize)| {
             unsynced_changes.is_empty() || synced_names.values().any(|synced| synced == *inode)
         };
-        names.values().filter(is_synced).map(|inode| self.inodes[*inode].get_durable_bytes())
+        let files = names.iter().filter(is_synced);
+        files.map(|(name, inode)| (name.as_str(), self.inodes[*inode].get_durable_bytes()))
     }
 
     fn change_name(&mut self, directory: Directory, change: NameChange) {

@@ -73,15 +73,17 @@ impl Simulation {
 
     /// Returns whether `damage` is within the fault model and was applied.
     fn damage_disk(&mut self, node: usize, damage: impl FnOnce(&mut Image)) -> bool {
-        let frames_before = list_durable_frames(self, node);
+        let copies_before = list_frame_copies(self, node);
         let original = self.nodes[node].disk.lock().image.clone();
         damage(&mut self.nodes[node].disk.lock().image);
-        let destroyed = &frames_before - &list_durable_frames(self, node);
+        let copies_after = list_frame_copies(self, node);
+        let destroyed: BTreeSet<_> =
+            copies_before.difference(&copies_after).map(|copy| copy.last_entry).collect();
         let others = self.list_nodes().filter(|other| *other != node);
         let mut lost = destroyed.clone();
         for other in others.clone() {
             if !lost.is_empty() {
-                lost = &lost - &list_durable_frames(self, other);
+                lost = &lost - &list_recoverable_frames(self, other);
             }
         }
         if others.into_iter().any(|other| !self.nodes[other].destroyed_frames.is_disjoint(&lost)) {
@@ -97,16 +99,35 @@ impl Simulation {
     }
 }
 
-/// Lists, by last entry, the frames that are whole and intact in the node's synced bytes.
-pub fn list_durable_frames(simulation: &Simulation, node: usize) -> BTreeSet<EntryId> {
-    let mut frames = Vec::new();
-    for bytes in simulation.nodes[node].disk.lock().image.iter_durable_logs() {
+/// A frame that is whole and intact in synced bytes.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct FrameCopy {
+    last_entry: EntryId,
+    is_salvage: bool,
+}
+
+/// Lists frames by last entry. A replica discards the salvage copy of a frame that it has logged
+/// again, so that copy does not count.
+pub fn list_recoverable_frames(simulation: &Simulation, node: usize) -> BTreeSet<EntryId> {
+    let machine = &simulation.nodes[node];
+    let logged =
+        machine.process.as_ref().map_or(&machine.logged_at_exit, |process| &process.logged);
+    let mut copies = list_frame_copies(simulation, node);
+    copies
+        .retain(|copy| !(copy.is_salvage && logged.contains(copy.last_entry.0, copy.last_entry.1)));
+    copies.iter().map(|copy| copy.last_entry).collect()
+}
+
+fn list_frame_copies(simulation: &Simulation, node: usize) -> BTreeSet<FrameCopy> {
+    let mut copies = Vec::new();
+    for (name, bytes) in simulation.nodes[node].disk.lock().image.iter_durable_logs() {
         for last in scan_entries(bytes).filter(|entry| entry.ends_frame()) {
             let end = last.as_bytes().as_ptr_range().end.addr() - bytes.as_ptr().addr();
-            if bytes[..end].ends_with(simulation.model.get_frame(get_entry_id(last)).as_bytes()) {
-                frames.push(get_entry_id(last));
+            let last_entry = get_entry_id(last);
+            if bytes[..end].ends_with(simulation.model.get_frame(last_entry).as_bytes()) {
+                copies.push(FrameCopy { last_entry, is_salvage: !name.ends_with(".log") });
             }
         }
     }
-    BTreeSet::from_iter(frames)
+    BTreeSet::from_iter(copies)
 }

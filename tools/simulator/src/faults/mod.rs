@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use recallstore_replica::{Directory, Replica, Worker};
 
-pub use destructive::list_durable_frames;
+pub use destructive::list_recoverable_frames;
 
 use crate::disk::{DiskFaults, Image};
 use crate::random::Draw;
