@@ -1,0 +1,1 @@
+"""A black-box check of the documented guarantees on real replica processes."""

@@ -1,0 +1,100 @@
+"""Drives real replicas under load and faults, and checks the history against each promise."""
+
+import argparse
+import asyncio
+import random
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from tools.blackbox.checks.report import check_history
+from tools.blackbox.harness.cluster import DEFAULT_BINARY, ClusterOptions
+from tools.blackbox.harness.disk import probe_loop_mounts
+from tools.blackbox.harness.random_run import RunOptions, record_random_run
+from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, WorkloadOptions
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m tools.blackbox", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    check = commands.add_parser("check", help="check the history of an earlier run")
+    check.add_argument("output", type=Path, help="the output directory of that run")
+    add = commands.add_parser(
+        "run",
+        help="record a history and check it",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    ).add_argument
+    add("--binary", type=Path, default=DEFAULT_BINARY, help="the recallstore executable")
+    add("--output", type=Path, help="a new directory to keep; otherwise kept only on failure")
+    add("--seed", type=int, default=random.getrandbits(32), help="seed of faults and requests")
+    add("--regions", type=int, default=2, help="number of regions")
+    add("--replicas-per-region", type=int, default=2, help="number of replicas in each region")
+    add("--dimension", type=int, default=384, help="length of an embedding")
+    add("--region-delay-ms", type=float, default=15, help="one-way delay between regions")
+    add("--duration", type=float, default=0, help="seconds after which no round of faults starts")
+    add("--fault-interval", type=float, default=0.6, help="mean seconds between steps of a fault")
+    add("--faults", nargs="+", metavar="NAME", help="the faults of a round; otherwise all")
+    add("--rate", type=float, default=300, help="target operations per second, in total")
+    add("--clients", type=int, default=1, help="number of client processes")
+    add("--sessions", type=int, default=48, help="concurrent sessions per client process")
+    add("--tenants", type=int, default=8, help="number of groups of three assistants")
+    add("--disk-gib", type=int, default=1, help="size of each loop disk; 0 uses plain directories")
+    add("--tail-kib", type=int, default=512, help="tail_bytes; segment_bytes is four times this")
+    add("--timeout", type=float, default=120, help="seconds allowed for recovery from a fault")
+    return parser.parse_args()
+
+
+def build_run_options(arguments: argparse.Namespace) -> RunOptions:
+    disk_bytes = arguments.disk_gib << 30
+    if disk_bytes and (reason := probe_loop_mounts()):
+        print(f"WARNING: power loss is not tested, because {reason}")
+        disk_bytes = 0
+    return RunOptions(
+        ClusterOptions(
+            binary=arguments.binary,
+            region_count=arguments.regions,
+            replicas_per_region=arguments.replicas_per_region,
+            dimension=arguments.dimension,
+            region_delay_s=arguments.region_delay_ms / 1000,
+            loop_disk_bytes=disk_bytes,
+            timeout_s=arguments.timeout,
+            tuning={
+                "tail_bytes": arguments.tail_kib << 10,
+                "segment_bytes": arguments.tail_kib << 12,
+                "reserved_disk_bytes": 16 << 20,
+            },
+        ),
+        WorkloadOptions(
+            seed=arguments.seed,
+            session_count=arguments.sessions,
+            operations_per_second=arguments.rate / arguments.clients,
+            tenant_count=arguments.tenants,
+            region_durability_ratio=0.05 if arguments.regions > 1 else 0.0,
+        ),
+        client_count=arguments.clients,
+        duration_s=arguments.duration,
+        fault_interval_s=arguments.fault_interval,
+        fault_names=arguments.faults,
+    )
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    directory = (arguments.output or Path(tempfile.mkdtemp(prefix="blackbox-"))).resolve()
+    if arguments.command == "run":
+        directory.mkdir(parents=True, exist_ok=not arguments.output)
+        print(f"seed {arguments.seed}, output in {directory}", flush=True)
+        asyncio.run(record_random_run(directory, build_run_options(arguments)))
+    report = check_history(directory / "history")
+    report.require_progress(READ_WEIGHTS | WRITE_WEIGHTS)
+    print(report.format_text())
+    if report.violations:
+        return 1
+    if not arguments.output:
+        shutil.rmtree(directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""Checks a recorded history offline, without contacting a replica."""

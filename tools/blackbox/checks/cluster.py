@@ -1,0 +1,72 @@
+"""Checks the replicas' logs, their final state, and that the planned faults happened."""
+
+import signal
+from array import array
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from tools.blackbox.checks.history import ClusterHistory
+
+CONVERGENCE_LIMIT_S = 60
+UNSEEN = -1
+
+
+def check_logs(history: ClusterHistory) -> Iterator[str]:
+    """Each sequence names one operation everywhere, appears once in a log, and leaves no gap.
+
+    Compaction may remove an entry from a final log, so gaps are sought in the union of all pages.
+    """
+    fingerprints: dict[str, array[int]] = defaultdict(lambda: array("q"))
+    final_positions: dict[tuple[str, str], int] = defaultdict(int)
+    for page in history.log_pages:
+        replica, origin = key = page["replica"], page["origin"]
+        known = fingerprints[origin]
+        known.extend([UNSEEN] * (max(page["sequences"], default=0) - len(known)))
+        previous = final_positions[key] if page["is_final"] else 0
+        for sequence, fingerprint in zip(page["sequences"], page["fingerprints"], strict=True):
+            if sequence <= previous:
+                yield f"{replica} lists sequence {sequence} of {origin} after {previous}"
+            if known[sequence - 1] not in (UNSEEN, fingerprint):
+                yield f"sequence {sequence} of {origin} names a second operation on {replica}"
+            known[sequence - 1], previous = fingerprint, sequence
+        if page["is_final"]:
+            final_positions[key] = previous
+    for origin, last_sequence in history.events["recorded"][0]["watermark"].items():
+        known = fingerprints[origin]
+        if missing_count := known.count(UNSEEN) + max(0, last_sequence - len(known)):
+            yield f"{missing_count} sequences of {origin} up to {last_sequence} are in no log"
+
+
+def check_convergence(history: ClusterHistory) -> Iterator[str]:
+    finals = history.events["final"]
+    if missing := history.regions.keys() - {final["replica"] for final in finals}:
+        yield f"no final state was recorded for {sorted(missing)}"
+    states = [(final["watermark"], final["audit"].get("digest")) for final in finals]
+    for final, state in zip(finals, states, strict=True):
+        if state != states[0]:
+            yield f"{final['replica']} ends at {state}, but {finals[0]['replica']} at {states[0]}"
+    for event in history.events["converged"]:
+        if event["duration_s"] > CONVERGENCE_LIMIT_S:
+            yield f"convergence took {event['duration_s']:.1f} s"
+
+
+def check_audits(history: ClusterHistory) -> Iterator[str]:
+    for final in history.events["final"]:
+        audit = final["audit"]
+        if not audit.get("ok") or audit["violations"]:
+            yield f"the audit of {final['replica']} failed: {audit.get('violations', audit)}"
+        elif audit["row_count"] != (expected := history.expected_row_count):
+            yield f"{final['replica']} has {audit['row_count']} rows, expected {expected}"
+
+
+def check_exit_codes(history: ClusterHistory) -> Iterator[str]:
+    for event in history.events["exit"]:
+        if event["exit_code"] != -signal.SIGKILL:
+            yield f"{event['replica']} exited with {event['exit_code']} before it was killed"
+
+
+def check_planned_faults(history: ClusterHistory) -> Iterator[str]:
+    planned = Counter(name for plan in history.events["plan"] for name in plan["faults"])
+    fired = Counter(event["name"] for event in history.events["fault"] if event["has_fired"])
+    for name in planned - fired:
+        yield f"fault {name} fired {fired[name]} of {planned[name]} times"

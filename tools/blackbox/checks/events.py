@@ -1,0 +1,170 @@
+"""The typed, compact form of recorded events."""
+
+import math
+import sys
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import NamedTuple
+
+import numpy as np
+import orjson
+from numpy.typing import NDArray
+
+from tools.blackbox.recording import Json, Outcome, Watermark, classify_outcome
+
+EntryId = tuple[str, int]
+"""An origin and a sequence."""
+Sequences = NDArray[np.uint32]
+"""A watermark, indexed by `OriginTable`."""
+
+
+class OriginTable:
+    def __init__(self, capacity: int) -> None:
+        self.indexes: dict[str, int] = {}
+        self.capacity = capacity
+
+    def get_index(self, origin: str) -> int:
+        return self.indexes.setdefault(origin, len(self.indexes))
+
+    def encode_watermark(self, watermark: Watermark) -> Sequences:
+        sequences = np.zeros(self.capacity, dtype=np.uint32)
+        sequences[list(map(self.get_index, watermark))] = list(watermark.values())
+        return sequences
+
+    def is_covered(self, entry_id: EntryId, watermark: Sequences) -> bool:
+        return bool(watermark[self.get_index(entry_id[0])] >= entry_id[1])
+
+    def describe_deficit(self, actual: Sequences, expected: Sequences) -> str:
+        return ", ".join(
+            f"{origin} at {actual[index]} instead of {expected[index]}"
+            for origin, index in self.indexes.items()
+            if actual[index] < expected[index]
+        )
+
+
+def parse_entry_id(fields: Json) -> EntryId:
+    return sys.intern(fields["origin"]), fields["sequence"]
+
+
+@dataclass(slots=True, eq=False)
+class Entry:
+    entry_id: EntryId
+    op: str
+    assistant: str
+    id: str
+    timestamp: int
+    version: tuple[int, int, int, int]
+    """Generation, revision, incarnation and sequence: the conflict order."""
+    logged_body: tuple[str, Json] | None
+    body: Json | None = None
+    """The fields that clients sent for this version; None if no request explains it."""
+    base: "Entry | None" = None
+    """The version that a patch named in `If-Match`."""
+    request_start: float = 0.0
+    creation_timestamp: int = 0
+    """The timestamp of the put or add from which this version descends."""
+
+    @classmethod
+    def parse(cls, event: Json) -> "Entry":
+        incarnation = int(event["origin"].rpartition(".")[2], 16)
+        return cls(
+            parse_entry_id(event),
+            event["op"],
+            sys.intern(event["assistant"]),
+            event["id"] or "",
+            int(event["timestamp"]),
+            (int(event["generation"]), int(event["revision"]), incarnation, event["sequence"]),
+            (event["text"], event["metadata"]) if event.get("text") is not None else None,
+        )
+
+    def __str__(self) -> str:
+        return f"{self.op} of {self.assistant}/{self.id} at {self.entry_id}"
+
+
+class Memory(NamedTuple):
+    assistant: str
+    id: str
+    entry_id: EntryId
+    vector_id: str
+    text: str
+    metadata_json: bytes
+    etag: str
+    created_at: str
+    updated_at: float
+
+    @classmethod
+    def parse(cls, fields: Json) -> "Memory":
+        return cls(
+            fields["assistant"],
+            fields["id"],
+            parse_entry_id(fields),
+            fields["vector_id"],
+            fields["text"],
+            encode_canonical(fields["metadata"]),
+            fields["etag"],
+            fields["created_at"],
+            datetime.fromisoformat(fields["updated_at"]).timestamp(),
+        )
+
+
+def encode_canonical(value: object) -> bytes:
+    return orjson.dumps(value, option=orjson.OPT_SORT_KEYS)
+
+
+@dataclass(slots=True, eq=False)
+class Request:
+    kind: str
+    session: str
+    replica: str
+    process_start: float | None
+    """When the answering process started; None if the replica restarted during the request."""
+    start: float
+    end: float
+    status: int
+
+    def __str__(self) -> str:
+        return f"{self.kind} by {self.session} on {self.replica} at {self.start:.6f}"
+
+
+@dataclass(slots=True, eq=False)
+class Attempt(Request):
+    """One HTTP request of a write. `fields` is its recorded event."""
+
+    fields: Json
+    commit: list[Entry] = field(default_factory=list)
+    """The entries that this attempt wrote, if no other write could have written them."""
+
+    @property
+    def outcome(self) -> Outcome:
+        return classify_outcome(self.status, self.fields["response"])
+
+    @property
+    def receipts(self) -> list[EntryId]:
+        return [parse_entry_id(each) for each in self._get_results() if "sequence" in each]
+
+    @property
+    def is_replayed(self) -> bool:
+        return any(each.get("replayed") for each in self._get_results())
+
+    def allows_timestamp(self, timestamp: int) -> bool:
+        return bool(
+            self.fields.get("after", 0) < timestamp <= self.fields.get("not_after", math.inf)
+        )
+
+    def _get_results(self) -> list[Json]:
+        response = self.fields["response"]
+        results: list[Json] = response.get("receipts", [response])
+        return results
+
+
+@dataclass(slots=True, eq=False)
+class Read(Request):
+    """A response with a watermark. A delete by filter is both a `Read` and an `Attempt`."""
+
+    assistants: list[str]
+    query: Json
+    start_key: tuple[str, ...]
+    watermark: Sequences
+    memories: list[Memory]
+    scores: list[float]
+    details: Json

@@ -1,0 +1,62 @@
+"""The documented filter semantics, except for timestamps, which the workload does not compare."""
+
+import operator
+from typing import Any
+
+from tools.blackbox.recording import Json
+
+MISSING = object()
+COMPARISONS = {
+    "$eq": operator.eq,
+    "$gt": operator.gt,
+    "$gte": operator.ge,
+    "$lt": operator.lt,
+    "$lte": operator.le,
+}
+
+
+def matches_filter(conditions: Json, body: Json) -> bool:
+    return all(matches_condition(name, operand, body) for name, operand in conditions.items())
+
+
+def matches_condition(name: str, operand: Any, body: Json) -> bool:
+    if name == "$and":
+        return all(matches_filter(each, body) for each in operand)
+    if name == "$or":
+        return any(matches_filter(each, body) for each in operand)
+    if name == "$not":
+        return not matches_filter(operand, body)
+    value = body["text"] if name == "$text" else get_field(body["metadata"], name)
+    tests = operand if isinstance(operand, dict) else {"$eq": operand}
+    return all(apply_operator(test, value, argument) for test, argument in tests.items())
+
+
+def get_field(value: Any, path: str) -> Any:
+    for name in path.split("."):
+        value = value.get(name, MISSING) if isinstance(value, dict) else MISSING
+    return value
+
+
+def apply_operator(name: str, value: Any, operand: Any) -> bool:
+    match name:
+        case "$exists":
+            return (value is not MISSING) is operand
+        case "$ne":
+            return not apply_operator("$eq", value, operand)
+        case "$in":
+            return any(apply_operator("$eq", value, each) for each in operand)
+        case "$nin":
+            return not apply_operator("$in", value, operand)
+        case "$contains":
+            return isinstance(value, list | str) and operand in value
+        case "$icontains":
+            return isinstance(value, str) and operand.lower() in value.lower()
+    values = [value, *value] if isinstance(value, list) else [value]
+    return any(
+        have_same_type(each, operand) and COMPARISONS[name](each, operand) for each in values
+    )
+
+
+def have_same_type(left: object, right: object) -> bool:
+    # Unlike isinstance, this keeps booleans apart from numbers.
+    return type(left) is type(right) or {type(left), type(right)} == {int, float}

@@ -1,0 +1,85 @@
+"""The promises of docs/guarantees.md, each with the checkers that test it on a history.
+
+W4, W5, S4 and S6 also promise progress in specific situations, which the scenarios test.
+"""
+
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+
+from tools.blackbox.checks import cluster, ordering, reads, writes
+from tools.blackbox.checks.history import ClusterHistory, TenantHistory
+
+
+@dataclass(frozen=True)
+class Promise:
+    label: str
+    summary: str
+    tenant_checkers: Sequence[Callable[[TenantHistory], Iterator[str]]] = ()
+    cluster_checkers: Sequence[Callable[[ClusterHistory], Iterator[str]]] = ()
+
+
+PROMISES = [
+    Promise(
+        "W1",
+        "An acknowledged write has two durable copies",
+        [writes.check_durability, writes.check_second_copy],
+    ),
+    Promise(
+        "W2",
+        "A refused write leaves nothing, and an attempt commits at most once",
+        [writes.check_commit_sources],
+    ),
+    Promise("W3", "Batches and deletes by filter are atomic", [writes.check_atomicity]),
+    Promise("R1", "An origin and a gapless sequence name one operation", [], [cluster.check_logs]),
+    Promise(
+        "R2",
+        "Every memory traces to a log entry; no orphans",
+        [reads.check_memory_contents],
+        [cluster.check_audits],
+    ),
+    Promise(
+        "R3",
+        "Replicas converge within 60 s and give identical answers",
+        [reads.check_identical_answers],
+        [cluster.check_convergence],
+    ),
+    Promise("R4", "A replica catches up before it answers", [ordering.check_catch_up]),
+    Promise(
+        "S1 S4 C1",
+        "A read equals brute force at its watermark, also during a rebuild",
+        [reads.check_exact_reads],
+    ),
+    Promise(
+        "S2", "A running replica's watermark never falls", [ordering.check_monotonic_watermarks]
+    ),
+    Promise("S3", "A session reads its writes or is refused", [ordering.check_read_your_writes]),
+    Promise("S5", "A vector id never changes", [reads.check_vector_ids]),
+    Promise(
+        "S6", "Damage is never served (text and metadata: R2)", [reads.check_returned_embeddings]
+    ),
+    Promise(
+        "C2",
+        "A write supersedes what its replica or session had seen",
+        [ordering.check_causal_order, ordering.check_erase_order],
+    ),
+    Promise("C3", "A delete or erase beats concurrent updates", [writes.check_version_fields]),
+    Promise(
+        "T1",
+        "A repeat is not a second write",
+        [ordering.check_idempotency, writes.check_generated_ids],
+    ),
+    Promise(
+        "T2", "An abandoned attempt never undoes a later write", [writes.check_abandoned_attempts]
+    ),
+    Promise(
+        "API",
+        "If-Match is atomic on a replica, and errors are as documented",
+        [writes.check_preconditions, writes.check_error_responses],
+    ),
+    Promise(
+        "run",
+        "No replica crashes, and every planned fault fires",
+        [],
+        [cluster.check_exit_codes, cluster.check_planned_faults],
+    ),
+]

@@ -1,0 +1,159 @@
+"""Checks the log against the outcomes that clients received."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+
+from tools.blackbox.checks.attribution import matches_request
+from tools.blackbox.checks.events import Attempt, Entry
+from tools.blackbox.checks.history import TenantHistory
+from tools.blackbox.recording import Outcome
+
+# The workload sends only valid requests, so any other error is the product's.
+EXPECTED_ERRORS = {
+    404: {"not_found"},
+    412: {"precondition_failed"},
+    422: {"embedding_mismatch"},
+    429: {"index_backlog", "overloaded"},
+    503: {
+        "no_peer",
+        "disk_full",
+        "catching_up",
+        "behind_token",
+        "not_after_exceeded",
+        "stalled",
+        "repairing",
+    },
+    504: {"replication_timeout"},
+}
+
+
+def get_receipt_entries(history: TenantHistory, attempt: Attempt) -> list[Entry]:
+    return [history.entries[each] for each in attempt.receipts if each in history.entries]
+
+
+def group_attempts(history: TenantHistory) -> Iterator[list[Attempt]]:
+    """Yields the attempts of each write that has several, in order of their start."""
+    groups = defaultdict(list)
+    for attempt in history.attempts:
+        groups[attempt.fields["key"]].append(attempt)
+    return (group for group in groups.values() if len(group) > 1)
+
+
+def check_durability(history: TenantHistory) -> Iterator[str]:
+    for attempt in history.attempts:
+        if attempt.outcome is not Outcome.ACKNOWLEDGED or attempt.kind == "delete_by_filter":
+            continue
+        if not matches_request(attempt, get_receipt_entries(history, attempt)):
+            yield f"the log does not have {attempt} at its receipts {attempt.receipts}"
+            continue
+        origin, sequence = attempt.receipts[-1]
+        for final in history.cluster.events["final"]:
+            if final["watermark"].get(origin, 0) < sequence:
+                yield f"{final['replica']} lost {attempt} with receipts {attempt.receipts}"
+
+
+def check_second_copy(history: TenantHistory) -> Iterator[str]:
+    """No new write is acknowledged while its second copy cannot be made or confirmed."""
+    regions = history.cluster.regions
+    outages = defaultdict(list)
+    for partition in history.cluster.events["partition"]:
+        blocked = set(map(tuple, partition["links"]))
+        for replica, region in regions.items():
+            members = {name for name in regions if regions[name] == region}
+            for durability, side in (
+                ("replica", {replica}),
+                ("region", {replica}),
+                ("region", members),
+            ):
+                links = {(a, b) for a in side for b in regions.keys() - side}
+                if links <= blocked or {(b, a) for a, b in links} <= blocked:
+                    outages[replica, durability].append((partition["start"], partition["time"]))
+    for attempt in history.attempts:
+        for start, end in outages[attempt.replica, attempt.fields["durability"]]:
+            if (
+                start < attempt.start < attempt.end < end
+                and attempt.receipts
+                and not attempt.is_replayed
+            ):
+                yield f"{attempt} was acknowledged while cut off from {start:.3f} to {end:.3f}"
+
+
+def check_commit_sources(history: TenantHistory) -> Iterator[str]:
+    for commit in history.unexplained_commits:
+        yield (
+            f"no acknowledged or in-doubt attempt explains the {len(commit)} entries from "
+            f"{commit[0]} with timestamp {commit[0].timestamp} and body {commit[0].logged_body}"
+        )
+
+
+def check_atomicity(history: TenantHistory) -> Iterator[str]:
+    """Reads are exact, so a commit is atomic if no watermark ends inside it."""
+    interior_sequences: dict[str, list[int]] = defaultdict(list)
+    for commit in history.commits:
+        origin, first_sequence = commit[0].entry_id
+        interior_sequences[origin] += range(first_sequence, commit[-1].entry_id[1])
+    watermarks = np.array([read.watermark for read in history.reads])
+    watermarks = watermarks.reshape(-1, history.origins.capacity)
+    for origin, sequences in interior_sequences.items():
+        column = watermarks[:, history.origins.get_index(origin)]
+        for index in np.flatnonzero(np.isin(column, sequences)):
+            yield f"{history.reads[index]} splits a commit of {origin} at {column[index]}"
+
+
+def check_version_fields(history: TenantHistory) -> Iterator[str]:
+    entries = history.entries.values()
+    puts = {(each.assistant, each.id, each.timestamp) for each in entries if each.op == "put"}
+    for entry in entries:
+        generation, revision = entry.version[:2]
+        if entry.op != "update":
+            is_valid = generation == revision == (0 if entry.op == "add" else entry.timestamp)
+        elif entry.base:
+            is_valid = (generation, revision) == (entry.base.version[0], entry.timestamp)
+        else:
+            is_valid = (
+                revision == entry.timestamp and (entry.assistant, entry.id, generation) in puts
+            )
+        if not is_valid:
+            yield f"{entry} has timestamp {entry.timestamp} and version {entry.version}"
+
+
+def check_preconditions(history: TenantHistory) -> Iterator[str]:
+    """One process accepts at most one write that names a given version in `If-Match`."""
+    first_attempts: dict[tuple[str, Entry], Attempt] = {}
+    for attempt in history.attempts:
+        if attempt.commit and (base := attempt.commit[0].base):
+            first = first_attempts.setdefault((attempt.commit[0].entry_id[0], base), attempt)
+            if first.fields["key"] != attempt.fields["key"]:
+                yield f"{first} and {attempt} both updated {base}"
+
+
+def check_generated_ids(history: TenantHistory) -> Iterator[str]:
+    for attempts in group_attempts(history):
+        commits = [attempt.commit for attempt in attempts if attempt.commit]
+        history.counts["total", "writes_with_several_commits"] += len(commits) > 1
+        ids = {tuple(entry.id for entry in commit if entry.op == "add") for commit in commits}
+        if len(ids) > 1:
+            yield f"the attempts of {attempts[0]} added different memories: {ids}"
+
+
+def check_abandoned_attempts(history: TenantHistory) -> Iterator[str]:
+    for attempts in group_attempts(history):
+        last = [attempt for attempt in attempts if not attempt.fields.get("is_late")][-1]
+        if "not_after" not in last.fields or not (final := get_receipt_entries(history, last)):
+            continue
+        for attempt in attempts:
+            if attempt.commit and attempt.commit[0].timestamp > final[0].timestamp:
+                yield f"abandoned {attempt.commit[0]} is later than acknowledged {final[0]}"
+
+
+def check_error_responses(history: TenantHistory) -> Iterator[str]:
+    for event in history.errors.values():
+        status, error = event["status"], event["response"].get("error", {})
+        if (
+            error.get("code") not in EXPECTED_ERRORS.get(status, ())
+            or error.get("outcome") != ("unknown" if status == 504 else "refused")
+            or error.get("retryable") != (status >= 429)
+        ):
+            yield f"{event['kind']} on {event['replica']} got {status}: {event['response']}"

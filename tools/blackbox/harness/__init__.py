@@ -1,0 +1,1 @@
+"""Runs replicas, clients and faults, and records what happens."""

@@ -1,0 +1,203 @@
+"""A cluster of real processes whose peer links pass through proxies."""
+
+import asyncio
+import contextlib
+import inspect
+import itertools
+import random
+import shutil
+import signal
+import socket
+import time
+import tomllib
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from tools.blackbox.harness.disk import LoopDisk, run_command
+from tools.blackbox.harness.network import LOOPBACK, Link, Network
+from tools.blackbox.harness.replica import DATA_DIRECTORY, Replica
+from tools.blackbox.harness.transport import Endpoints, Transport
+from tools.blackbox.recording import Json, Recorder, Watermark
+
+DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
+
+
+@dataclass(frozen=True)
+class ClusterOptions:
+    binary: Path = DEFAULT_BINARY
+    region_count: int = 1
+    replicas_per_region: int = 3
+    dimension: int = 384
+    region_delay_s: float = 0.0
+    loop_disk_bytes: int | None = None
+    timeout_s: float = 120.0
+    tuning: Json = field(default_factory=dict)
+
+
+@dataclass
+class Cluster:
+    options: ClusterOptions
+    replicas: list[Replica]
+    network: Network
+    transport: Transport
+    recorder: Recorder
+
+    async def wait_until(
+        self, description: str, condition: Callable[[], object | Awaitable[object]]
+    ) -> None:
+        deadline = time.monotonic() + self.options.timeout_s
+        while True:
+            result = condition()
+            if await result if inspect.isawaitable(result) else result:
+                return
+            for replica in self.replicas:
+                replica.raise_if_exited()
+            if time.monotonic() > deadline:
+                self.recorder.record_control("timeout", statuses=await self.fetch_statuses())
+                raise TimeoutError(f"no {description} within {self.options.timeout_s} s")
+            await asyncio.sleep(0.05)
+
+    async def fetch_status(self, replica: Replica) -> Json:
+        """Returns an empty object if `replica` does not answer."""
+        status, response = await self.transport.send_request(replica.name, "GET", "/v1/status")
+        return response if status == 200 else {}
+
+    async def fetch_statuses(self, replicas: Iterable[Replica] | None = None) -> list[Json]:
+        return await asyncio.gather(*map(self.fetch_status, replicas or self.replicas))
+
+    async def wait_for_status(
+        self, replica: Replica, description: str, predicate: Callable[[Json], object]
+    ) -> Json:
+        status: Json = {}
+
+        async def is_satisfied() -> bool:
+            nonlocal status
+            status = await self.fetch_status(replica)
+            return bool(status and predicate(status))
+
+        await self.wait_until(f"{description} on {replica.name}", is_satisfied)
+        return status
+
+    async def wait_until_ready(self, replica: Replica) -> Json:
+        return await self.wait_for_status(
+            replica, "ready state", lambda status: status["state"] == "ready"
+        )
+
+    async def wait_until_replicated(self) -> None:
+        """Waits until all replicas are ready and hold everything that any of them holds now."""
+        statuses = [await self.wait_until_ready(replica) for replica in self.replicas]
+        target = combine_watermarks(max, [status["durable"] for status in statuses])
+        for replica in self.replicas:
+            await self.wait_for_status(
+                replica, "catch-up", lambda status: is_covered(target, status["watermark"])
+            )
+        self.recorder.record_control("replicated", watermark=target)
+
+    async def activate_replica(self, replica: Replica, activate: Callable[[], None]) -> None:
+        """Records what all peers hold. Whichever one `replica` contacts, it must fetch that."""
+        statuses = await self.fetch_statuses(peer for peer in self.replicas if peer is not replica)
+        target = combine_watermarks(min, [status.get("watermark", {}) for status in statuses])
+        activate()
+        # A replica that is a majority of its region need not contact a peer.
+        if self.options.replicas_per_region > 1:
+            self.recorder.record_control("catch_up_target", replica=replica.name, watermark=target)
+
+    async def restart_replica(self, replica: Replica) -> None:
+        await replica.kill()
+        await self.activate_replica(replica, replica.start)
+
+    async def resume_replica(self, replica: Replica) -> None:
+        await self.activate_replica(replica, lambda: replica.send_signal(signal.SIGCONT))
+
+    def get_region(self, region: str) -> list[Replica]:
+        return [replica for replica in self.replicas if replica.region == region]
+
+    def get_boundary_links(self, side: Iterable[Replica]) -> list[Link]:
+        names = {replica.name for replica in side}
+        return [link for link in self.network.links if (link[0] in names) != (link[1] in names)]
+
+
+def combine_watermarks(
+    select: Callable[[Iterable[int]], int], watermarks: list[Watermark]
+) -> Watermark:
+    origins = set().union(*watermarks)
+    return {origin: select(each.get(origin, 0) for each in watermarks) for origin in origins}
+
+
+def is_covered(target: Watermark, watermark: Watermark) -> bool:
+    return all(watermark.get(origin, 0) >= sequence for origin, sequence in target.items())
+
+
+def find_free_ports(port_count: int) -> int:
+    """Stays below the ephemeral range, so no connection takes the port of a stopped replica."""
+    while True:
+        base_port = random.randrange(10_000, 20_000)
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + port_count):
+                socket.create_server((LOOPBACK, port)).close()
+            return base_port
+
+
+def configure_replica(replica: Replica, network: Network, tuning: Json) -> None:
+    with replica.edit_config() as config:
+        config.update(data_directory=DATA_DIRECTORY, tuning=tuning)
+        for member in config["members"]:
+            if port := network.proxy_ports.get((replica.name, member["name"])):
+                member["peer_address"] = f"{LOOPBACK}:{port}"
+
+
+@contextlib.asynccontextmanager
+async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterator[Cluster]:
+    """On exit, only the history and the replicas' output remain in `directory`."""
+    async with contextlib.AsyncExitStack() as stack:
+        root = directory / "cluster"
+        # A private copy keeps the version fixed when the binary is rebuilt during the run.
+        binary = Path(shutil.copy(options.binary, directory / "recallstore"))
+        stack.callback(binary.unlink)
+        base_port = find_free_ports(2 * options.region_count * options.replicas_per_region)
+        run_command(
+            binary,
+            "cluster",
+            "init",
+            f"--dir={root}",
+            f"--regions={options.region_count}",
+            f"--replicas-per-region={options.replicas_per_region}",
+            f"--dimension={options.dimension}",
+            f"--base-port={base_port}",
+        )
+        stack.callback(shutil.rmtree, root)
+        members = tomllib.loads((root / "r1-1/replica.toml").read_text())["members"]
+        regions = {member["name"]: member["region"] for member in members}
+        recorder = stack.enter_context(contextlib.closing(Recorder(directory / "history", "main")))
+        recorder.record_control(
+            "cluster",
+            regions=regions,
+            dimension=options.dimension,
+            wall_clock_offset=time.time() - time.monotonic(),
+        )
+
+        ports = {each["name"]: int(each["peer_address"].rpartition(":")[2]) for each in members}
+        delays_s = {
+            (a, b): 0.0 if regions[a] == regions[b] else options.region_delay_s
+            for a, b in itertools.permutations(regions, 2)
+        }
+        network = stack.enter_context(contextlib.closing(Network(ports, delays_s)))
+        urls = {member["name"]: member["url"] for member in members}
+        api_key = (root / "admin.key").read_text().strip()
+        transport = Transport(Endpoints(urls, api_key, options.dimension))
+        stack.push_async_callback(transport.aclose)
+
+        replicas = [Replica(binary, root / name, regions[name], recorder) for name in regions]
+        for replica in replicas:
+            configure_replica(replica, network, options.tuning)
+            if options.loop_disk_bytes:
+                replica.disk = LoopDisk(replica.data_directory.parent, options.loop_disk_bytes)
+                stack.callback(replica.disk.unmount)
+                replica.disk.mount()
+                replica.disk.create_canary()
+            stack.push_async_callback(replica.kill)
+            replica.start()
+        cluster = Cluster(options, replicas, network, transport, recorder)
+        await cluster.wait_until_replicated()
+        yield cluster

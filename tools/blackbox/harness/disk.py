@@ -1,0 +1,104 @@
+"""An ext4 file system on a loop device, which can lose power or fill up."""
+
+import contextlib
+import errno
+import fcntl
+import functools
+import os
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+FS_IOC_SHUTDOWN = 0x8004587D
+SHUTDOWN_NOLOGFLUSH = 2
+SYNCED_CANARY = b"s" * 4096
+UNSYNCED_CANARY = b"u" * 8192
+
+
+def run_command(*arguments: str | Path) -> None:
+    result = subprocess.run(arguments, capture_output=True, text=True, check=False)
+    if result.returncode != 0:
+        raise OSError(f"{arguments} exited with {result.returncode}: {result.stderr.strip()}")
+
+
+class LoopDisk:
+    def __init__(self, mount_point: Path, size_bytes: int) -> None:
+        self.mount_point = mount_point.resolve()
+        self._image = self.mount_point.with_suffix(".img")
+        self._canary = self.mount_point / "canary"
+        self._filler = self.mount_point / "filler"
+        self.mount_point.mkdir()
+        with self._image.open("xb") as image:
+            image.truncate(size_bytes)
+        run_command("mkfs.ext4", "-q", "-m0", "-b4096", "-Elazy_journal_init=1", self._image)
+
+    def mount(self) -> None:
+        # `loop` detaches the device on unmount, `discard` keeps the image sparse, and a long
+        # `commit` interval stops the journal from hiding a missing directory sync.
+        options = "loop,discard,noinit_itable,commit=300"
+        run_command("mount", "-o", options, self._image, self.mount_point)
+
+    def unmount(self) -> None:
+        if self.mount_point.is_mount():
+            run_command("umount", self.mount_point)
+
+    def create_canary(self) -> None:
+        """Call before the replica starts, as this sync commits the whole journal."""
+        with self._canary.open("wb", buffering=0) as canary:
+            canary.write(SYNCED_CANARY)
+            os.fsync(canary.fileno())
+
+    def cut_power(self) -> None:
+        """Stops all I/O without flushing the page cache or the journal."""
+        with self._canary.open("r+b", buffering=0) as canary:
+            self._verify_ownership(canary.fileno())
+            canary.write(UNSYNCED_CANARY)
+            fcntl.ioctl(canary.fileno(), FS_IOC_SHUTDOWN, struct.pack("I", SHUTDOWN_NOLOGFLUSH))
+
+    def restore_power(self) -> bool:
+        """Remounts, and returns whether the canary kept its synced data and lost the rest."""
+        self.unmount()
+        self.mount()
+        is_dropped = self._canary.read_bytes() == SYNCED_CANARY
+        self.create_canary()
+        return is_dropped
+
+    def fill_free_space(self) -> None:
+        with self._filler.open("ab") as filler:
+            for chunk_bytes in (1 << 20, 4096):
+                try:
+                    while True:
+                        offset = os.fstat(filler.fileno()).st_size
+                        os.posix_fallocate(filler.fileno(), offset, chunk_bytes)
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+
+    def release_space(self) -> None:
+        self._filler.unlink()
+        # ext4 reuses freed blocks only after a journal commit.
+        self.sync()
+
+    def sync(self) -> None:
+        run_command("sync", "--file-system", self.mount_point)
+
+    def _verify_ownership(self, descriptor: int) -> None:
+        """The ioctl disables whichever file system holds `descriptor`, so it must be the image."""
+        device = os.fstat(descriptor).st_dev
+        attribute = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/loop/backing_file")
+        if not attribute.exists() or Path(attribute.read_text().strip()) != self._image:
+            raise RuntimeError(f"{self.mount_point} is not a loop mount of {self._image}")
+
+
+@functools.cache
+def probe_loop_mounts() -> str | None:
+    """Returns the reason why loop mounts are unavailable, or None if they work."""
+    with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as stack:
+        try:
+            disk = LoopDisk(Path(directory) / "disk", 16 << 20)
+            stack.callback(disk.unmount)
+            disk.mount()
+        except OSError as error:
+            return f"loop mounts are unavailable: {error}"
+    return None

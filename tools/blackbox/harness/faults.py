@@ -1,0 +1,209 @@
+"""Faults and their seeded schedule.
+
+At most one disk loses synced data between two points at which all replicas hold everything, which
+keeps a run within the documented limits. Each fault returns whether it took effect.
+"""
+
+import asyncio
+import contextlib
+import functools
+import random
+import signal
+import time
+from collections.abc import Awaitable, Callable, Iterator
+
+from tools.blackbox.harness.cluster import Cluster
+from tools.blackbox.harness.network import Link
+from tools.blackbox.harness.replica import Replica
+
+Fault = Callable[[], Awaitable[bool]]
+
+# Longer than the 2 s after which a replica notices a silent peer or its own pause.
+DETECTION_TIME_S = 3.0
+PARTITION_SHAPES = ("replica", "region", "partial", "one_way")
+CONCURRENT_PARTITION_RATIO = 0.35
+
+
+@contextlib.contextmanager
+def partition_links(cluster: Cluster, links: list[Link], is_reset: bool = False) -> Iterator[None]:
+    if is_reset:
+        cluster.network.reset_links(links)
+    else:
+        cluster.network.silence_links(links)
+    start = time.monotonic()
+    yield
+    cluster.recorder.record_control("partition", links=links, is_reset=is_reset, start=start)
+    cluster.network.heal_links()
+
+
+async def cut_power(replicas: list[Replica]) -> bool:
+    """Leaves `replicas` stopped. Returns whether every disk dropped its unsynced canary."""
+    disks = [replica.disk for replica in replicas if replica.disk]
+    for replica in replicas:
+        replica.send_signal(signal.SIGKILL)
+    # In parallel, so that no disk finishes its pending writes while another is being stopped.
+    await asyncio.gather(*(asyncio.to_thread(disk.cut_power) for disk in disks))
+    await asyncio.gather(*(replica.kill() for replica in replicas))
+    results = await asyncio.gather(*(asyncio.to_thread(disk.restore_power) for disk in disks))
+    return sum(results) == len(replicas)
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, seed: int, interval_s: float) -> None:
+        self._cluster = cluster
+        self._schedule_rng = random.Random(seed)
+        self._rng = random.Random()
+        self._interval_s = interval_s
+        self._target = cluster.replicas[0]
+        self._replicated_log_sizes = self._target.get_file_sizes("log")
+        self.skip_reasons: dict[str, str] = {}
+        self.faults: dict[str, Fault] = {
+            **{
+                f"partition_{shape}": functools.partial(self._partition, shape)
+                for shape in PARTITION_SHAPES
+            },
+            "partition_reset": self._flap_links,
+            "kill": self._kill_replicas,
+            "pause": self._pause_replica,
+            "delete_index": functools.partial(self._delete_data, "index"),
+            "wipe_disk": functools.partial(self._delete_data, ""),
+            "restore_old_disk": self._restore_old_disk,
+            **{
+                f"flip_{name}": functools.partial(self._flip_bit, name)
+                for name in ("log", "rows", "index")
+            },
+            "power_loss": functools.partial(self._cycle_power, False, False),
+            "power_loss_all": functools.partial(self._cycle_power, True, False),
+            "power_loss_all_and_wipe": functools.partial(self._cycle_power, True, True),
+        }
+        for name in self.faults:
+            if name.startswith("power_loss") and not cluster.options.loop_disk_bytes:
+                self.skip_reasons[name] = "needs loop mounts"
+        if cluster.options.replicas_per_region < 2:
+            for name in ("restore_old_disk", "flip_log"):
+                self.skip_reasons[name] = "needs 2 replicas per region"
+        if len(cluster.replicas) < 3:
+            self.skip_reasons["flip_log"] = "needs 3 replicas"
+
+    async def run_schedule(self, names: list[str], duration_s: float) -> None:
+        """Runs whole rounds, each a shuffle of `names`, until `duration_s` has passed."""
+        start_time = time.monotonic()
+        while True:
+            plan = self._schedule_rng.sample(names, len(names))
+            self._cluster.recorder.record_control("plan", faults=plan)
+            for name in plan:
+                print(f"{time.monotonic() - start_time:7.1f} s  {name}", flush=True)
+                await self._run_fault(name)
+            if time.monotonic() - start_time >= duration_s:
+                return
+
+    async def _run_fault(self, name: str) -> None:
+        # Reseeding keeps later faults independent of how many draws this one makes.
+        self._rng.seed(self._schedule_rng.getrandbits(64))
+        self._target = self._rng.choice(self._cluster.replicas)
+        self._replicated_log_sizes = self._target.get_file_sizes("log")
+        await self._sleep_interval()
+        await self._cluster.wait_until_replicated()
+        start = time.monotonic()
+        with contextlib.ExitStack() as stack:
+            if not name.startswith("partition") and self._rng.random() < CONCURRENT_PARTITION_RATIO:
+                links = self._draw_links(self._rng.choice(PARTITION_SHAPES))
+                stack.enter_context(partition_links(self._cluster, links, self._rng.random() < 0.3))
+                await self._sleep_interval()
+            has_fired = await self.faults[name]()
+            await self._sleep_interval()
+        self._cluster.recorder.record_control(
+            "fault", name=name, target=self._target.name, start=start, has_fired=has_fired
+        )
+        await self._cluster.wait_until_replicated()
+
+    async def _sleep_interval(self, minimum_s: float = 0.0) -> None:
+        await asyncio.sleep(minimum_s + self._rng.uniform(0, 2 * self._interval_s))
+
+    def _draw_links(self, shape: str) -> list[Link]:
+        cluster = self._cluster
+        region = cluster.get_region(self._target.region)
+        if len(region) == len(cluster.replicas):
+            region = self._rng.sample(region, len(region) // 2)
+        if shape == "partial":
+            pairs = [(a, b) for a, b in cluster.network.links if a < b]
+            pairs = self._rng.sample(pairs, max(1, len(pairs) // 2))
+            return pairs + [(b, a) for a, b in pairs]
+        if shape == "one_way":
+            side = self._rng.choice([[self._target], region])
+            names, end = {replica.name for replica in side}, self._rng.randrange(2)
+            return [link for link in cluster.get_boundary_links(side) if link[end] in names]
+        return cluster.get_boundary_links(region if shape == "region" else [self._target])
+
+    async def _partition(self, shape: str) -> bool:
+        blocked_count = self._cluster.network.get_blocked_count()
+        with partition_links(self._cluster, self._draw_links(shape)):
+            await self._sleep_interval(DETECTION_TIME_S)
+        return self._cluster.network.get_blocked_count() > blocked_count
+
+    async def _flap_links(self) -> bool:
+        blocked_count = self._cluster.network.get_blocked_count()
+        for shape in ("replica", "region", "partial"):
+            with partition_links(self._cluster, self._draw_links(shape), is_reset=True):
+                await self._sleep_interval(0.3)
+            await asyncio.sleep(self._rng.uniform(0, 0.4))
+        return self._cluster.network.get_blocked_count() > blocked_count
+
+    async def _kill_replicas(self) -> bool:
+        replicas = self._cluster.replicas
+        replicas = self._rng.sample(replicas, self._rng.randint(1, len(replicas) - 1))
+        await asyncio.gather(*(replica.kill() for replica in replicas))
+        await self._sleep_interval()
+        for replica in replicas:
+            await self._cluster.restart_replica(replica)
+        await asyncio.sleep(self._rng.uniform(0, 0.3))
+        await self._cluster.restart_replica(replicas[-1])  # Likely to interrupt its recovery.
+        return True
+
+    async def _pause_replica(self) -> bool:
+        self._target.send_signal(signal.SIGSTOP)
+        await self._sleep_interval(DETECTION_TIME_S)
+        await self._cluster.resume_replica(self._target)
+        return True
+
+    async def _delete_data(self, subdirectory: str) -> bool:
+        await self._target.kill()
+        await self._target.delete_data(subdirectory)
+        await self._cluster.restart_replica(self._target)
+        return True
+
+    async def _restore_old_disk(self) -> bool:
+        await self._target.kill()
+        await self._target.save_copy()
+        await self._cluster.restart_replica(self._target)
+        await self._sleep_interval(1.0)
+        await self._target.kill()
+        await self._target.restore_copy()
+        await self._cluster.restart_replica(self._target)
+        return True
+
+    async def _flip_bit(self, subdirectory: str) -> bool:
+        should_restart = self._rng.random() < 0.5
+
+        def try_flip() -> bool:
+            # Damage to an entry that no other replica holds is outside the limits.
+            is_log = subdirectory == "log"
+            sizes = (
+                self._replicated_log_sizes if is_log else self._target.get_file_sizes(subdirectory)
+            )
+            return self._target.flip_bit(sizes, self._rng)
+
+        await self._cluster.wait_until(f"file in {subdirectory}/ of {self._target.name}", try_flip)
+        if should_restart:
+            await self._cluster.restart_replica(self._target)
+        return True
+
+    async def _cycle_power(self, affects_all: bool, should_wipe: bool) -> bool:
+        replicas = self._cluster.replicas if affects_all else [self._target]
+        has_dropped_data = await cut_power(replicas)
+        if should_wipe:
+            # An acknowledged write now survives only if both of its copies were synced.
+            await self._target.delete_data()
+        for replica in replicas:
+            await self._cluster.restart_replica(replica)
+        return has_dropped_data

@@ -1,0 +1,182 @@
+"""TCP proxies on every peer link. They run in child processes, controlled by shared memory."""
+
+import asyncio
+import contextlib
+import ctypes
+import functools
+import itertools
+import multiprocessing
+import socket
+import time
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+LOOPBACK = "127.0.0.1"
+UNLIMITED_BYTES = 1 << 62
+PROXIES_PER_PROCESS = 16
+POLL_INTERVAL_S = 0.05
+
+Link = tuple[str, str]
+"""One direction of traffic: (sender, receiver), whichever of them dialed."""
+
+
+class LinkState(ctypes.Structure):
+    _fields_ = (
+        ("byte_limit", ctypes.c_int64),
+        ("is_reset", ctypes.c_bool),
+        ("forwarded_bytes", ctypes.c_int64),
+        ("blocked_count", ctypes.c_int64),
+    )
+
+
+@dataclass
+class Proxy:
+    """Forwards the connections that one replica dials to one peer."""
+
+    listener: socket.socket
+    target_port: int
+    delay_s: float
+    outbound_index: int
+    inbound_index: int
+
+
+class Network:
+    def __init__(self, peer_ports: Mapping[str, int], delays_s: Mapping[Link, float]) -> None:
+        # The two directions of a pair are adjacent, so that one process updates their counters.
+        pairs = itertools.combinations(peer_ports, 2)
+        self.links: list[Link] = [link for a, b in pairs for link in ((a, b), (b, a))]
+        context = multiprocessing.get_context("spawn")
+        states = context.RawArray(LinkState, len(self.links))
+        self._states: dict[Link, LinkState] = dict(zip(self.links, states, strict=True))
+        self.heal_links()
+        self.proxy_ports: dict[Link, int] = {}
+        proxies = []
+        for index, link in enumerate(self.links):
+            listener = socket.create_server((LOOPBACK, 0))
+            self.proxy_ports[link] = listener.getsockname()[1]
+            proxies.append(Proxy(listener, peer_ports[link[1]], delays_s[link], index, index ^ 1))
+        self._processes = []
+        for index in range(0, len(proxies), PROXIES_PER_PROCESS):
+            arguments = (proxies[index : index + PROXIES_PER_PROCESS], states)
+            self._processes.append(context.Process(target=run_proxies, args=arguments, daemon=True))
+            self._processes[-1].start()
+        for proxy in proxies:
+            proxy.listener.close()
+
+    def silence_links(self, links: Iterable[Link], after_bytes: int = 0) -> None:
+        """Holds data and closes until the heal, as TCP does when packets are dropped."""
+        for link in links:
+            state = self._states[link]
+            state.byte_limit = state.forwarded_bytes + after_bytes
+            state.is_reset = False
+
+    def reset_links(self, links: Iterable[Link]) -> None:
+        for link in links:
+            self._states[link].byte_limit = 0
+            self._states[link].is_reset = True
+
+    def heal_links(self) -> None:
+        for state in self._states.values():
+            state.byte_limit = UNLIMITED_BYTES
+            state.is_reset = False
+
+    def get_forwarded_bytes(self) -> int:
+        return sum(state.forwarded_bytes for state in self._states.values())
+
+    def get_blocked_count(self) -> int:
+        return sum(state.blocked_count for state in self._states.values())
+
+    def close(self) -> None:
+        for process in self._processes:
+            process.kill()
+            process.join()
+
+
+def run_proxies(proxies: list[Proxy], states: "ctypes.Array[LinkState]") -> None:
+    async def serve_until_orphaned() -> None:
+        for proxy in proxies:
+            directions = states[proxy.outbound_index], states[proxy.inbound_index]
+            handler = functools.partial(proxy_connection, proxy, *directions)
+            await asyncio.start_server(handler, sock=proxy.listener)
+        parent = multiprocessing.parent_process()
+        assert parent is not None
+        await asyncio.to_thread(parent.join)
+
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(serve_until_orphaned())
+
+
+async def proxy_connection(
+    proxy: Proxy,
+    outbound: LinkState,
+    inbound: LinkState,
+    dialer_reader: asyncio.StreamReader,
+    dialer_writer: asyncio.StreamWriter,
+) -> None:
+    writers = [dialer_writer]
+    try:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(raise_on_reset(outbound, inbound))
+            # A TCP handshake needs both directions.
+            await wait_for_allowance(outbound)
+            await wait_for_allowance(inbound)
+            target_reader, target_writer = await asyncio.open_connection(
+                LOOPBACK, proxy.target_port
+            )
+            writers.append(target_writer)
+            for reader, writer, state in (
+                (dialer_reader, target_writer, outbound),
+                (target_reader, dialer_writer, inbound),
+            ):
+                queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(maxsize=256)
+                tasks.create_task(receive_chunks(reader, queue, proxy.delay_s))
+                tasks.create_task(send_chunks(queue, writer, state))
+    except* OSError:
+        pass
+    finally:
+        for writer in writers:
+            if outbound.is_reset or inbound.is_reset:
+                writer.transport.abort()
+            else:
+                writer.close()
+
+
+async def raise_on_reset(outbound: LinkState, inbound: LinkState) -> None:
+    while not (outbound.is_reset or inbound.is_reset):
+        await asyncio.sleep(POLL_INTERVAL_S)
+    outbound.blocked_count += 1
+    raise ConnectionResetError
+
+
+async def wait_for_allowance(state: LinkState) -> int:
+    while (allowed_bytes := int(state.byte_limit - state.forwarded_bytes)) <= 0:
+        state.blocked_count += 1
+        await asyncio.sleep(POLL_INTERVAL_S)
+    return allowed_bytes
+
+
+async def receive_chunks(
+    reader: asyncio.StreamReader, queue: asyncio.Queue[tuple[float, bytes]], delay_s: float
+) -> None:
+    with contextlib.suppress(OSError):
+        while chunk := await reader.read(1 << 16):
+            await queue.put((time.monotonic() + delay_s, chunk))
+    await queue.put((time.monotonic() + delay_s, b""))
+
+
+async def send_chunks(
+    queue: asyncio.Queue[tuple[float, bytes]], writer: asyncio.StreamWriter, state: LinkState
+) -> None:
+    while True:
+        due_time, chunk = await queue.get()
+        if (remaining_s := due_time - time.monotonic()) > 0:
+            await asyncio.sleep(remaining_s)
+        if not chunk:
+            await wait_for_allowance(state)
+            raise ConnectionAbortedError
+        while chunk:
+            byte_count = min(len(chunk), await wait_for_allowance(state))
+            state.forwarded_bytes += byte_count
+            writer.write(chunk[:byte_count])
+            chunk = chunk[byte_count:]
+            await writer.drain()

@@ -1,0 +1,108 @@
+"""One `recallstore serve` process and its files."""
+
+import asyncio
+import contextlib
+import os
+import random
+import shutil
+import signal
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import tomli_w
+
+from tools.blackbox.harness.disk import LoopDisk
+from tools.blackbox.recording import Json, Recorder
+
+DATA_DIRECTORY = "disk/data"
+
+
+class Replica:
+    def __init__(self, binary: Path, directory: Path, region: str, recorder: Recorder) -> None:
+        self.name = directory.name
+        self.region = region
+        self._config_path = directory / "replica.toml"
+        self.data_directory = directory / DATA_DIRECTORY
+        self.disk: LoopDisk | None = None
+        self._binary = binary
+        self._copy_directory = directory / "old-data"
+        self._output_path = directory.parent.parent / f"{self.name}.log"
+        self._recorder = recorder
+        self._process: subprocess.Popen[bytes] | None = None
+
+    @contextlib.contextmanager
+    def edit_config(self) -> Iterator[Json]:
+        """Changes apply at the next start."""
+        config = tomllib.loads(self._config_path.read_text())
+        yield config
+        self._config_path.write_text(tomli_w.dumps(config))
+
+    def set_tuning(self, tuning: Json) -> None:
+        with self.edit_config() as config:
+            config["tuning"] = tuning
+
+    def start(self) -> None:
+        assert self._process is None, f"{self.name} is already running"
+        self._recorder.record_control("start", replica=self.name)
+        with self._output_path.open("ab") as output:
+            command = [str(self._binary), "serve", "--config", str(self._config_path)]
+            self._process = subprocess.Popen(command, stdout=output, stderr=output)
+
+    def send_signal(self, number: signal.Signals) -> None:
+        assert self._process is not None, f"{self.name} is not running"
+        self._process.send_signal(number)
+
+    def raise_if_exited(self) -> None:
+        if self._process is not None and (exit_code := self._process.poll()) is not None:
+            raise RuntimeError(f"{self.name} exited with {exit_code}; see {self._output_path}")
+
+    async def kill(self) -> None:
+        process, self._process = self._process, None
+        if process is None:
+            return
+        process.kill()
+        exit_code = await asyncio.to_thread(process.wait)
+        self._recorder.record_control("exit", replica=self.name, exit_code=exit_code)
+
+    async def delete_data(self, subdirectory: str = "") -> None:
+        await asyncio.to_thread(shutil.rmtree, self.data_directory / subdirectory)
+
+    async def save_copy(self) -> None:
+        await asyncio.to_thread(shutil.copytree, self.data_directory, self._copy_directory)
+
+    async def restore_copy(self) -> None:
+        await self.delete_data()
+        await asyncio.to_thread(shutil.move, self._copy_directory, self.data_directory)
+        if self.disk:
+            # An old disk holds durable data, which a later power loss must not drop.
+            await asyncio.to_thread(self.disk.sync)
+
+    def get_file_sizes(self, subdirectory: str) -> dict[Path, int]:
+        sizes = {}
+        for path in sorted((self.data_directory / subdirectory).glob("*")):
+            try:
+                if size := path.stat().st_size:
+                    sizes[path] = size
+            except FileNotFoundError:
+                continue  # A merge removed the file after the listing.
+        return sizes
+
+    def flip_bit(self, file_sizes: dict[Path, int], rng: random.Random) -> bool:
+        """Flips a uniformly drawn bit. Returns False if its byte no longer exists."""
+        if not file_sizes:
+            return False
+        [path] = rng.choices(list(file_sizes), list(file_sizes.values()))
+        offset, bit = rng.randrange(file_sizes[path]), rng.randrange(8)
+        try:
+            with path.open("r+b", buffering=0) as file:
+                if not (original := os.pread(file.fileno(), 1, offset)):
+                    return False
+                os.pwrite(file.fileno(), bytes([original[0] ^ (1 << bit)]), offset)
+                os.fsync(file.fileno())
+        except FileNotFoundError:
+            return False
+        file_name = str(path.relative_to(self.data_directory))
+        self._recorder.record_control("flip", replica=self.name, file=file_name, offset=offset)
+        return True

@@ -1,0 +1,178 @@
+"""A small valid history in the recorded format, with named events for tests to alter."""
+
+import contextlib
+import itertools
+from datetime import UTC, datetime
+
+import numpy as np
+
+from tools.blackbox.checks.report import check_history
+from tools.blackbox.embeddings import generate_embedding
+from tools.blackbox.recording import CONTROL_STREAM, LOG_STREAM, Recorder, get_replica_name
+
+FIRST, SECOND = "r1-1.a", "r2-1.b"
+ASSISTANT = "t-ada"
+DIMENSION = 8
+
+
+def create_error(code, outcome="refused"):
+    return {"error": {"code": code, "outcome": outcome, "retryable": True}}
+
+
+def create_operation(op, memory_id, seed):
+    return {
+        "op": op,
+        "id": memory_id,
+        "text": f"text {seed}",
+        "metadata": {"n": seed},
+        "embedding": seed,
+    }
+
+
+def compute_cosine(*seeds):
+    left, right = (generate_embedding(seed, DIMENSION).astype(np.float64) for seed in seeds)
+    return float(left @ right / np.linalg.norm(left) / np.linalg.norm(right))
+
+
+class SampleHistory:
+    def __init__(self):
+        self.requests, self.commits, self.control = {}, {}, []
+        self._clock = itertools.count()
+        self._watermark = {FIRST: 0, SECOND: 0}
+        self._add_control(
+            "cluster",
+            regions={"r1-1": "r1", "r2-1": "r2"},
+            dimension=DIMENSION,
+            wall_clock_offset=0,
+        )
+        self._add_control("start", replica="r1-1")
+        self._add_control("start", replica="r2-1")
+        self._add_writes()
+        self._add_control("replicated", watermark=dict(self._watermark))
+        self._add_reads()
+        self._add_final_state()
+
+    def _add_writes(self):
+        self.add_write("erased", "put", [create_operation("put", "old", 7)])
+        self.add_write("erase", "erase", [{"op": "erase"}])
+        seeds = {"a": 0, "b": 1, "c": 1, "d": 2, "e": 5}
+        self.add_write("batch", "batch", [create_operation("put", *item) for item in seeds.items()])
+        self.add_write("delete", "delete", [{"op": "delete", "id": "d"}])
+        for name, base_name, seed in (("patch", "batch", 3), ("second patch", "patch", 4)):
+            base = self.commits[base_name][0]
+            operations = [create_operation("update", "a", seed)]
+            self.add_write(name, "patch", operations, base=[FIRST, base["sequence"]])
+            self.commits[name][0]["generation"] = base["generation"]
+        for name, origin in (("abandoned", SECOND), ("retry", FIRST)):
+            self.add_write(
+                name, "add", [create_operation("add", "z", 6)], origin, key="add", not_after=10_000
+            )
+            del self.requests[name]["operations"][0]["id"]
+        self.requests["abandoned"].update(
+            status=504, response=create_error("replication_timeout", "unknown")
+        )
+
+    def _add_reads(self):
+        a, z = self.create_memory("second patch"), self.create_memory("abandoned")
+        b, c, e = (self.create_memory("batch", index) for index in (1, 2, 4))
+        self._add_read("get", "get", {"id": "a"}, a)
+        embedding = generate_embedding(4, DIMENSION).tolist()
+        self._add_read("get_embedding", "get_embedding", {"id": "a"}, a | {"embedding": embedding})
+        for order, memories in (("id", [a, b, c, e]), ("newest", [z, a, b, c])):
+            page = {"memories": list(map(dict, memories)), "next_cursor": "cursor"}
+            self._add_read(f"list {order}", "list", {"limit": 4, "order": order}, page)
+        trace = {"current": self.commits["delete"][0], "history": [self.commits["batch"][3]]}
+        self._add_read("trace", "trace", {"id": "d"}, trace)
+        for name, replica in (("search", "r1-1"), ("remote search", "r2-1")):
+            results = [memory | {"score": compute_cosine(1, 1)} for memory in (b, c)]
+            self._add_read(
+                name,
+                "search",
+                {"embedding": 1, "k": 2},
+                {"results": results, "skipped_count": 0},
+                replica,
+            )
+        response = {"deleted_count": 1, "has_more": False, "watermark": dict(self._watermark)}
+        self.add_write("filter", "delete_by_filter", [{"op": "delete", "id": "e"}], filter={"n": 5})
+        self.requests["filter"].update(operations=[], response=response)
+
+    def _add_final_state(self):
+        self._add_control("plan", faults=["kill"])
+        self._add_control("fault", name="kill", has_fired=True)
+        self._add_control("exit", replica="r1-1", exit_code=-9)
+        self._add_control("converged", duration_s=1)
+        self._add_control("recorded", watermark=self._watermark)
+        self.log_pages = []
+        for replica in ("r1-1", "r2-1"):
+            audit = {"ok": True, "violations": [], "row_count": 4, "digest": "d"}
+            self._add_control(
+                "final", replica=replica, watermark=dict(self._watermark), audit=audit
+            )
+            for origin, count in self._watermark.items():
+                columns = {
+                    name: list(range(1, count + 1)) for name in ("sequences", "fingerprints")
+                }
+                self.log_pages.append(
+                    {"replica": replica, "origin": origin, "is_final": True, **columns}
+                )
+
+    def add_write(self, name, kind, operations, origin=FIRST, **fields):
+        timestamp = 100 * (len(self.commits) + 1)
+        entries, receipts = self.commits.setdefault(name, []), []
+        for operation in operations:
+            self._watermark[origin] += 1
+            receipts.append({"origin": origin, "sequence": self._watermark[origin]})
+            version = dict.fromkeys(("generation", "revision"), 0 if kind == "add" else timestamp)
+            header = {"type": "entry", "assistant": ASSISTANT, "id": None, "timestamp": timestamp}
+            entries.append(header | version | receipts[-1] | operation)
+        request = self._add_request(name, kind, get_replica_name(origin), {"receipts": receipts})
+        request.update(type="write", assistant=ASSISTANT, key=name, durability="replica")
+        request.update(fields, operations=operations)
+
+    def create_memory(self, commit_name, index=0):
+        entry = self.commits[commit_name][index]
+        time = datetime.fromtimestamp(self.requests[commit_name]["start"], UTC).isoformat()
+        memory = {
+            name: entry[name]
+            for name in ("assistant", "id", "origin", "sequence", "text", "metadata")
+        }
+        return memory | {
+            "vector_id": entry["id"],
+            "etag": "",
+            "created_at": time,
+            "updated_at": time,
+        }
+
+    def get_response(self, name):
+        return self.requests[name]["response"]
+
+    def get_last_control(self, event_type):
+        return next(event for event in reversed(self.control) if event["type"] == event_type)
+
+    def find_violations(self, directory):
+        streams = {
+            CONTROL_STREAM: self.control,
+            LOG_STREAM: self.log_pages,
+            "t": itertools.chain(self.requests.values(), *self.commits.values()),
+        }
+        with contextlib.closing(Recorder(directory, "test")) as recorder:
+            for stream, events in streams.items():
+                for event in events:
+                    recorder.record_event(stream, event)
+        return check_history(directory).violations
+
+    def _add_control(self, event_type, **fields):
+        self.control.append({"type": event_type, "time": next(self._clock), **fields})
+
+    def _add_read(self, name, kind, query, response, replica="r1-1"):
+        request = self._add_request(
+            name, kind, replica, response | {"watermark": dict(self._watermark)}
+        )
+        request.update(type="read", assistants=[ASSISTANT], query=query)
+
+    def _add_request(self, name, kind, replica, response):
+        request = self.requests[name] = {"kind": kind, "session": "s", "replica": replica}
+        request.update(
+            start=next(self._clock), end=next(self._clock), status=200, response=response
+        )
+        return request

@@ -1,0 +1,297 @@
+"""Each checker accepts a valid history and reports a fault that is planted in it."""
+
+import math
+from collections import Counter
+
+import pytest
+
+from tools.blackbox.checks import cluster, ordering, reads, writes
+from tools.blackbox.checks.promises import PROMISES
+from tools.blackbox.checks.report import check_progress
+from tools.blackbox.tests.sample_history import (
+    FIRST,
+    SECOND,
+    SampleHistory,
+    compute_cosine,
+    create_error,
+)
+
+PLANTED_FAULTS = []
+
+
+def detected_by(*checkers):
+    def register_fault(plant_fault):
+        PLANTED_FAULTS.extend((plant_fault, checker) for checker in checkers)
+        return plant_fault
+
+    return register_fault
+
+
+@detected_by(writes.check_durability, cluster.check_convergence)
+def lose_acknowledged_write(history):
+    history.get_last_control("final")["watermark"][FIRST] = 2
+
+
+@detected_by(writes.check_second_copy)
+def acknowledge_without_a_peer(history):
+    history.control.append(
+        {"type": "partition", "links": [["r2-1", "r1-1"]], "start": 0, "time": 99}
+    )
+
+
+@detected_by(writes.check_commit_sources, reads.check_memory_contents, reads.check_exact_reads)
+def commit_refused_write(history):
+    history.requests["abandoned"].update(status=429, response=create_error("index_backlog"))
+
+
+@detected_by(writes.check_commit_sources)
+def commit_refused_delete(history):
+    history.requests["delete"].update(status=503, response=create_error("disk_full"))
+
+
+@detected_by(writes.check_commit_sources)
+def commit_attempt_twice(history):
+    history.add_write("duplicate", "delete", history.requests["delete"]["operations"])
+    del history.requests["duplicate"]
+
+
+@detected_by(writes.check_commit_sources)
+def commit_after_deadline(history):
+    history.requests["abandoned"]["not_after"] = 1
+
+
+@detected_by(writes.check_durability, writes.check_commit_sources, reads.check_memory_contents)
+def omit_entry_of_a_row(history):
+    del history.commits["batch"][1]
+
+
+@detected_by(writes.check_atomicity)
+def expose_part_of_a_batch(history):
+    history.get_response("get")["watermark"][FIRST] = history.commits["batch"][1]["sequence"]
+
+
+@detected_by(cluster.check_logs)
+def reuse_sequence(history):
+    history.log_pages[0]["fingerprints"][0] += 1
+
+
+@detected_by(cluster.check_logs)
+def apply_entry_twice(history):
+    history.log_pages.append(history.log_pages[-1])
+
+
+@detected_by(cluster.check_logs)
+def skip_sequence(history):
+    for page in history.log_pages:
+        del page["sequences"][0], page["fingerprints"][0]
+
+
+@detected_by(cluster.check_audits)
+def keep_orphan_that_the_audit_accepts(history):
+    history.get_last_control("final")["audit"]["row_count"] += 1
+
+
+@detected_by(cluster.check_convergence)
+def converge_slowly(history):
+    history.get_last_control("converged")["duration_s"] = 61
+
+
+@detected_by(reads.check_identical_answers)
+def change_last_bit_of_a_score(history):
+    result = history.get_response("remote search")["results"][1]
+    result["score"] = math.nextafter(result["score"], 0)
+
+
+@detected_by(ordering.check_catch_up, ordering.check_read_your_writes)
+def answer_from_stale_replica(history):
+    history.get_response("remote search")["watermark"][FIRST] = 1
+
+
+@detected_by(ordering.check_catch_up)
+def answer_before_reaching_the_peers_watermark(history):
+    history.get_last_control("replicated").update(type="catch_up_target", replica="r2-1")
+    answer_from_stale_replica(history)
+
+
+@detected_by(ordering.check_monotonic_watermarks)
+def drop_origin_from_watermark(history):
+    del history.get_response("trace")["watermark"][SECOND]
+
+
+@detected_by(reads.check_exact_reads)
+def report_watermark_ahead_of_index(history):
+    replacement = history.create_memory("second patch") | {"score": compute_cosine(1, 4)}
+    history.get_response("search")["results"][1] = replacement
+
+
+@detected_by(reads.check_exact_reads)
+def leave_deleted_memory_in_index(history):
+    history.requests["search"]["query"] = {"embedding": 2, "k": 1}
+    history.get_response("search")["results"] = [history.create_memory("batch", 3) | {"score": 1}]
+
+
+@detected_by(reads.check_exact_reads)
+def break_tie_by_greater_id(history):
+    history.requests["search"]["query"]["k"] = 1
+    del history.get_response("search")["results"][0]
+
+
+@detected_by(reads.check_exact_reads)
+def return_approximate_score(history):
+    history.get_response("search")["results"][1]["score"] -= 1e-9
+
+
+@detected_by(reads.check_exact_reads)
+def ignore_filter(history):
+    history.requests["search"]["query"]["filter"] = {"n": {"$gt": 1}}
+
+
+@detected_by(reads.check_exact_reads)
+def return_erased_memory(history):
+    history.requests["get"]["query"]["id"] = "old"
+    history.get_response("get").update(history.create_memory("erased"))
+
+
+@detected_by(reads.check_exact_reads)
+def return_superseded_version(history):
+    history.get_response("get").update(history.create_memory("patch"))
+
+
+@detected_by(reads.check_exact_reads)
+def end_listing_early(history):
+    history.get_response("list id")["next_cursor"] = None
+
+
+@detected_by(reads.check_exact_reads)
+def omit_newest_memory(history):
+    memories = history.get_response("list newest")["memories"]
+    memories[:] = [*memories[1:], history.create_memory("batch", 4)]
+
+
+@detected_by(reads.check_exact_reads)
+def omit_entry_from_trace(history):
+    history.get_response("trace")["history"] = []
+
+
+@detected_by(reads.check_exact_reads)
+def skip_unchanged_match_of_a_delete(history):
+    history.requests["filter"]["filter"] = {"n": {"$gte": 5}}
+    history.get_response("filter")["has_more"] = True
+
+
+@detected_by(reads.check_vector_ids)
+def renumber_vector(history):
+    history.get_response("get")["vector_id"] = "renumbered"
+
+
+@detected_by(reads.check_memory_contents)
+def serve_damaged_text(history):
+    history.get_response("get")["text"] += "?"
+
+
+@detected_by(reads.check_returned_embeddings)
+def serve_damaged_embedding(history):
+    history.get_response("get_embedding")["embedding"][0] *= -1
+
+
+@detected_by(ordering.check_causal_order)
+def order_delete_before_its_put(history):
+    history.commits["delete"][0].update(timestamp=250, generation=250, revision=250)
+
+
+@detected_by(ordering.check_erase_order)
+def order_erase_before_earlier_put(history):
+    history.commits["erase"][0].update(timestamp=50, generation=50, revision=50)
+
+
+@detected_by(writes.check_version_fields)
+def give_update_a_new_generation(history):
+    entry = history.commits["second patch"][0]
+    entry["generation"] = entry["timestamp"]
+
+
+@detected_by(ordering.check_idempotency)
+def write_repeat_again(history):
+    history.add_write("repeat", "delete", history.requests["delete"]["operations"], key="delete")
+
+
+@detected_by(ordering.check_idempotency)
+def write_replicated_attempt_again(history):
+    history.add_write(
+        "repeat", "delete", history.requests["delete"]["operations"], SECOND, key="delete"
+    )
+
+
+@detected_by(writes.check_generated_ids)
+def generate_second_id_for_retry(history):
+    history.commits["retry"][0]["id"] = "y"
+
+
+@detected_by(writes.check_abandoned_attempts)
+def commit_abandoned_attempt_after_retry(history):
+    history.commits["abandoned"][0]["timestamp"] = 9000
+
+
+@detected_by(writes.check_preconditions)
+def accept_outdated_etag(history):
+    history.requests["second patch"]["base"] = history.requests["patch"]["base"]
+
+
+@detected_by(writes.check_error_responses)
+def return_internal_error(history):
+    history.requests["abandoned"].update(status=500, response=create_error("internal", "unknown"))
+
+
+@detected_by(cluster.check_exit_codes)
+def crash_replica(history):
+    history.get_last_control("exit")["exit_code"] = 101
+
+
+@detected_by(cluster.check_planned_faults)
+def skip_planned_fault(history):
+    history.get_last_control("fault")["has_fired"] = False
+
+
+def test_valid_history_has_no_violations(tmp_path):
+    assert SampleHistory().find_violations(tmp_path) == {}
+
+
+def test_compacted_logs_cause_no_violations(tmp_path):
+    history = SampleHistory()
+    for commit in history.commits.values():
+        for entry in commit:
+            entry.update(text=None, metadata=None)
+    history.log_pages.append(history.log_pages[0] | {"is_final": False})
+    history.log_pages[0].update(sequences=[4, 5], fingerprints=[4, 5])
+    assert history.find_violations(tmp_path) == {}
+
+
+@pytest.mark.parametrize(("plant_fault", "checker"), PLANTED_FAULTS)
+def test_checker_reports_planted_fault(tmp_path, plant_fault, checker):
+    history = SampleHistory()
+    plant_fault(history)
+    assert checker.__name__ in history.find_violations(tmp_path)
+
+
+def test_every_checker_has_a_planted_fault():
+    checkers = {
+        each
+        for promise in PROMISES
+        for each in (*promise.tenant_checkers, *promise.cluster_checkers)
+    }
+    assert checkers == {checker for _, checker in PLANTED_FAULTS}
+
+
+@pytest.mark.parametrize(
+    ("changes", "violation_count"),
+    [
+        ({}, 0),
+        ({("put", "ok"): 10}, 1),
+        ({("put", "no_peer"): 100_000}, 1),
+        ({("get", "ok"): 0}, 1),
+        ({("total", "unverifiable_reads"): 50}, 1),
+    ],
+)
+def test_progress_requires_enough_verified_successes(changes, violation_count):
+    counts = {("put", "ok"): 2000, ("get", "ok"): 500, ("total", "verified_reads"): 500} | changes
+    assert len(list(check_progress(Counter(counts), {"put", "get"}))) == violation_count

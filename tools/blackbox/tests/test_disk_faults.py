@@ -1,0 +1,174 @@
+"""Old, empty, full, damaged and powerless disks."""
+
+import random
+
+import pytest
+
+from tools.blackbox.harness.cluster import is_covered
+from tools.blackbox.harness.disk import LoopDisk
+from tools.blackbox.harness.faults import cut_power, partition_links
+from tools.blackbox.tests.scenario import (
+    KIB,
+    MIB,
+    add_memories,
+    create_batch,
+    create_put,
+    create_session,
+    get_until,
+    repeat_until,
+    require_loop_mounts,
+    run_load,
+    run_scenario,
+    wait_for_results,
+    write_until,
+)
+
+LOOP_DISK_OPTIONS = {
+    "loop_disk_bytes": 128 * MIB,
+    "tuning": {"tail_bytes": 256 * KIB, "reserved_disk_bytes": 16 * MIB},
+}
+
+
+@pytest.fixture
+def disk(tmp_path):
+    require_loop_mounts()
+    disk = LoopDisk(tmp_path / "disk", 32 * MIB)
+    yield disk
+    disk.unmount()
+
+
+def test_power_loss_drops_unsynced_data(disk):
+    disk.mount()
+    disk.create_canary()
+    (disk.mount_point / "unsynced").write_bytes(b"data")
+    disk.cut_power()
+    assert disk.restore_power()
+    assert not (disk.mount_point / "unsynced").exists()
+
+
+def test_power_loss_refuses_the_mount_of_another_image(disk, tmp_path):
+    other = LoopDisk(tmp_path / "other", 32 * MIB)
+    other.mount_point = disk.mount_point
+    other.mount()
+    disk.create_canary()
+    with pytest.raises(RuntimeError, match="is not a loop mount of"):
+        disk.cut_power()
+
+
+async def test_acknowledged_writes_survive_total_power_loss_and_loss_of_the_origin(tmp_path):
+    require_loop_mounts()
+    async with (
+        run_scenario(tmp_path, replicas_per_region=2, **LOOP_DISK_OPTIONS) as cluster,
+        run_load(cluster) as load,
+    ):
+        for wiped in cluster.replicas:
+            await wait_for_results(cluster, load, "write", count=100)
+            assert await cut_power(cluster.replicas)
+            await wiped.delete_data()
+            for replica in cluster.replicas:
+                await cluster.restart_replica(replica)
+            await cluster.wait_until_replicated()
+
+
+async def test_region_durability_survives_the_loss_of_a_region(tmp_path):
+    async with (
+        run_scenario(
+            tmp_path, region_count=2, replicas_per_region=2, region_delay_s=0.1
+        ) as cluster,
+        run_load(
+            cluster, region_durability_ratio=1, weights={"put": 2, "add": 2, "search": 1}
+        ) as load,
+    ):
+        await wait_for_results(cluster, load, "write", count=60)
+        region = cluster.get_region("r1")
+        with partition_links(cluster, cluster.get_boundary_links(region), is_reset=True):
+            for replica in region:
+                await replica.kill()
+                await replica.delete_data()
+        for replica in region:
+            await cluster.restart_replica(replica)
+
+
+@pytest.mark.parametrize("disk_state", ["old", "empty"])
+async def test_replica_with_stale_disk_catches_up_before_it_answers(tmp_path, disk_state):
+    async with run_scenario(tmp_path) as cluster, run_load(cluster) as load:
+        replica = cluster.replicas[0]
+        await write_until(cluster, replica, create_put("a", "old"))
+        await replica.kill()
+        await replica.save_copy()
+        await cluster.restart_replica(replica)
+        await write_until(cluster, replica, create_put("a", "new"))
+        await add_memories(cluster, replica, 300)
+        watermark = (await cluster.wait_until_ready(replica))["watermark"]
+        await cluster.wait_until_replicated()
+
+        await replica.kill()
+        await (replica.restore_copy() if disk_state == "old" else replica.delete_data())
+        with partition_links(cluster, cluster.get_boundary_links([replica])):
+            await cluster.restart_replica(replica)
+            await get_until(cluster, replica, "a", "catching_up")
+            await write_until(cluster, replica, create_put("a", "refused"), "catching_up")
+        memory = await get_until(cluster, replica, "a")
+        assert memory["text"] == "new"
+        assert is_covered(watermark, memory["watermark"])
+        await wait_for_results(cluster, load, "write", replica=replica)
+
+
+async def test_full_disk_refuses_writes_and_recovers_without_a_restart(tmp_path):
+    require_loop_mounts()
+    # Sessions stay on one replica, because a full one cannot follow a token from another.
+    async with (
+        run_scenario(tmp_path, **LOOP_DISK_OPTIONS) as cluster,
+        run_load(cluster, replicas=("r1-1",), operations_per_second=100) as load,
+        run_load(cluster, replicas=("r1-2",), operations_per_second=100, seed=1) as peer_load,
+    ):
+        replica, peer, _ = cluster.replicas
+        await wait_for_results(cluster, load, "write", replica=replica)
+        replica.disk.fill_free_space()
+        # Writes can succeed until the log has used the space that it preallocated.
+        session = create_session(cluster)
+        await repeat_until(
+            cluster, "disk_full", lambda: session.send_write(create_batch(200), [replica.name])
+        )
+        await wait_for_results(cluster, load, "write", "disk_full", replica=replica)
+        await wait_for_results(cluster, load, "read", replica=replica)
+        await wait_for_results(cluster, peer_load, "write", count=100, replica=peer)
+        replica.disk.release_space()
+        await wait_for_results(cluster, load, "write", replica=replica)
+
+
+@pytest.mark.parametrize("subdirectory", ["log", "rows", "index"])
+async def test_scrub_repairs_a_flipped_bit(tmp_path, subdirectory):
+    tuning = {"tail_bytes": 256 * KIB, "scrub_bytes_per_second": 64 * MIB}
+    async with run_scenario(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+        replica, peer = cluster.replicas
+
+        async def wait_for_counters(description, predicate):
+            status = await cluster.wait_for_status(
+                replica, description, lambda status: predicate(status["counters"])
+            )
+            return status["counters"]
+
+        # Less than two tails give one run, which no merge can replace before the scrub reads it.
+        await add_memories(cluster, replica, 200)
+        await cluster.wait_until_replicated()
+        await cluster.wait_for_status(replica, "flush", lambda status: status["index"]["run_count"])
+        assert replica.flip_bit(replica.get_file_sizes(subdirectory), random.Random(0))
+
+        repaired = await wait_for_counters(
+            "repair",
+            lambda counters: (
+                counters["damage_found_count"] and not counters["damage_pending_count"]
+            ),
+        )
+        rescrubbed = await wait_for_counters(
+            "complete scrub pass",
+            lambda counters: counters["scrub_pass_count"] >= repaired["scrub_pass_count"] + 2,
+        )
+        assert rescrubbed["damage_found_count"] == repaired["damage_found_count"]
+
+        # The repaired copy becomes the only one, so the final check depends on it.
+        await peer.kill()
+        await peer.delete_data()
+        for each in cluster.replicas:
+            await cluster.restart_replica(each)
