@@ -1,6 +1,5 @@
 //! A segment: chunks with ascending ids, and the marks of which slots currently win.
 
-use std::cmp::Ordering;
 use std::sync::Arc;
 
 use recallstore_model::filter::Bitmap;
@@ -145,7 +144,7 @@ fn visit_common_ids(
 ) -> Option<std::convert::Infallible> {
     let (mut left, mut right) = (segments[0].seek_id(b"")?, segments[1].seek_id(b"")?);
     loop {
-        let order = compare_ids(left.get_id(), right.get_id());
+        let order = left.get_id().cmp(right.get_id());
         if order.is_eq() {
             visit_pair([&left, &right]);
         }
@@ -154,17 +153,6 @@ fn visit_common_ids(
         } else {
             right.seek_id(1, left.get_id())?;
         }
-    }
-}
-
-/// Compares by bytes. Most ids differ in their first word, which avoids a call to `memcmp`.
-#[inline]
-fn compare_ids(left: &[u8], right: &[u8]) -> Ordering {
-    match (left.first_chunk(), right.first_chunk()) {
-        (Some(left), Some(right)) if left != right => {
-            u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right))
-        }
-        _ => left.cmp(right),
     }
 }
 
@@ -193,9 +181,8 @@ impl<'a> SegmentCursor<'a> {
         let mut start = self.slot_index + skip_count;
         loop {
             let end = self.data.slots.len();
-            self.slot_index = find_partition_point(start..end, |index| {
-                compare_ids(self.data.get_id(index), id).is_lt()
-            });
+            self.slot_index =
+                find_partition_point(start..end, |index| self.data.get_id(index) < id);
             if self.slot_index < end {
                 return Some(());
             }
