@@ -1,0 +1,100 @@
+//! Reads a directory that `cluster init` wrote.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::{Context, Result, ensure};
+use recallstore_server::{MemberConfig, ServerConfig};
+
+use crate::output::join_values;
+
+pub const DEFAULT_DIRECTORY: &str = "./cluster";
+pub const DIRECTORY_VARIABLE: &str = "RECALLSTORE_DIR";
+
+pub struct LocalReplica {
+    pub config_path: PathBuf,
+    pub config: ServerConfig,
+}
+
+pub struct LocalCluster {
+    pub admin_key_path: PathBuf,
+    /// The members whose directories are present, in member order. Never empty.
+    pub replicas: Vec<LocalReplica>,
+}
+
+impl LocalCluster {
+    /// Returns `None` if `directory` is absent or holds no replica.
+    pub fn load(directory: &Path) -> Result<Option<Self>> {
+        let entries = match fs::read_dir(directory) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result.with_context(|| format!("cannot read {}", directory.display()))?,
+        };
+        let mut replicas = Vec::new();
+        for entry in entries {
+            let config_path = entry?.path().join("replica.toml");
+            if config_path.is_file() {
+                let config = ServerConfig::load(&config_path)?;
+                replicas.push(LocalReplica { config_path, config });
+            }
+        }
+        replicas.sort_by_key(|LocalReplica { config, .. }| {
+            config.members.iter().position(|member| member.name == config.name)
+        });
+        let admin_key_path = directory.join("admin.key");
+        Ok((!replicas.is_empty()).then_some(Self { admin_key_path, replicas }))
+    }
+
+    pub fn members(&self) -> &[MemberConfig] {
+        &self.replicas[0].config.members
+    }
+
+    pub fn dimension(&self) -> usize {
+        self.replicas[0].config.dimension
+    }
+
+    pub fn ca_certificate_file(&self) -> &Path {
+        &self.replicas[0].config.ca_certificate_file
+    }
+
+    pub fn read_admin_key(&self) -> Result<String> {
+        Ok(read_file(&self.admin_key_path)?.trim().to_owned())
+    }
+
+    pub fn has_url(&self, url: &str) -> bool {
+        let url = url.trim_end_matches('/');
+        self.members().iter().any(|member| member.url.trim_end_matches('/') == url)
+    }
+
+    /// Returns the URL of the member `name`, or those of all members.
+    pub fn select_urls(&self, name: Option<&str>) -> Result<Vec<String>> {
+        let members = self.members().iter();
+        let selected = members.filter(|member| name.is_none_or(|name| member.name.as_str() == name));
+        let urls: Vec<String> = selected.map(|member| member.url.clone()).collect();
+        ensure!(
+            !urls.is_empty(),
+            "--replica is {:?}, but must be one of {}",
+            name.unwrap_or_default(),
+            join_values(&self.members().iter().map(|member| member.name).collect::<Vec<_>>())
+        );
+        Ok(urls)
+    }
+}
+
+pub fn read_file(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Splits a member's URL into its host and port, if it has a port.
+pub fn split_url(url: &str) -> Option<(&str, u16)> {
+    let (host, port) = url.split_once("://")?.1.trim_end_matches('/').rsplit_once(':')?;
+    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
+}
+
+/// Quotes `path` for a command that the user pastes into a shell.
+pub fn quote_path(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    if text.chars().all(|character| character.is_alphanumeric() || "./-_".contains(character)) {
+        return text.into_owned();
+    }
+    format!("'{}'", text.replace('\'', r"'\''"))
+}

@@ -1,0 +1,152 @@
+//! `status` and `audit`, which ask every selected replica.
+
+use anyhow::{Result, ensure};
+use recallstore_client::api::{AuditResponse, PeerState, ReplicaState, StatusResponse};
+use recallstore_client::{Error, ReplicaClient};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::connection::ClientArguments;
+use crate::output::{print_diagnostic, print_json, print_table};
+
+struct Answer<T> {
+    url: String,
+    result: Result<T, Error>,
+}
+
+#[derive(Serialize)]
+struct NamedAudit {
+    name: String,
+    #[serde(flatten)]
+    audit: AuditResponse,
+}
+
+pub async fn run_status(arguments: ClientArguments) -> Result<()> {
+    let answers = query_replicas(&arguments, async |replica| replica.get_status().await).await?;
+    let header = ["URL", "STATE", "REPLICA", "PEERS", "ENTRIES", "LAG", "BACKLOG", "SAFE TO WIPE"];
+    print_answers(&answers, arguments.json, header, format_status)?;
+
+    let answer_count = answers.len();
+    let mut errors: Vec<_> = answers.into_iter().filter_map(|answer| answer.result.err()).collect();
+    if errors.len() == answer_count {
+        return Err(errors.swap_remove(0).into());
+    }
+    errors.iter().for_each(|error| print_diagnostic(&format!("warning: {error}")));
+    Ok(())
+}
+
+pub async fn run_audit(arguments: ClientArguments) -> Result<()> {
+    let answers = query_replicas(&arguments, async |replica| {
+        // Unlike the audit, this has a timeout, so a paused replica cannot block the command.
+        let name = replica.get_status().await?.name.to_string();
+        Ok(NamedAudit { name, audit: replica.run_audit().await? })
+    })
+    .await?;
+    let header = ["URL", "RESULT", "REPLICA", "MEMORIES", "DIGEST"];
+    print_answers(&answers, arguments.json, header, |url, NamedAudit { name, audit }| {
+        let result = if audit.ok { "ok" } else { "failed" };
+        [url, result.to_owned(), name.clone(), audit.row_count.to_string(), audit.digest.clone()]
+    })?;
+    let problems = list_audit_problems(&answers);
+    ensure!(problems.is_empty(), "the audit failed:\n{}", problems.join("\n"));
+    Ok(())
+}
+
+/// Sends a request to all replicas concurrently.
+async fn query_replicas<T, F>(
+    arguments: &ClientArguments,
+    send_request: impl Fn(ReplicaClient) -> F,
+) -> Result<Vec<Answer<T>>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, Error>> + Send + 'static,
+{
+    let spawn_request =
+        |replica: ReplicaClient| (replica.url().to_owned(), tokio::spawn(send_request(replica)));
+    let replicas = arguments.create_client()?.list_replicas();
+    let tasks: Vec<_> = replicas.into_iter().map(spawn_request).collect();
+    let mut answers = Vec::new();
+    for (url, task) in tasks {
+        answers.push(Answer { url, result: task.await? });
+    }
+    Ok(answers)
+}
+
+fn print_answers<T: Serialize, const N: usize>(
+    answers: &[Answer<T>],
+    as_json: bool,
+    header: [&str; N],
+    format_row: impl Fn(String, &T) -> [String; N],
+) -> Result<()> {
+    if as_json {
+        let objects: Vec<_> = answers.iter().map(Answer::to_json).collect();
+        return match objects.as_slice() {
+            [object] => print_json(object),
+            _ => print_json(&objects),
+        };
+    }
+    let rows = answers.iter().map(|Answer { url, result }| match result {
+        Ok(response) => format_row(url.clone(), response),
+        Err(_) => std::array::from_fn(|index| [url, "no answer", "-"][index.min(2)].to_owned()),
+    });
+    print_table(header, rows)
+}
+
+impl<T: Serialize> Answer<T> {
+    fn to_json(&self) -> serde_json::Value {
+        let mut object = match &self.result {
+            Ok(response) => json!(response),
+            Err(Error::Refused(detail)) => json!({ "error": detail }),
+            Err(error) => json!({ "error": { "message": error.to_string() } }),
+        };
+        object["url"] = json!(self.url);
+        object
+    }
+}
+
+fn format_status(url: String, status: &StatusResponse) -> [String; 8] {
+    let mut state = match status.state {
+        ReplicaState::Ready => "ready".to_owned(),
+        ReplicaState::CatchingUp => "catching up".to_owned(),
+    };
+    if let Some(rebuild) = status.rebuild {
+        state += &format!(", rebuild at {}%", rebuild.done_bytes * 100 / rebuild.total_bytes.max(1));
+    }
+    let reachable_peers = status.peers.iter().filter(|peer| peer.state != PeerState::Unreachable);
+    [
+        url,
+        state,
+        status.name.to_string(),
+        format!("{}/{}", reachable_peers.count(), status.peers.len()),
+        status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum::<u64>().to_string(),
+        status.lag.to_string(),
+        format!("{:.0}%", status.index.backlog * 100.0),
+        if status.safe_to_wipe { "yes" } else { "no" }.to_owned(),
+    ]
+}
+
+fn list_audit_problems(answers: &[Answer<NamedAudit>]) -> Vec<String> {
+    let mut problems = Vec::new();
+    let mut earlier_audits: Vec<&NamedAudit> = Vec::new();
+    for Answer { url, result } in answers {
+        let named @ NamedAudit { name, audit } = match result {
+            Ok(named) => named,
+            Err(error) => {
+                problems.push(format!("{url} was not audited: {error}"));
+                continue;
+            }
+        };
+        if !audit.ok {
+            problems.push(format!("{name} has violations:\n  {}", audit.violations.join("\n  ")));
+        }
+        // Digests are comparable only at equal watermarks.
+        let conflicting = earlier_audits.iter().find(|other| {
+            other.audit.watermark == audit.watermark && other.audit.digest != audit.digest
+        });
+        if let Some(NamedAudit { name: other, .. }) = conflicting {
+            problems.push(format!("{other} and {name} have equal watermarks but different digests"));
+        }
+        earlier_audits.push(named);
+    }
+    problems
+}

@@ -1,0 +1,91 @@
+//! The `recallstore` command.
+
+mod cluster;
+mod connection;
+mod inspect;
+mod output;
+mod read;
+mod serve;
+mod values;
+mod write;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use recallstore_client::Error;
+
+use crate::cluster::ClusterArguments;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Nothing was written, and the same command can succeed later.
+const EXIT_RETRYABLE: u8 = 3;
+/// A write may or may not be committed.
+const EXIT_UNKNOWN: u8 = 4;
+
+#[derive(Parser)]
+#[command(version, about)]
+enum Command {
+    /// Create or run a cluster
+    #[command(subcommand)]
+    Cluster(ClusterCommand),
+    /// Run one replica in the foreground
+    Serve(serve::ServeArguments),
+    /// Store a memory
+    Add(write::AddArguments),
+    /// Show one memory
+    Get(read::GetArguments),
+    /// Find the memories that are most similar to a text or an embedding
+    Search(read::SearchArguments),
+    /// List an assistant's memories, or the assistants
+    List(read::ListArguments),
+    /// Delete one memory, the matches of a filter, or all of an assistant's memories
+    Delete(write::DeleteArguments),
+    /// Show a memory's log entries and the replicas that hold it
+    Trace(read::MemoryArguments),
+    /// Show the state of each replica
+    Status(connection::ClientArguments),
+    /// Check that rows, index and log agree on each replica
+    Audit(connection::ClientArguments),
+}
+
+#[derive(Subcommand)]
+enum ClusterCommand {
+    /// Write the keys, certificates and configuration files of a new cluster
+    Init(ClusterArguments),
+    /// Run all replicas of a cluster until Ctrl-C, creating the cluster if needed
+    Up(ClusterArguments),
+}
+
+fn main() -> ExitCode {
+    let Err(error) = run_command(Command::parse()) else { return ExitCode::SUCCESS };
+    output::print_diagnostic(&format!("error: {error:#}"));
+    match error.downcast_ref() {
+        Some(Error::Unknown(_)) => EXIT_UNKNOWN.into(),
+        Some(Error::Unavailable(_)) => EXIT_RETRYABLE.into(),
+        Some(Error::Refused(detail)) if detail.retryable => EXIT_RETRYABLE.into(),
+        _ => ExitCode::FAILURE,
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Cluster(ClusterCommand::Init(arguments)) => cluster::run_init(&arguments),
+        Command::Cluster(ClusterCommand::Up(arguments)) => block_on(cluster::run_up(&arguments)),
+        Command::Serve(arguments) => serve::run_serve(&arguments),
+        Command::Add(arguments) => block_on(write::run_add(arguments)),
+        Command::Get(arguments) => block_on(read::run_get(arguments)),
+        Command::Search(arguments) => block_on(read::run_search(arguments)),
+        Command::List(arguments) => block_on(read::run_list(arguments)),
+        Command::Delete(arguments) => block_on(write::run_delete(arguments)),
+        Command::Trace(arguments) => block_on(read::run_trace(arguments)),
+        Command::Status(arguments) => block_on(inspect::run_status(arguments)),
+        Command::Audit(arguments) => block_on(inspect::run_audit(arguments)),
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+}

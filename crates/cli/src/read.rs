@@ -1,0 +1,250 @@
+//! `get`, `search`, `list` and `trace`.
+
+use anyhow::{Context, Result};
+use clap::Args;
+use recallstore_client::DateTime;
+use recallstore_client::api::{
+    DEFAULT_K, Embedding, ListOrder, ListRequest, Memory, ReadFields, SearchRequest,
+};
+use serde_json::value::RawValue;
+
+use crate::connection::ClientArguments;
+use crate::output::{
+    join_values, print_diagnostic, print_fields, print_json, print_line, print_table,
+};
+use crate::values::{parse_embedding, parse_json, parse_order, parse_score};
+
+/// Longer text and metadata are cut in tables; `get` and `--json` show all of it.
+const MAX_CELL_CHARACTERS: usize = 100;
+
+#[derive(Args)]
+pub struct MemoryArguments {
+    /// Name of the assistant
+    assistant: String,
+    /// Id of the memory
+    id: String,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+impl MemoryArguments {
+    fn describe_absence(&self) -> String {
+        format!("assistant {:?} has no memory with id {:?}", self.assistant, self.id)
+    }
+}
+
+#[derive(Args)]
+pub struct GetArguments {
+    /// Show the embedding too
+    #[arg(long)]
+    include_embedding: bool,
+    #[command(flatten)]
+    memory: MemoryArguments,
+}
+
+#[derive(Args)]
+pub struct SearchArguments {
+    /// Name of the assistant
+    assistant: String,
+    /// Text to compare with the built-in embeddings
+    #[arg(required_unless_present = "embedding", conflicts_with = "embedding")]
+    text: Option<String>,
+    /// A JSON array or base64 of f32 values to compare with clients' embeddings
+    #[arg(long, value_parser = parse_embedding)]
+    embedding: Option<Embedding>,
+    /// Number of results
+    #[arg(short, long, default_value_t = DEFAULT_K)]
+    k: usize,
+    /// Condition on the metadata, such as '{"kind": "fact"}'
+    #[arg(long, value_name = "JSON", value_parser = parse_json)]
+    filter: Option<Box<RawValue>>,
+    /// Leave out results with a lower cosine similarity
+    #[arg(long, value_name = "SCORE", value_parser = parse_score, allow_negative_numbers = true)]
+    min_score: Option<f64>,
+    /// Search every assistant whose name starts with ASSISTANT
+    #[arg(long)]
+    prefix: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Args)]
+pub struct ListArguments {
+    /// Name of the assistant. Without it, the assistants are listed
+    assistant: Option<String>,
+    /// Condition on the metadata, such as '{"kind": "fact"}'
+    #[arg(long, value_name = "JSON", value_parser = parse_json, requires = "assistant")]
+    filter: Option<Box<RawValue>>,
+    /// Number of memories in a page [default: 100]
+    #[arg(long, requires = "assistant")]
+    limit: Option<usize>,
+    /// id or newest [default: id]
+    #[arg(long, value_parser = parse_order, requires = "assistant")]
+    order: Option<ListOrder>,
+    /// Continue after the page that printed this cursor
+    #[arg(long, allow_hyphen_values = true)]
+    cursor: Option<String>,
+    /// List the memories of every assistant whose name starts with ASSISTANT
+    #[arg(long, requires = "assistant")]
+    prefix: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub async fn run_get(arguments: GetArguments) -> Result<()> {
+    let MemoryArguments { assistant, id, client } = &arguments.memory;
+    let session = client.create_session()?;
+    let response = if arguments.include_embedding {
+        session.get_memory_with_embedding(assistant, id).await?
+    } else {
+        session.get_memory(assistant, id).await?
+    };
+    let response = response.with_context(|| arguments.memory.describe_absence())?;
+    if client.json {
+        return print_json(&response);
+    }
+    warn_about_unreached(&response.read);
+    let memory = response.memory;
+    let mut fields = vec![
+        ("id", memory.id.into_owned()),
+        ("text", memory.text.into_owned()),
+        ("metadata", memory.metadata.to_string()),
+        ("created_at", memory.created_at.to_string()),
+        ("updated_at", memory.updated_at.to_string()),
+        ("origin", memory.origin.to_string()),
+        ("sequence", memory.sequence.to_string()),
+        ("vector_id", memory.vector_id.to_string()),
+    ];
+    if let Some(embedding) = memory.embedding {
+        fields.push(("embedding", serde_json::to_string(&embedding)?));
+    }
+    print_fields(fields)
+}
+
+pub async fn run_search(arguments: SearchArguments) -> Result<()> {
+    let SearchArguments { assistant, text, embedding, k, filter, min_score, prefix, client } =
+        arguments;
+    let session = client.create_session()?;
+    let mut request =
+        SearchRequest { text, embedding, k: Some(k), filter, min_score, ..Default::default() };
+    let response = if prefix {
+        request.assistant_prefix = Some(assistant);
+        session.search_across_assistants(&request).await?
+    } else {
+        session.search_memories(&assistant, &request).await?
+    };
+    if client.json {
+        return print_json(&response);
+    }
+    warn_about_unreached(&response.read);
+    if response.skipped_count > 0 {
+        print_diagnostic(&format!(
+            "warning: {} memories were skipped, because built-in embeddings and clients' \
+             embeddings are not comparable",
+            response.skipped_count
+        ));
+    }
+    print_memories("SCORE", &response.results, |memory| {
+        format!("{:.4}", memory.score.unwrap_or_default())
+    })
+}
+
+pub async fn run_list(arguments: ListArguments) -> Result<()> {
+    let ListArguments { assistant, filter, limit, order, cursor, prefix, client } = arguments;
+    let Some(assistant) = assistant else {
+        return list_assistants(cursor.as_deref(), &client).await;
+    };
+    let session = client.create_session()?;
+    let mut request = ListRequest { filter, limit, cursor, order, ..ListRequest::default() };
+    let response = if prefix {
+        request.assistant_prefix = Some(assistant);
+        session.list_across_assistants(&request).await?
+    } else {
+        session.list_memories(&assistant, &request).await?
+    };
+    if client.json {
+        return print_json(&response);
+    }
+    warn_about_unreached(&response.read);
+    print_memories("UPDATED", &response.memories, |memory| format!("{:.0}", memory.updated_at))?;
+    print_cursor(response.next_cursor);
+    Ok(())
+}
+
+async fn list_assistants(cursor: Option<&str>, client: &ClientArguments) -> Result<()> {
+    let response = client.create_session()?.list_assistants("", cursor).await?;
+    if client.json {
+        return print_json(&response);
+    }
+    warn_about_unreached(&response.read);
+    print_table(["ASSISTANT"], response.assistants.into_iter().map(|name| [name]))?;
+    print_cursor(response.next_cursor);
+    Ok(())
+}
+
+pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
+    let session = arguments.client.create_session()?;
+    let response = session.trace_memory(&arguments.assistant, &arguments.id).await?;
+    let response = response.with_context(|| arguments.describe_absence())?;
+    if arguments.client.json {
+        return print_json(&response);
+    }
+    warn_about_unreached(&response.read);
+    if response.history_truncated {
+        print_diagnostic("warning: the history has older entries that are not shown");
+    }
+    let history = response.history.iter().map(|entry| ("superseded", entry));
+    let rows = [("current", &response.current)].into_iter().chain(history).map(|(state, entry)| {
+        [
+            state.to_owned(),
+            format!("{:?}", entry.op).to_lowercase(),
+            entry.origin.to_string(),
+            entry.sequence.to_string(),
+            format!("{:.3}", DateTime::from(entry.timestamp)),
+            truncate_cell(entry.text.as_deref().unwrap_or("-")),
+        ]
+    });
+    print_table(["STATE", "OPERATION", "ORIGIN", "SEQUENCE", "TIMESTAMP", "TEXT"], rows)?;
+    print_line(&format!("Held by {}", join_values(&response.held_by)))
+}
+
+/// Prints a table whose first column is the value that the memories are ordered by.
+fn print_memories(
+    key_header: &str,
+    memories: &[Memory<'_>],
+    format_key: impl Fn(&Memory<'_>) -> String,
+) -> Result<()> {
+    let rows = memories.iter().map(|memory| {
+        [
+            format_key(memory),
+            memory.assistant.to_string(),
+            memory.id.to_string(),
+            truncate_cell(&memory.text),
+            truncate_cell(memory.metadata.get()),
+        ]
+    });
+    print_table([key_header, "ASSISTANT", "ID", "TEXT", "METADATA"], rows)
+}
+
+fn truncate_cell(text: &str) -> String {
+    match text.char_indices().nth(MAX_CELL_CHARACTERS) {
+        Some((end, _)) => format!("{}…", &text[..end]),
+        None => text.to_owned(),
+    }
+}
+
+fn print_cursor(cursor: Option<String>) {
+    if let Some(cursor) = cursor {
+        print_diagnostic(&format!("For the next page, add: --cursor {cursor}"));
+    }
+}
+
+fn warn_about_unreached(read: &ReadFields) {
+    if !read.unreached_replicas.is_empty() {
+        print_diagnostic(&format!(
+            "warning: {} cannot reach {}, so writes made there may be missing",
+            read.replica,
+            join_values(&read.unreached_replicas)
+        ));
+    }
+}

@@ -1,0 +1,67 @@
+//! Requests about one particular replica. They are sent once and never fail over.
+
+use std::sync::Arc;
+
+use http::{Method, StatusCode};
+use recallstore_api::{AuditResponse, LogResponse, OkResponse, StatusResponse};
+use recallstore_model::{Origin, Sequence};
+use serde::de::DeserializeOwned;
+
+use crate::client::{Cluster, parse_body};
+use crate::request::Request;
+use crate::{Error, Failure};
+
+#[derive(Clone)]
+pub struct ReplicaClient {
+    cluster: Arc<Cluster>,
+    endpoint_index: usize,
+}
+
+impl ReplicaClient {
+    pub(crate) fn new(cluster: Arc<Cluster>, endpoint_index: usize) -> Self {
+        Self { cluster, endpoint_index }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.cluster.endpoints[self.endpoint_index].pool.url
+    }
+
+    pub async fn get_status(&self) -> Result<StatusResponse, Error> {
+        self.send_with_timeout(Request::for_status()).await
+    }
+
+    /// Cross-checks the rows, the index and the log. It reads all data, so it has no timeout.
+    pub async fn run_audit(&self) -> Result<AuditResponse, Error> {
+        let request = Request::new(Method::POST, "/v1/audit".to_owned())?;
+        self.send_request(request).await.map_err(Error::from_definite_failure)
+    }
+
+    /// Starts an online rebuild of the index. The status shows its progress.
+    pub async fn start_rebuild(&self) -> Result<(), Error> {
+        let request = Request::new(Method::POST, "/v1/index/rebuild".to_owned())?;
+        self.send_with_timeout::<OkResponse>(request).await.map(drop)
+    }
+
+    pub async fn read_log(
+        &self,
+        origin: Origin,
+        from: Sequence,
+        limit: usize,
+    ) -> Result<LogResponse<'static>, Error> {
+        let path = format!("/v1/log/{origin}?from={from}&limit={limit}");
+        self.send_with_timeout(Request::new(Method::GET, path)?).await
+    }
+
+    async fn send_with_timeout<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        let timeout = self.cluster.options.timeout;
+        let result = tokio::time::timeout(timeout, self.send_request(request)).await;
+        result.unwrap_or(Err(Failure::Timeout(timeout))).map_err(Error::from_definite_failure)
+    }
+
+    async fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, Failure> {
+        let pool = &self.cluster.endpoints[self.endpoint_index].pool;
+        let connection = pool.acquire_connection().await?;
+        let body = self.cluster.send_attempt(pool, connection, &request, None).await?;
+        parse_body(StatusCode::OK, &body)
+    }
+}

@@ -1,0 +1,199 @@
+//! The state that all sessions share: connections, replica health and the server's time.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{HeaderValue, StatusCode};
+use parking_lot::{Mutex, MutexGuard};
+use recallstore_api::{ErrorResponse, headers};
+use recallstore_model::Timestamp;
+use serde::de::DeserializeOwned;
+use tokio::time::Instant;
+
+use crate::budget::AttemptBudget;
+use crate::connection::{Connection, ConnectionPool, build_tls_connector};
+use crate::health::{Health, RequestClass};
+use crate::request::Request;
+use crate::retry::{Attempt, TimeSample};
+use crate::{Error, Failure, ReplicaClient, Session, SessionToken};
+
+/// Keeps deadline arithmetic from overflowing.
+const MAX_DURATION: Duration = Duration::from_hours(24);
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// The certificate authorities that `https` URLs are verified against.
+    pub ca_certificates_pem: Option<Vec<u8>>,
+    /// Limit for one call, with all of its attempts.
+    pub timeout: Duration,
+    /// How often a call may fail on every replica before it ends ahead of `timeout`.
+    pub max_round_count: u32,
+    /// How far an answer may exceed a replica's usual latency before the next one is tried too.
+    pub hedge_delay: Duration,
+    /// Hedges allowed in a burst; 0 disables them. It should cover the requests that one replica
+    /// gets during `hedge_delay`. The sustained limit is one hedge per 20 requests.
+    pub hedge_burst_count: u32,
+    /// How long a failed or slow replica is avoided at first.
+    pub avoidance_period: Duration,
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self {
+            ca_certificates_pem: None,
+            timeout: Duration::from_secs(10),
+            max_round_count: u32::MAX,
+            hedge_delay: Duration::from_millis(20),
+            hedge_burst_count: 500,
+            avoidance_period: Duration::from_millis(200),
+        }
+    }
+}
+
+/// A handle to a cluster. Clones are cheap and share the connection pool.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) cluster: Arc<Cluster>,
+    preferred_index: usize,
+}
+
+impl Client {
+    /// Prefers the first of `urls` and fails over in their order. It connects on first use.
+    pub fn new(
+        urls: impl IntoIterator<Item: AsRef<str>>,
+        api_key: &str,
+        options: ClientOptions,
+    ) -> Result<Self, Error> {
+        let reject_argument = |message: &str| Error::InvalidArgument(message.to_owned());
+        let longest = options.timeout.max(options.hedge_delay).max(options.avoidance_period);
+        if longest > MAX_DURATION {
+            return Err(Error::InvalidArgument(format!(
+                "timeout, hedge_delay and avoidance_period must be at most {MAX_DURATION:?}, \
+                 but one is {longest:?}"
+            )));
+        }
+        let tls_connector =
+            options.ca_certificates_pem.as_deref().map(build_tls_connector).transpose()?;
+        let mut endpoints = Vec::new();
+        for url in urls {
+            endpoints.push(Endpoint {
+                pool: ConnectionPool::new(url.as_ref(), tls_connector.as_ref())?,
+                health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &options))),
+            });
+        }
+        if endpoints.is_empty() {
+            return Err(reject_argument("the list of URLs is empty"));
+        }
+        let mut authorization = HeaderValue::try_from(format!("Bearer {api_key}"))
+            .map_err(|_| reject_argument("the API key has a control character"))?;
+        authorization.set_sensitive(true);
+        let cluster = Cluster {
+            endpoints,
+            authorization,
+            budget: AttemptBudget::new(options.hedge_burst_count),
+            options,
+            created_at: Instant::now(),
+            time_sample: Mutex::new(None),
+            time_fetch_lock: tokio::sync::Mutex::new(()),
+        };
+        Ok(Self { cluster: Arc::new(cluster), preferred_index: 0 })
+    }
+
+    /// Returns a client with the same pool that tries the URL at `index` first, then the ones
+    /// after it, wrapping around.
+    pub fn with_preferred_replica(&self, index: usize) -> Self {
+        let preferred_index = index % self.cluster.endpoints.len();
+        Self { cluster: Arc::clone(&self.cluster), preferred_index }
+    }
+
+    pub fn create_session(&self) -> Session {
+        self.resume_session(SessionToken::default())
+    }
+
+    /// Returns a session that reads and advances `token`.
+    pub fn resume_session(&self, token: SessionToken) -> Session {
+        Session::new(self.clone(), token)
+    }
+
+    /// Returns a handle for each URL, in the order given to [`Self::new`].
+    pub fn list_replicas(&self) -> Vec<ReplicaClient> {
+        let indexes = 0..self.cluster.endpoints.len();
+        indexes.map(|index| ReplicaClient::new(Arc::clone(&self.cluster), index)).collect()
+    }
+
+    pub(crate) fn iter_failover_order(&self) -> impl Iterator<Item = usize> + Clone {
+        (self.preferred_index..self.cluster.endpoints.len()).chain(0..self.preferred_index)
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let urls = self.iter_failover_order().map(|index| &self.cluster.endpoints[index].pool.url);
+        formatter.debug_tuple("Client").field(&urls.collect::<Vec<_>>()).finish()
+    }
+}
+
+pub(crate) struct Endpoint {
+    pub pool: ConnectionPool,
+    health: [Mutex<Health>; RequestClass::ALL.len()],
+}
+
+impl Endpoint {
+    pub fn lock_health(&self, class: RequestClass) -> MutexGuard<'_, Health> {
+        self.health[class as usize].lock()
+    }
+}
+
+pub(crate) struct Cluster {
+    pub endpoints: Vec<Endpoint>,
+    pub options: ClientOptions,
+    pub budget: AttemptBudget,
+    /// Held while the server's time is fetched, so that concurrent writes share one request.
+    pub time_fetch_lock: tokio::sync::Mutex<()>,
+    authorization: HeaderValue,
+    created_at: Instant,
+    time_sample: Mutex<Option<TimeSample>>,
+}
+
+impl Cluster {
+    pub fn estimate_server_time(&self) -> Option<Timestamp> {
+        self.time_sample.lock().map(|sample| sample.estimate_server_time(self.created_at.elapsed()))
+    }
+
+    pub fn time_sample_age(&self) -> Option<Duration> {
+        self.time_sample.lock().map(|sample| (self.created_at + sample.received_at).elapsed())
+    }
+
+    /// Performs one HTTP exchange and returns the body of a successful response.
+    pub async fn send_attempt(
+        &self,
+        pool: &ConnectionPool,
+        connection: Connection,
+        request: &Request,
+        attempt: Option<Attempt>,
+    ) -> Result<Bytes, Failure> {
+        let request = request.to_http_request(&self.authorization, attempt);
+        let (head, body) = pool.send_request(connection, request).await?.into_parts();
+        let time_header = head.headers.get(headers::TIME);
+        if let Some(time) = time_header.and_then(|value| value.to_str().ok()?.parse().ok()) {
+            let (server_time, received_at) = (Timestamp(time), self.created_at.elapsed());
+            *self.time_sample.lock() = Some(TimeSample { server_time, received_at });
+        }
+        if head.status.is_success() {
+            return Ok(body);
+        }
+        Err(Failure::Response(parse_body::<ErrorResponse>(head.status, &body)?.error))
+    }
+}
+
+pub(crate) fn parse_body<T: DeserializeOwned>(
+    status: StatusCode,
+    body: &[u8],
+) -> Result<T, Failure> {
+    let build_failure = |cause| Failure::InvalidResponse { status: status.as_u16(), cause };
+    // One UTF-8 validation of the body is faster than one for each string in it.
+    let json = str::from_utf8(body).map_err(|error| build_failure(error.to_string()))?;
+    serde_json::from_str(json).map_err(|error| build_failure(error.to_string()))
+}

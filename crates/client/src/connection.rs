@@ -1,0 +1,186 @@
+//! Pooled HTTP/1.1 connections to one replica.
+//!
+//! A connection has no task of its own: the request's future drives it. That saves two task
+//! wake-ups per request, and dropping an abandoned attempt closes its socket.
+
+use std::collections::VecDeque;
+use std::io;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{HeaderValue, Request, Response, Uri, header};
+use http_body_util::{BodyExt, Full};
+use hyper::client::conn::http1;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::time::Instant;
+use tokio_rustls::TlsConnector;
+
+use crate::{Error, Failure};
+
+/// Shorter than the idle timeouts of common load balancers and NAT gateways.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+pub(crate) fn build_tls_connector(ca_certificates_pem: &[u8]) -> Result<TlsConnector, Error> {
+    let mut roots = rustls::RootCertStore::empty();
+    let certificates = CertificateDer::pem_slice_iter(ca_certificates_pem).map_while(Result::ok);
+    roots.add_parsable_certificates(certificates);
+    if roots.is_empty() {
+        let message = "the CA certificate contains no valid PEM certificate";
+        return Err(Error::InvalidArgument(message.to_owned()));
+    }
+    #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the server does")]
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let config = rustls::ClientConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .expect("ring supports the default protocol versions")
+        .with_root_certificates(roots)
+        .with_no_client_auth();
+    Ok(Arc::new(config).into())
+}
+
+pub(crate) struct Connection {
+    sender: http1::SendRequest<Full<Bytes>>,
+    /// Performs the socket I/O. `None` once the connection has closed.
+    driver: Option<Pin<Box<dyn Future<Output = hyper::Result<()>> + Send>>>,
+}
+
+impl Connection {
+    async fn from_stream<S>(stream: S) -> io::Result<Self>
+    where
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    {
+        let (sender, driver) =
+            http1::handshake(TokioIo::new(stream)).await.map_err(io::Error::other)?;
+        Ok(Self { sender, driver: Some(Box::pin(driver)) })
+    }
+
+    fn poll_driver(&mut self, context: &mut Context<'_>) {
+        // Dropping a finished driver delivers its error to the request in flight.
+        self.driver.take_if(|driver| driver.as_mut().poll(context).is_ready());
+    }
+
+    /// Detects a close by the server, so that a write is not needlessly put in doubt.
+    fn is_reusable(&mut self) -> bool {
+        self.poll_driver(&mut Context::from_waker(Waker::noop()));
+        self.driver.is_some() && self.sender.is_ready()
+    }
+
+    async fn drive_until<T>(&mut self, future: impl Future<Output = T>) -> T {
+        let mut future = pin!(future);
+        std::future::poll_fn(|context| {
+            self.poll_driver(context);
+            future.as_mut().poll(context)
+        })
+        .await
+    }
+}
+
+pub(crate) struct ConnectionPool {
+    pub url: String,
+    host_header: HeaderValue,
+    host: String,
+    port: u16,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
+    /// Each with the time of its last use, oldest first.
+    idle_connections: Mutex<VecDeque<(Connection, Instant)>>,
+}
+
+impl ConnectionPool {
+    pub fn new(url: &str, tls_connector: Option<&TlsConnector>) -> Result<Self, Error> {
+        let reject_url = |reason: &str| Error::InvalidArgument(format!("URL {url:?} {reason}"));
+        let reject_syntax = || reject_url("must be http://HOST[:PORT] or https://HOST[:PORT]");
+        let uri: Uri = url.parse().map_err(|_| reject_syntax())?;
+        let authority = uri.authority().ok_or_else(reject_syntax)?;
+        let has_valid_port = authority.port().is_some() || authority == authority.host();
+        if uri.path() != "/" || url.contains(['?', '#', '@']) || !has_valid_port {
+            return Err(reject_syntax());
+        }
+        let host = authority.host().trim_matches(['[', ']']).to_owned();
+        let tls = match uri.scheme_str() {
+            Some("http") => None,
+            Some("https") => Some((
+                tls_connector.ok_or_else(|| reject_url("needs a CA certificate"))?.clone(),
+                ServerName::try_from(host.clone()).map_err(|_| reject_syntax())?,
+            )),
+            _ => return Err(reject_syntax()),
+        };
+        Ok(Self {
+            url: url.trim_end_matches('/').to_owned(),
+            host_header: authority.as_str().parse().map_err(|_| reject_syntax())?,
+            port: authority.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 }),
+            host,
+            tls,
+            idle_connections: Mutex::default(),
+        })
+    }
+
+    pub async fn acquire_connection(&self) -> Result<Connection, Failure> {
+        if let Some(connection) = self.take_idle_connection() {
+            return Ok(connection);
+        }
+        // Boxed, since the TLS handshake would add kilobytes to the future of every request.
+        let result = Box::pin(self.open_connection()).await;
+        result.map_err(|cause| Failure::Connect { url: self.url.clone(), cause })
+    }
+
+    /// Sends `request`, reads the whole response and returns `connection` to the pool.
+    pub async fn send_request(
+        &self,
+        mut connection: Connection,
+        mut request: Request<Full<Bytes>>,
+    ) -> Result<Response<Bytes>, Failure> {
+        request.headers_mut().insert(header::HOST, self.host_header.clone());
+        let response = connection.sender.try_send_request(request);
+        let exchange = async {
+            let (head, body) = response
+                .await
+                .map_err(|error| self.build_failure(error.message().is_none(), error.into_error()))?
+                .into_parts();
+            let body = body.collect().await.map_err(|error| self.build_failure(true, error))?;
+            Ok(Response::from_parts(head, body.to_bytes()))
+        };
+        let response = connection.drive_until(exchange).await?;
+        self.release_connection(connection);
+        Ok(response)
+    }
+
+    fn build_failure(&self, was_sent: bool, error: hyper::Error) -> Failure {
+        let (url, cause) = (self.url.clone(), io::Error::other(error));
+        if was_sent { Failure::ConnectionLost { url, cause } } else { Failure::Connect { url, cause } }
+    }
+
+    fn take_idle_connection(&self) -> Option<Connection> {
+        loop {
+            let (mut connection, last_use) = self.idle_connections.lock().pop_back()?;
+            if last_use.elapsed() < IDLE_TIMEOUT && connection.is_reusable() {
+                return Some(connection);
+            }
+        }
+    }
+
+    fn release_connection(&self, connection: Connection) {
+        let now = Instant::now();
+        let mut idle_connections = self.idle_connections.lock();
+        idle_connections.pop_front_if(|(_, last_use)| now - *last_use >= IDLE_TIMEOUT);
+        idle_connections.push_back((connection, now));
+    }
+
+    async fn open_connection(&self) -> io::Result<Connection> {
+        let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        stream.set_nodelay(true)?;
+        match &self.tls {
+            Some((connector, name)) => {
+                Connection::from_stream(connector.connect(name.clone(), stream).await?).await
+            }
+            None => Connection::from_stream(stream).await,
+        }
+    }
+}

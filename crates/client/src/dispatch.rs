@@ -1,0 +1,334 @@
+//! Decides when and where the attempts of a request are sent: failover, hedging and backoff.
+//! These choices affect only latency and load; [`crate::retry`] makes any of them safe.
+
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use recallstore_model::ErrorCode;
+use smallvec::SmallVec;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::client::{Cluster, Endpoint};
+use crate::health::RequestClass;
+use crate::request::Request;
+use crate::retry::{AttemptOutcome, WriteAttempts};
+use crate::{Client, Error, Failure};
+
+/// An attempt this old counts as lost, so the next one needs no budget. It exceeds the server's
+/// default acknowledgement timeout.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
+/// If a replica answers other requests, a late one is probably expensive and would be late on
+/// every replica. It is hedged only after this multiple of the hedge delay.
+const RESPONSIVE_DELAY_FACTOR: u32 = 5;
+/// `not_after_exceeded` refusals after which the replica, not the time estimate, is suspected.
+const MAX_EXPIRED_WINDOWS: u32 = 4;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// Bounds the drift of the client's monotonic clock against the server's time.
+const MAX_TIME_SAMPLE_AGE: Duration = Duration::from_mins(5);
+
+type SharedAttempts = Mutex<WriteAttempts<Bytes>>;
+type AttemptResult = Result<Bytes, Failure>;
+
+/// Runs `request` to its end and returns the body of the response that counts.
+pub(crate) async fn dispatch_request(client: &Client, request: &Request) -> Result<Bytes, Error> {
+    let deadline = Instant::now() + client.cluster.options.timeout;
+    client.cluster.budget.record_request();
+    if request.is_write() && needs_server_time(&client.cluster) {
+        Box::pin(fetch_server_time(client, deadline)).await?;
+    }
+    let write_attempts = request.is_write().then(SharedAttempts::default);
+    Dispatch::new(client, request, write_attempts.as_ref()).run_until(deadline).await
+}
+
+fn needs_server_time(cluster: &Cluster) -> bool {
+    cluster.time_sample_age().is_none_or(|age| age > MAX_TIME_SAMPLE_AGE)
+}
+
+async fn fetch_server_time(client: &Client, deadline: Instant) -> Result<(), Error> {
+    let cluster = &client.cluster;
+    let _guard = timeout_at(deadline, cluster.time_fetch_lock.lock())
+        .await
+        .map_err(|_| Error::Unavailable(Failure::Timeout(cluster.options.timeout)))?;
+    if !needs_server_time(cluster) {
+        return Ok(());
+    }
+    let result = Dispatch::new(client, &Request::for_status(), None).run_until(deadline).await;
+    // A refusal carries the time too, so a key that may not read the status can still write.
+    if !needs_server_time(cluster) {
+        return Ok(());
+    }
+    result?;
+    let cause = "the Recall-Time header is missing".to_owned();
+    Err(Error::Unavailable(Failure::InvalidResponse { status: 200, cause }))
+}
+
+async fn run_attempt(
+    cluster: &Cluster,
+    endpoint: &Endpoint,
+    request: &Request,
+    write_attempts: Option<&SharedAttempts>,
+) -> AttemptResult {
+    // Connecting comes first: it must not put a write in doubt or use up its timestamp window.
+    let connection = endpoint.pool.acquire_connection().await?;
+    let attempt = write_attempts.map(|attempts| {
+        let server_time = cluster.estimate_server_time().expect("fetched before the first write");
+        attempts.lock().start_attempt(server_time)
+    });
+    let result = cluster.send_attempt(&endpoint.pool, connection, request, attempt).await;
+    if let Some((attempts, attempt)) = write_attempts.zip(attempt) {
+        let outcome = match &result {
+            Ok(body) => AttemptOutcome::Acknowledged(body.clone()),
+            Err(Failure::Response(detail)) => AttemptOutcome::Failed(detail.code),
+            Err(Failure::Connect { .. }) => AttemptOutcome::NotSent,
+            Err(_) => AttemptOutcome::Lost,
+        };
+        attempts.lock().record_outcome(attempt.id, outcome);
+    }
+    result
+}
+
+struct PendingAttempt<'a> {
+    endpoint_index: usize,
+    started_at: Instant,
+    future: Pin<Box<dyn Future<Output = AttemptResult> + Send + 'a>>,
+}
+
+struct Dispatch<'a> {
+    client: &'a Client,
+    request: &'a Request,
+    write_attempts: Option<&'a SharedAttempts>,
+    /// Oldest first, and at most one for each endpoint.
+    pending: SmallVec<[PendingAttempt<'a>; 2]>,
+    /// Endpoints that failed in the current round.
+    failed_indexes: Vec<usize>,
+    finished_round_count: u32,
+    /// `None` if only the end of a pending attempt can lead to another one.
+    next_attempt_at: Option<Instant>,
+    /// Whether the next attempt replaces one that ended, as opposed to being a hedge.
+    is_retry_due: bool,
+    hedge_count: u32,
+    expired_window_count: u32,
+    backoff: Duration,
+    /// The most informative failure so far.
+    failure: Option<Failure>,
+}
+
+impl<'a> Dispatch<'a> {
+    fn new(
+        client: &'a Client,
+        request: &'a Request,
+        write_attempts: Option<&'a SharedAttempts>,
+    ) -> Self {
+        Self {
+            client,
+            request,
+            write_attempts,
+            pending: SmallVec::new(),
+            failed_indexes: Vec::new(),
+            finished_round_count: 0,
+            next_attempt_at: None,
+            is_retry_due: true,
+            hedge_count: 0,
+            expired_window_count: 0,
+            backoff: INITIAL_BACKOFF,
+            failure: None,
+        }
+    }
+
+    async fn run_until(&mut self, deadline: Instant) -> Result<Bytes, Error> {
+        self.handle_timer(Instant::now());
+        let mut timer = pin!(sleep_until(deadline));
+        while !self.pending.is_empty() || self.next_attempt_at.is_some() {
+            timer.as_mut().reset(self.next_attempt_at.map_or(deadline, |time| time.min(deadline)));
+            let completion = tokio::select! {
+                biased;
+                completion = std::future::poll_fn(|context| self.poll_pending(context)) => {
+                    Some(completion)
+                }
+                () = &mut timer => None,
+            };
+            let now = Instant::now();
+            match completion {
+                Some((attempt, result)) => {
+                    if let Some(body) = self.handle_result(&attempt, result, now) {
+                        return Ok(body);
+                    }
+                }
+                None if now >= deadline => break,
+                None => self.handle_timer(now),
+            }
+        }
+        let timeout = Failure::Timeout(self.client.cluster.options.timeout);
+        let failure = self.failure.take().unwrap_or(timeout);
+        if self.write_attempts.is_some_and(|attempts| attempts.lock().is_in_doubt()) {
+            return Err(Error::Unknown(failure));
+        }
+        Err(Error::from_definite_failure(failure))
+    }
+
+    fn poll_pending(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<(PendingAttempt<'a>, AttemptResult)> {
+        for index in 0..self.pending.len() {
+            if let Poll::Ready(result) = self.pending[index].future.as_mut().poll(context) {
+                return Poll::Ready((self.pending.remove(index), result));
+            }
+        }
+        Poll::Pending
+    }
+
+    fn get_endpoint(&self, index: usize) -> &'a Endpoint {
+        &self.client.cluster.endpoints[index]
+    }
+
+    fn iter_candidates(&self) -> impl Iterator<Item = usize> {
+        self.client.iter_failover_order().filter(|index| {
+            !self.failed_indexes.contains(index)
+                && self.pending.iter().all(|attempt| attempt.endpoint_index != *index)
+        })
+    }
+
+    /// Starts the next attempt, or decides when to consider it again.
+    fn handle_timer(&mut self, now: Instant) {
+        let Some(first_candidate) = self.iter_candidates().next() else {
+            self.next_attempt_at = self.start_round().map(|backoff| now + backoff);
+            return;
+        };
+        if !self.is_retry_due {
+            if let Some(delay) = self.postpone_hedge(now) {
+                self.next_attempt_at = Some(now + delay);
+                return;
+            }
+            self.hedge_count += 1;
+        }
+        let class = self.request.class;
+        let endpoint_index = self
+            .iter_candidates()
+            .find(|index| self.get_endpoint(*index).lock_health(class).try_admit_request(now))
+            .unwrap_or(first_candidate);
+        let endpoint = self.get_endpoint(endpoint_index);
+        let attempt = run_attempt(&self.client.cluster, endpoint, self.request, self.write_attempts);
+        let future = Box::pin(attempt);
+        self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
+        self.is_retry_due = false;
+        // A hedge invalidates the receipts of earlier attempts, so the delay has to grow for a
+        // write to finish on a uniformly slow cluster.
+        let delay = endpoint.lock_health(class).hedge_delay() * (1 << self.hedge_count.min(8));
+        self.next_attempt_at = Some(now + delay);
+    }
+
+    /// Makes the failed endpoints eligible again, and returns the backoff before the first one.
+    fn start_round(&mut self) -> Option<Duration> {
+        let is_last = self.finished_round_count + 1 >= self.client.cluster.options.max_round_count;
+        if is_last || self.failed_indexes.is_empty() {
+            return None;
+        }
+        self.finished_round_count += 1;
+        self.failed_indexes.clear();
+        Some(self.draw_backoff())
+    }
+
+    fn draw_backoff(&mut self) -> Duration {
+        let jittered = self.backoff.mul_f64(0.5 + fastrand::f64() / 2.0);
+        self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
+        jittered
+    }
+
+    /// Returns how long to postpone a hedge, or `None` after taking it from the budget.
+    fn postpone_hedge(&self, now: Instant) -> Option<Duration> {
+        let attempt = self.pending.last()?;
+        let mut health = self.get_endpoint(attempt.endpoint_index).lock_health(self.request.class);
+        let (age, delay) = (now - attempt.started_at, health.hedge_delay());
+        let is_responsive = health.is_responsive(now);
+        if is_responsive && age < delay * RESPONSIVE_DELAY_FACTOR {
+            return Some(delay / 2);
+        }
+        if age < ATTEMPT_TIMEOUT && !self.client.cluster.budget.try_withdraw_attempt() {
+            // An empty budget means general overload. Moving sessions would add cache misses.
+            return Some(age.min(ATTEMPT_TIMEOUT - age));
+        }
+        if !is_responsive {
+            health.record_failure(now);
+        }
+        None
+    }
+
+    /// Returns the body that ends the request, or schedules the next attempt.
+    fn handle_result(
+        &mut self,
+        attempt: &PendingAttempt<'_>,
+        result: AttemptResult,
+        now: Instant,
+    ) -> Option<Bytes> {
+        let mut retry_delay = Duration::ZERO;
+        match result {
+            Ok(body) => {
+                let endpoint = self.get_endpoint(attempt.endpoint_index);
+                let latency = now - attempt.started_at;
+                endpoint.lock_health(self.request.class).record_answer(latency, now);
+                if self.write_attempts.is_none() {
+                    return Some(body);
+                }
+            }
+            Err(failure) if !failure.is_retryable() => {
+                // A pending attempt of a write may still be acknowledged, so it is awaited.
+                if self.write_attempts.is_none_or(|attempts| !attempts.lock().is_in_doubt()) {
+                    self.pending.clear();
+                }
+                self.failure = Some(failure);
+            }
+            Err(failure) => {
+                retry_delay = self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
+                // A replica's explanation is worth more than another's connection error.
+                let get_rank = |failure: &Failure| {
+                    (!failure.is_retryable(), failure.error_code().is_some())
+                };
+                if self.failure.as_ref().is_none_or(|kept| get_rank(kept) < get_rank(&failure)) {
+                    self.failure = Some(failure);
+                }
+            }
+        }
+        self.is_retry_due = true;
+        let can_retry = self.failure.as_ref().is_none_or(Failure::is_retryable);
+        self.next_attempt_at = can_retry.then(|| now + retry_delay);
+        self.write_attempts?.lock().take_final_receipt()
+    }
+
+    /// Records what `failure` says about the endpoint, and returns the delay before a retry.
+    fn handle_retryable_failure(
+        &mut self,
+        endpoint_index: usize,
+        failure: &Failure,
+        now: Instant,
+    ) -> Duration {
+        let endpoint = self.get_endpoint(endpoint_index);
+        let code = failure.error_code();
+        match code {
+            // The answer corrected the time estimate, so the same replica should now accept.
+            Some(ErrorCode::NotAfterExceeded) if self.expired_window_count < MAX_EXPIRED_WINDOWS => {
+                self.expired_window_count += 1;
+                return Duration::ZERO;
+            }
+            // These concern one session or one assistant.
+            Some(ErrorCode::BehindToken | ErrorCode::Repairing) => {}
+            Some(_) => endpoint.lock_health(self.request.class).record_failure(now),
+            None => {
+                for class in RequestClass::ALL {
+                    endpoint.lock_health(class).record_failure(now);
+                }
+            }
+        }
+        self.failed_indexes.push(endpoint_index);
+        let is_overload = matches!(code, Some(ErrorCode::Overloaded | ErrorCode::IndexBacklog));
+        if is_overload && !self.client.cluster.budget.try_withdraw_attempt() {
+            self.backoff = MAX_BACKOFF;
+            return self.draw_backoff();
+        }
+        Duration::ZERO
+    }
+}

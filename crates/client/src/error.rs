@@ -1,0 +1,74 @@
+//! How a request, or one attempt of it, fails.
+
+use std::io;
+use std::time::Duration;
+
+use recallstore_api::ErrorDetail;
+use recallstore_model::{ErrorCode, StoreError};
+
+/// A failed request. Only after [`Error::Unknown`] can anything have been written.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The request was not sent.
+    #[error("{0}")]
+    InvalidArgument(String),
+    /// A replica refused the request.
+    #[error("refused: {}", .0.message)]
+    Refused(ErrorDetail),
+    /// No replica answered the read, or none received the write.
+    #[error("{0}")]
+    Unavailable(Failure),
+    /// The write may be committed. It ends up on all replicas or on none.
+    #[error("the outcome of the write is unknown: {0}")]
+    Unknown(Failure),
+}
+
+impl Error {
+    pub fn refusal_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Refused(detail) => Some(detail.code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn from_limit(error: StoreError) -> Self {
+        Self::InvalidArgument(error.message)
+    }
+
+    /// Converts the failure of a request that is certain to have written nothing.
+    pub(crate) fn from_definite_failure(failure: Failure) -> Self {
+        match failure {
+            Failure::Response(detail) => Self::Refused(detail),
+            failure => Self::Unavailable(failure),
+        }
+    }
+}
+
+/// The cause of a failed attempt.
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("{}", .0.message)]
+    Response(ErrorDetail),
+    /// The request was not sent.
+    #[error("cannot connect to {url}: {cause}")]
+    Connect { url: String, cause: io::Error },
+    #[error("lost the connection to {url}: {cause}")]
+    ConnectionLost { url: String, cause: io::Error },
+    #[error("invalid response with HTTP status {status}: {cause}")]
+    InvalidResponse { status: u16, cause: String },
+    #[error("no answer within the timeout of {0:?}")]
+    Timeout(Duration),
+}
+
+impl Failure {
+    pub(crate) fn error_code(&self) -> Option<ErrorCode> {
+        match self {
+            Self::Response(detail) => Some(detail.code),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_retryable(&self) -> bool {
+        self.error_code().is_none_or(ErrorCode::is_retryable)
+    }
+}

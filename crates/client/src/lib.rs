@@ -1,0 +1,22 @@
+#![doc = include_str!("../../../docs/rust-client.md")]
+
+mod admin;
+mod budget;
+mod client;
+mod connection;
+mod dispatch;
+mod error;
+mod health;
+mod request;
+mod session;
+mod token;
+
+pub use admin::ReplicaClient;
+pub use client::{Client, ClientOptions};
+pub use error::{Error, Failure};
+pub use recallstore_api as api;
+pub use recallstore_model::retry;
+pub use recallstore_model::{DateTime, EntityTag, ErrorCode, Origin, ReplicaName, Sequence};
+pub use request::{Durability, Precondition, WriteOptions};
+pub use session::Session;
+pub use token::SessionToken;

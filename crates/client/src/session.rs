@@ -1,0 +1,270 @@
+//! The typed operations on memories.
+
+use http::{Method, StatusCode};
+use recallstore_api::{
+    AssistantSelection, AssistantsResponse, BatchRequest, BatchResponse, DeleteMatchingRequest,
+    DeleteMatchingResponse, GetResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch,
+    Receipt, SearchRequest, SearchResponse, TraceResponse,
+};
+use recallstore_model::{EntityTag, ErrorCode, limits};
+use serde::de::DeserializeOwned;
+
+use crate::client::parse_body;
+use crate::dispatch::dispatch_request;
+use crate::request::{Request, encode_component};
+use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
+
+/// A sequence of requests that sees its own acknowledged writes on every replica.
+/// It holds no connection. Clones share the token, and requests may run concurrently.
+#[derive(Clone, Debug)]
+pub struct Session {
+    client: Client,
+    token: SessionToken,
+}
+
+impl Session {
+    pub(crate) fn new(client: Client, token: SessionToken) -> Self {
+        Self { client, token }
+    }
+
+    pub fn token(&self) -> &SessionToken {
+        &self.token
+    }
+
+    /// Stores a memory under a generated id.
+    pub async fn add_memory(
+        &self,
+        assistant: &str,
+        memory: &MemoryBody,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_assistant_request(Method::POST, assistant, "/memories")?;
+        self.send_request(request.with_body(memory)?.into_write(options)?).await
+    }
+
+    /// Creates or replaces the memory `id`.
+    pub async fn put_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        memory: &MemoryBody,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_memory_request(Method::PUT, assistant, id, "")?;
+        self.send_request(request.with_body(memory)?.into_write(options)?).await
+    }
+
+    /// Replaces an existing memory. Unlike a put, it loses to a concurrent delete.
+    pub async fn update_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        precondition: Precondition,
+        memory: &MemoryBody,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_memory_request(Method::PUT, assistant, id, "")?.with_body(memory)?;
+        self.send_request(request.with_precondition(precondition).into_write(options)?).await
+    }
+
+    /// Replaces the given fields of a memory that is unchanged since the response with `etag`.
+    pub async fn patch_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        etag: EntityTag,
+        patch: &MemoryPatch,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_memory_request(Method::PATCH, assistant, id, "")?.with_body(patch)?;
+        let request = request.with_precondition(Precondition::Matches(etag));
+        self.send_request(request.into_write(options)?).await
+    }
+
+    /// Succeeds also if the memory is absent.
+    pub async fn delete_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_memory_request(Method::DELETE, assistant, id, "")?;
+        self.send_request(request.into_write(options)?).await
+    }
+
+    /// Applies the operations atomically, in order.
+    pub async fn write_batch(
+        &self,
+        assistant: &str,
+        batch: &BatchRequest,
+        options: WriteOptions<'_>,
+    ) -> Result<BatchResponse<'static>, Error> {
+        let request = build_assistant_request(Method::POST, assistant, "/batch")?;
+        self.send_request(request.with_body(batch)?.into_write(options)?).await
+    }
+
+    /// Deletes up to 10,000 matches atomically. Repeat it while `has_more` is set.
+    pub async fn delete_matching(
+        &self,
+        assistant: &str,
+        selection: &DeleteMatchingRequest,
+        options: WriteOptions<'_>,
+    ) -> Result<DeleteMatchingResponse, Error> {
+        let request = build_assistant_request(Method::POST, assistant, "/delete")?;
+        let request = request.with_body(selection)?.mark_long_if(true);
+        self.send_request(request.into_write(options)?).await
+    }
+
+    /// Deletes everything that was written to `assistant` earlier, in any region.
+    pub async fn erase_assistant(
+        &self,
+        assistant: &str,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let request = build_assistant_request(Method::DELETE, assistant, "")?;
+        self.send_request(request.into_write(options)?).await
+    }
+
+    pub async fn get_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+    ) -> Result<Option<GetResponse<'static>>, Error> {
+        self.get_optional(assistant, id, "").await
+    }
+
+    pub async fn get_memory_with_embedding(
+        &self,
+        assistant: &str,
+        id: &str,
+    ) -> Result<Option<GetResponse<'static>>, Error> {
+        self.get_optional(assistant, id, "?include_embedding=true").await
+    }
+
+    /// Returns the log entries of a memory, also of a deleted one.
+    pub async fn trace_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+    ) -> Result<Option<TraceResponse<'static>>, Error> {
+        self.get_optional(assistant, id, "/trace").await
+    }
+
+    pub async fn search_memories(
+        &self,
+        assistant: &str,
+        search: &SearchRequest,
+    ) -> Result<SearchResponse<'static>, Error> {
+        let request = build_assistant_request(Method::POST, assistant, "/search")?;
+        self.send_request(request.with_body(search)?).await
+    }
+
+    /// Searches the assistants that `search.assistants` or `search.assistant_prefix` selects.
+    pub async fn search_across_assistants(
+        &self,
+        search: &SearchRequest,
+    ) -> Result<SearchResponse<'static>, Error> {
+        let request = Request::new(Method::POST, "/v1/search".to_owned())?.with_body(search)?;
+        let is_wide = !matches!(search.assistants, Some(AssistantSelection::Named(_)));
+        self.send_request(request.mark_long_if(is_wide)).await
+    }
+
+    pub async fn list_memories(
+        &self,
+        assistant: &str,
+        listing: &ListRequest,
+    ) -> Result<ListResponse<'static>, Error> {
+        let request = build_assistant_request(Method::POST, assistant, "/list")?;
+        let is_long = listing.limit.is_some_and(|limit| limit > limits::MAX_K);
+        self.send_request(request.with_body(listing)?.mark_long_if(is_long)).await
+    }
+
+    /// Lists the memories of `listing.assistants` or `listing.assistant_prefix`.
+    pub async fn list_across_assistants(
+        &self,
+        listing: &ListRequest,
+    ) -> Result<ListResponse<'static>, Error> {
+        let request = Request::new(Method::POST, "/v1/list".to_owned())?;
+        self.send_request(request.with_body(listing)?.mark_long_if(true)).await
+    }
+
+    /// Returns a page of the names of assistants that have a live memory.
+    pub async fn list_assistants(
+        &self,
+        prefix: &str,
+        cursor: Option<&str>,
+    ) -> Result<AssistantsResponse, Error> {
+        let mut path = format!("/v1/assistants?prefix={}", encode_component(prefix));
+        if let Some(cursor) = cursor {
+            path += &format!("&cursor={}", encode_component(cursor));
+        }
+        self.send_request(Request::new(Method::GET, path)?.mark_long_if(true)).await
+    }
+
+    async fn get_optional<T: SessionResponse>(
+        &self,
+        assistant: &str,
+        id: &str,
+        suffix: &str,
+    ) -> Result<Option<T>, Error> {
+        match self.send_request(build_memory_request(Method::GET, assistant, id, suffix)?).await {
+            Err(error) if error.refusal_code() == Some(ErrorCode::NotFound) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    async fn send_request<T: SessionResponse>(&self, mut request: Request) -> Result<T, Error> {
+        request.token = self.token.to_header();
+        let body = dispatch_request(&self.client, &request).await?;
+        let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };
+        let response: T = parse_body(StatusCode::OK, &body).map_err(wrap_failure)?;
+        self.token.merge_response(request.token.as_ref(), response.token());
+        Ok(response)
+    }
+}
+
+// Names are checked here because an empty path segment could select another route.
+fn build_assistant_request(
+    method: Method,
+    assistant: &str,
+    suffix: &str,
+) -> Result<Request, Error> {
+    limits::check_assistant(assistant).map_err(Error::from_limit)?;
+    Request::new(method, format!("/v1/assistants/{}{suffix}", encode_component(assistant)))
+}
+
+fn build_memory_request(
+    method: Method,
+    assistant: &str,
+    id: &str,
+    suffix: &str,
+) -> Result<Request, Error> {
+    limits::check_id(id).map_err(Error::from_limit)?;
+    let suffix = format!("/memories/{}{suffix}", encode_component(id));
+    build_assistant_request(method, assistant, &suffix)
+}
+
+trait SessionResponse: DeserializeOwned {
+    fn token(&self) -> &str;
+}
+
+macro_rules! implement_session_response {
+    ($($type:ty => $($field:ident).+,)+) => {
+        $(impl SessionResponse for $type {
+            fn token(&self) -> &str {
+                &self.$($field).+
+            }
+        })+
+    };
+}
+
+implement_session_response! {
+    Receipt<'static> => token,
+    BatchResponse<'static> => token,
+    DeleteMatchingResponse => read.token,
+    GetResponse<'static> => read.token,
+    TraceResponse<'static> => read.token,
+    SearchResponse<'static> => read.token,
+    ListResponse<'static> => read.token,
+    AssistantsResponse => read.token,
+}

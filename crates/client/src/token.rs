@@ -1,0 +1,106 @@
+//! A session's token, kept complete under concurrent requests.
+
+use std::sync::Arc;
+
+use http::HeaderValue;
+use parking_lot::Mutex;
+use recallstore_model::Token;
+
+use crate::Error;
+
+/// The causal state of one session. Clones share it.
+///
+/// Concurrent requests return tokens of which none includes the others, and only a replica can
+/// sign their union. So this holds a comma-separated list, which the next answer collapses.
+#[derive(Clone, Debug, Default)]
+pub struct SessionToken(Arc<Mutex<Option<HeaderValue>>>);
+
+impl SessionToken {
+    /// Continues the session whose token is `text`, from [`Self::export`] or from any response.
+    pub fn import(text: &str) -> Result<Self, Error> {
+        let header = parse_header(text).ok_or_else(|| {
+            Error::InvalidArgument(format!("token {text:?} must be printable ASCII"))
+        })?;
+        Ok(Self(Arc::new(Mutex::new(Some(header).filter(|header| !header.is_empty())))))
+    }
+
+    /// Returns the value for a `Recall-Token` header. It is empty for a new session.
+    pub fn export(&self) -> String {
+        as_text(self.0.lock().as_ref()).to_owned()
+    }
+
+    pub(crate) fn to_header(&self) -> Option<HeaderValue> {
+        self.0.lock().clone()
+    }
+
+    /// Replaces the tokens in `sent` by `received`, which includes them, and keeps all others.
+    pub(crate) fn merge_response(&self, sent: Option<&HeaderValue>, received: &str) {
+        let sent = as_text(sent);
+        if sent == received {
+            return;
+        }
+        let mut current = self.0.lock();
+        let merged = match as_text(current.as_ref()) {
+            unchanged if unchanged == sent => parse_header(received),
+            changed => parse_header(&merge_tokens(changed, sent, received)),
+        };
+        if merged.is_some() {
+            *current = merged;
+        }
+    }
+}
+
+/// Leaves out tokens that others include, so that the list does not grow with the concurrency.
+fn merge_tokens(current: &str, sent: &str, received: &str) -> String {
+    let is_replaced = |text: &str| text == received || sent.split(',').any(|other| other == text);
+    let texts = current.split(',').filter(|text| !is_replaced(text)).chain([received]);
+    let mut tokens: Vec<_> = texts.map(|text| (text, Token::decode_unverified(text))).collect();
+    tokens.sort_by_key(|(_, token)| token.as_ref().map(|token| token.timestamp));
+
+    let mut union = Token::default();
+    let mut kept_texts = Vec::new();
+    for (text, token) in tokens.into_iter().rev() {
+        match token {
+            Some(token) if !kept_texts.is_empty() && union.includes_token(&token) => continue,
+            Some(token) => union.merge_token(&token),
+            // The format of a newer server.
+            None => {}
+        }
+        kept_texts.push(text);
+    }
+    kept_texts.reverse();
+    kept_texts.join(",")
+}
+
+fn parse_header(text: &str) -> Option<HeaderValue> {
+    HeaderValue::from_str(text).ok().filter(|_| text.is_ascii())
+}
+
+fn as_text(header: Option<&HeaderValue>) -> &str {
+    header.map_or("", |header| header.to_str().expect("parse_header accepts only ASCII"))
+}
+
+#[cfg(test)]
+mod tests {
+    use recallstore_model::{Incarnation, Sequence, Timestamp, TokenKey};
+
+    use super::*;
+
+    #[test]
+    fn concurrent_writes_leave_a_complete_token_with_one_part_per_origin() {
+        let key = TokenKey([7; 32]);
+        let mut numbers: Vec<u64> = (1..=1000).collect();
+        fastrand::Rng::with_seed(1).shuffle(&mut numbers);
+        let session = SessionToken::default();
+        let mut expected = Token::default();
+        for number in numbers {
+            let mut token = Token::default();
+            token.timestamp = Timestamp(number);
+            token.record_write(Incarnation(number % 3), Sequence(number));
+            expected.merge_token(&token);
+            session.merge_response(None, &token.encode(&key));
+            assert!(Token::decode(&session.export(), &key).unwrap().includes_token(&expected));
+            assert!(session.export().split(',').count() <= 3);
+        }
+    }
+}

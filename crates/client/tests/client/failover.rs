@@ -1,0 +1,115 @@
+use std::time::Duration;
+
+use recallstore_client::{Client, ClientOptions, Error, ErrorCode, Failure};
+
+use crate::mock::*;
+
+#[tokio::test]
+async fn refused_write_fails_over_and_only_writes_avoid_the_replica() {
+    let ([mut first, mut second], session) = start_replicas(build_untimed_options());
+    let write = spawn_write(&session);
+    first.receive_request().await.send_error(ErrorCode::NoPeer);
+    let retry = second.receive_request().await;
+    assert_eq!(retry.get_header("recall-after"), None);
+    retry.send_success("a");
+    assert_eq!(write.await.unwrap().unwrap(), "a");
+
+    let _requests = (spawn_write(&session), spawn_search(&session));
+    let (search, write) = (first.receive_request().await, second.receive_request().await);
+    assert_eq!([search.head.method, write.head.method], ["POST", "DELETE"]);
+}
+
+#[tokio::test]
+async fn retry_of_a_lost_write_has_the_same_key_and_a_later_window() {
+    let ([mut first, mut second], session) = start_replicas(build_untimed_options());
+    let write = spawn_write(&session);
+    let lost = first.receive_request().await;
+    let key = lost.get_header("idempotency-key").unwrap();
+    let not_after = lost.get_timestamp("recall-not-after").unwrap();
+    assert!((SERVER_TIME..2 * SERVER_TIME).contains(&not_after));
+    drop(lost);
+
+    let retry = second.receive_request().await;
+    assert_eq!(retry.get_header("idempotency-key").unwrap(), key);
+    assert_eq!(retry.get_timestamp("recall-after"), Some(not_after));
+    retry.send_success("a");
+    write.await.unwrap().unwrap();
+
+    let _next_write = spawn_write(&session);
+    assert_ne!(second.receive_request().await.get_header("idempotency-key").unwrap(), key);
+}
+
+#[tokio::test]
+async fn write_is_refused_only_if_every_attempt_was_refused() {
+    type Answer = fn(MockRequest);
+    let cases: [(Answer, bool); 4] = [
+        (|request| request.send_error(ErrorCode::Overloaded), true),
+        (|request| request.send_error(ErrorCode::ReplicationTimeout), false),
+        (|request| request.send_response(502, "from a proxy".into()), false),
+        (drop, false),
+    ];
+    for (answer_first, is_refused) in cases {
+        for last_code in [ErrorCode::NoPeer, ErrorCode::PreconditionFailed] {
+            let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+            let ([mut first, mut second], session) = start_replicas(options);
+            let write = spawn_write(&session);
+            answer_first(first.receive_request().await);
+            second.receive_request().await.send_error(last_code);
+            match write.await.unwrap() {
+                Err(Error::Refused(_)) if is_refused => {}
+                Err(Error::Unknown(_)) if !is_refused => {}
+                result => panic!("{result:?}, but is_refused is {is_refused}"),
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn invalid_request_is_not_retried() {
+    let ([mut first, second], session) = start_replicas(build_untimed_options());
+    let write = spawn_write(&session);
+    first.receive_request().await.send_error(ErrorCode::InvalidRequest);
+    assert_eq!(write.await.unwrap().unwrap_err().refusal_code(), Some(ErrorCode::InvalidRequest));
+    assert_eq!(second.count_requests(), 0);
+}
+
+#[tokio::test]
+async fn only_replica_is_retried_until_it_answers() {
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let search = spawn_search(&session);
+    replica.receive_request().await.send_error(ErrorCode::CatchingUp);
+    replica.receive_request().await.send_error(ErrorCode::BehindToken);
+    replica.receive_request().await.send_success("a");
+    search.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn expired_window_is_doubled_on_the_same_replica() {
+    let ([mut first, _second], session) = start_replicas(build_untimed_options());
+    let _write = spawn_write(&session);
+    first.receive_request().await.send_error(ErrorCode::NotAfterExceeded);
+    let not_after = first.receive_request().await.get_timestamp("recall-not-after");
+    assert!(not_after >= Some(SERVER_TIME + 500_000_000));
+}
+
+#[tokio::test]
+async fn refused_connection_does_not_put_a_write_in_doubt() {
+    let (mut replica, (_socket, closed_url)) = (MockReplica::start(None), reserve_port());
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let client = Client::new([&replica.url, &closed_url], "key", options.clone()).unwrap();
+    let write = spawn_write(&client.create_session());
+    replica.receive_request().await.send_error(ErrorCode::NoPeer);
+    assert_eq!(write.await.unwrap().unwrap_err().refusal_code(), Some(ErrorCode::NoPeer));
+
+    let session = Client::new([&closed_url], "key", options).unwrap().create_session();
+    let result = spawn_write(&session).await.unwrap();
+    assert!(matches!(result, Err(Error::Unavailable(Failure::Connect { .. }))), "{result:?}");
+}
+
+#[tokio::test]
+async fn unanswered_read_ends_at_the_timeout() {
+    let options = ClientOptions { timeout: Duration::from_millis(50), ..build_untimed_options() };
+    let ([_replica], session) = start_replicas(options);
+    let result = spawn_search(&session).await.unwrap();
+    assert!(matches!(result, Err(Error::Unavailable(Failure::Timeout(_)))), "{result:?}");
+}

@@ -1,0 +1,64 @@
+use std::time::Duration;
+
+use recallstore_client::{ClientOptions, Error, ErrorCode};
+
+use crate::mock::*;
+
+fn build_hedging_options() -> ClientOptions {
+    ClientOptions { hedge_delay: Duration::from_millis(200), ..build_untimed_options() }
+}
+
+#[tokio::test]
+async fn unanswered_request_is_hedged_and_the_replica_is_avoided() {
+    for spawn_request in [spawn_search, spawn_write] {
+        let ([mut paused, mut second], session) = start_replicas(build_hedging_options());
+        let request = spawn_request(&session);
+        let _unanswered = paused.receive_request().await;
+        second.receive_request().await.send_success("hedge");
+        assert_eq!(request.await.unwrap().unwrap(), "hedge");
+
+        let _request = spawn_request(&session);
+        assert_eq!(second.receive_request().await.get_header("recall-after"), None);
+    }
+}
+
+#[tokio::test]
+async fn receipt_is_not_final_while_a_hedge_is_in_doubt() {
+    let ([mut first, mut paused], session) = start_replicas(build_hedging_options());
+    let write = spawn_write(&session);
+    let (original, hedge) = (first.receive_request().await, paused.receive_request().await);
+    original.send_success("superseded");
+
+    let third = first.receive_request().await;
+    assert_eq!(third.get_timestamp("recall-after"), hedge.get_timestamp("recall-not-after"));
+    assert_eq!(third.get_timestamp("recall-replay-after"), hedge.get_timestamp("recall-after"));
+    third.send_success("final");
+    assert_eq!(write.await.unwrap().unwrap(), "final");
+}
+
+#[tokio::test]
+async fn receipt_is_final_once_the_hedge_is_refused() {
+    for code in [ErrorCode::CatchingUp, ErrorCode::PreconditionFailed] {
+        let options = ClientOptions { max_round_count: 1, ..build_hedging_options() };
+        let ([mut first, mut second], session) = start_replicas(options);
+        let write = spawn_write(&session);
+        let original = first.receive_request().await;
+        second.receive_request().await.send_error(code);
+        original.send_success("original");
+        // If the receipt overtakes the refusal, the client sends a third attempt.
+        tokio::spawn(async move { first.receive_request().await.send_error(code) });
+        assert_eq!(write.await.unwrap().unwrap(), "original");
+    }
+}
+
+#[tokio::test]
+async fn budget_limits_hedges_when_every_replica_is_slow() {
+    let timeout = Duration::from_secs(1);
+    let options = ClientOptions { hedge_burst_count: 3, timeout, ..build_hedging_options() };
+    let (replicas, session) = start_replicas::<3>(options);
+    let searches: Vec<_> = (0..19).map(|_| spawn_search(&session)).collect();
+    for search in searches {
+        assert!(matches!(search.await.unwrap(), Err(Error::Unavailable(_))));
+    }
+    assert!(replicas.iter().map(MockReplica::count_requests).sum::<usize>() <= 19 + 3);
+}

@@ -1,0 +1,166 @@
+//! An HTTP server that hands each request to the test.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::Response;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper_util::rt::TokioIo;
+use recallstore_client::api::{ErrorDetail, SearchRequest};
+use recallstore_client::{Client, ClientOptions, Error, ErrorCode, Session, WriteOptions};
+use recallstore_model::StoreError;
+use serde_json::{Value, json};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
+
+/// Far from the wall clock, so that bounds derived from the wall clock would be noticed.
+pub const SERVER_TIME: u64 = 1_000_000_000_000_000;
+/// Longer than any test runs.
+pub const LONG_DURATION: Duration = Duration::from_secs(600);
+
+pub struct MockRequest {
+    pub head: http::request::Parts,
+    responder: oneshot::Sender<Response<Full<Bytes>>>,
+}
+
+/// Dropping a request closes its connection without an answer.
+impl MockRequest {
+    pub fn get_header(&self, name: &str) -> Option<String> {
+        self.head.headers.get(name).map(|value| value.to_str().unwrap().to_owned())
+    }
+
+    pub fn get_timestamp(&self, name: &str) -> Option<u64> {
+        self.get_header(name).map(|value| value.parse().unwrap())
+    }
+
+    pub fn send_response(self, status: u16, body: Value) {
+        let response = Response::builder().status(status).header("recall-time", SERVER_TIME);
+        let _ = self.responder.send(response.body(body.to_string().into()).unwrap());
+    }
+
+    /// Sends a body that is valid both as a receipt and as a search response.
+    pub fn send_success(self, token: &str) {
+        let body = json!({
+            "token": token, "origin": "r1-1.1", "sequence": 1,
+            "results": [], "skipped_count": 0, "replica": "r1-1", "watermark": {},
+        });
+        self.send_response(200, body);
+    }
+
+    pub fn send_error(self, code: ErrorCode) {
+        let error = ErrorDetail::from(StoreError::new(code, "scripted"));
+        self.send_response(code.to_http_status(), json!({ "error": error }));
+    }
+}
+
+pub struct MockReplica {
+    pub url: String,
+    pub connection_count: Arc<AtomicUsize>,
+    requests: mpsc::UnboundedReceiver<MockRequest>,
+}
+
+impl MockReplica {
+    pub fn start(tls: Option<TlsAcceptor>) -> Self {
+        let (socket, url) = reserve_port();
+        let url = if tls.is_some() { url.replace("http", "https") } else { url };
+        let (sender, requests) = mpsc::unbounded_channel();
+        let connection_count = Arc::new(AtomicUsize::new(0));
+        let listener = socket.listen(128).unwrap();
+        tokio::spawn(accept_connections(listener, tls, sender, connection_count.clone()));
+        Self { url, connection_count, requests }
+    }
+
+    pub async fn receive_request(&mut self) -> MockRequest {
+        let request = tokio::time::timeout(Duration::from_secs(60), self.requests.recv()).await;
+        request.expect("no request arrived").unwrap()
+    }
+
+    /// Counts the requests that arrived and that the test has not received.
+    pub fn count_requests(&self) -> usize {
+        self.requests.len()
+    }
+}
+
+/// Returns a socket that refuses connections until it listens, and its URL.
+pub fn reserve_port() -> (TcpSocket, String) {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    (socket, url)
+}
+
+async fn accept_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    requests: mpsc::UnboundedSender<MockRequest>,
+    connection_count: Arc<AtomicUsize>,
+) {
+    while let Ok((stream, _)) = listener.accept().await {
+        connection_count.fetch_add(1, Ordering::Relaxed);
+        if let Some(acceptor) = &tls {
+            let Ok(stream) = acceptor.accept(stream).await else { continue };
+            tokio::spawn(serve_connection(stream, requests.clone()));
+        } else {
+            tokio::spawn(serve_connection(stream, requests.clone()));
+        }
+    }
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    requests: mpsc::UnboundedSender<MockRequest>,
+) {
+    let service = hyper::service::service_fn(|request: http::Request<Incoming>| async {
+        let (head, body) = request.into_parts();
+        let _ = body.collect().await;
+        let (responder, response) = oneshot::channel();
+        let request = MockRequest { head, responder };
+        if request.head.uri == "/v1/status" {
+            request.send_response(200, json!({}));
+        } else {
+            let _ = requests.send(request);
+        }
+        response.await
+    });
+    let server = hyper::server::conn::http1::Builder::new();
+    let _ = server.serve_connection(TokioIo::new(stream), service).await;
+}
+
+/// Options with which no timer of the client fires, apart from backoff.
+pub fn build_untimed_options() -> ClientOptions {
+    ClientOptions {
+        timeout: LONG_DURATION,
+        hedge_delay: LONG_DURATION,
+        avoidance_period: LONG_DURATION,
+        ..ClientOptions::default()
+    }
+}
+
+pub fn start_replicas<const N: usize>(options: ClientOptions) -> ([MockReplica; N], Session) {
+    let replicas = std::array::from_fn(|_| MockReplica::start(None));
+    let client = Client::new(replicas.iter().map(|replica| &replica.url), "key", options).unwrap();
+    (replicas, client.create_session())
+}
+
+/// Starts a write. The task returns the token of its receipt.
+pub fn spawn_write(session: &Session) -> JoinHandle<Result<String, Error>> {
+    let session = session.clone();
+    tokio::spawn(async move {
+        let receipt = session.delete_memory("assistant", "id", WriteOptions::default()).await?;
+        Ok(receipt.token.into_owned())
+    })
+}
+
+/// Starts a search. The task returns the token of its response.
+pub fn spawn_search(session: &Session) -> JoinHandle<Result<String, Error>> {
+    let session = session.clone();
+    tokio::spawn(async move {
+        Ok(session.search_memories("assistant", &SearchRequest::default()).await?.read.token)
+    })
+}

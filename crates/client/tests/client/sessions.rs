@@ -1,0 +1,57 @@
+use std::collections::BTreeSet;
+
+use recallstore_client::{Client, Error, ErrorCode, SessionToken, WriteOptions};
+
+use crate::mock::*;
+
+#[tokio::test]
+async fn concurrent_requests_lose_no_token() {
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let writes = [spawn_write(&session), spawn_write(&session)];
+    let requests = [replica.receive_request().await, replica.receive_request().await];
+    let late_write = spawn_write(&session);
+    let late_request = replica.receive_request().await;
+    for (request, token) in requests.into_iter().zip(["a", "b"]) {
+        request.send_success(token);
+    }
+    for write in writes {
+        write.await.unwrap().unwrap();
+    }
+
+    let split_tokens = |text: &str| text.split(',').map(str::to_owned).collect::<BTreeSet<_>>();
+    let search = spawn_search(&session);
+    let request = replica.receive_request().await;
+    assert_eq!(split_tokens(&request.get_header("recall-token").unwrap()), split_tokens("a,b"));
+    late_request.send_success("c");
+    late_write.await.unwrap().unwrap();
+    request.send_success("ab");
+    search.await.unwrap().unwrap();
+    assert_eq!(split_tokens(&session.token().export()), split_tokens("ab,c"));
+}
+
+#[tokio::test]
+async fn imported_token_is_sent_to_the_preferred_replica() {
+    let (first, mut second) = (MockReplica::start(None), MockReplica::start(None));
+    let client = Client::new([&first.url, &second.url], "key", build_untimed_options()).unwrap();
+    let token = SessionToken::import("exported").unwrap();
+    let _search = spawn_search(&client.with_preferred_replica(1).resume_session(token));
+    assert_eq!(second.receive_request().await.get_header("recall-token").unwrap(), "exported");
+    assert!(SessionToken::import("line\nbreak").is_err());
+}
+
+#[tokio::test]
+async fn names_are_percent_encoded_and_an_absent_memory_is_none() {
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let get = tokio::spawn(async move { session.get_memory("a/b é", "../?").await });
+    let request = replica.receive_request().await;
+    assert_eq!(request.head.uri, "/v1/assistants/a%2Fb%20%C3%A9/memories/%2E%2E%2F%3F");
+    request.send_error(ErrorCode::NotFound);
+    assert!(get.await.unwrap().unwrap().is_none());
+}
+
+#[tokio::test]
+async fn delete_with_an_empty_id_is_not_sent() {
+    let ([_replica], session) = start_replicas(build_untimed_options());
+    let result = session.delete_memory("assistant", "", WriteOptions::default()).await;
+    assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
+}

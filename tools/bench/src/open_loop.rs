@@ -1,0 +1,97 @@
+//! Starts operations at their scheduled times, whether or not earlier ones have finished.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::driver::{Driver, OperationError};
+use crate::recorder::Recorder;
+use crate::statistics::{FAILURE_LATENCY, Series};
+use crate::timer::PreciseTimer;
+use crate::workload::{Operation, OperationKind, Popularity, Traffic};
+
+/// The latency limit of a search depends on the assistant's size. These sizes end the classes.
+pub const SIZE_CLASS_LIMITS: [u32; 2] = [10_000, 100_000];
+
+/// What each thread sends at one rate.
+#[derive(Clone, Copy)]
+pub struct Schedule {
+    pub start: Instant,
+    /// The workload's time at `start`, so that each rate has other hot assistants.
+    pub workload_time: Duration,
+    pub warmup: Duration,
+    pub duration: Duration,
+    pub operations_per_second: f64,
+    pub max_in_flight: u32,
+    pub popularity: Popularity,
+}
+
+/// One thread's measurements after the warm-up.
+#[derive(Default)]
+pub struct Measurements {
+    /// By the size class of the assistant as loaded.
+    pub searches: [Series; SIZE_CLASS_LIMITS.len() + 1],
+    pub writes: Series,
+    /// From the scheduled arrival to the actual start. It is a part of each latency.
+    pub start_delays: Series,
+}
+
+impl Measurements {
+    fn select_series(&mut self, operation: &Operation, assistant_sizes: &[u32]) -> &mut Series {
+        if !matches!(operation.kind, OperationKind::Search { .. }) {
+            return &mut self.writes;
+        }
+        let size = assistant_sizes[operation.assistant_index];
+        &mut self.searches[SIZE_CLASS_LIMITS.partition_point(|limit| *limit < size)]
+    }
+}
+
+pub async fn run_schedule<D: Driver>(
+    recorder: Arc<Recorder<D>>,
+    driver: Arc<D>,
+    thread_index: usize,
+    schedule: Schedule,
+) -> Result<Measurements> {
+    let Schedule { start, workload_time, warmup, duration, popularity, .. } = schedule;
+    let rate = schedule.operations_per_second;
+    let mut traffic = Traffic::new(&recorder.workload, popularity, thread_index, rate, workload_time);
+    let timer = PreciseTimer::new()?;
+    let permits = Arc::new(Semaphore::new(schedule.max_in_flight as usize));
+    // Tasks clone this and not `recorder`, whose reference count all threads would contend for.
+    let shared = Arc::new((Arc::clone(&recorder), driver, Mutex::new(Measurements::default())));
+    loop {
+        let (arrival_time, operation) = traffic.generate_arrival();
+        let offset = arrival_time - workload_time;
+        if offset >= warmup + duration {
+            break;
+        }
+        let arrival = start + offset;
+        timer.sleep_until(arrival).await?;
+        // Waiting here bounds the number of sockets. Latency still counts from `arrival`.
+        let permit = Arc::clone(&permits).acquire_owned().await?;
+        let shared = Arc::clone(&shared);
+        tokio::spawn(async move {
+            let (recorder, driver, measurements) = &*shared;
+            let start_delay = arrival.elapsed();
+            let result = if start_delay < FAILURE_LATENCY {
+                recorder.run_operation(driver, operation).await.map(|()| arrival.elapsed())
+            } else {
+                Err(OperationError::Refused("NotSent".to_owned()))
+            };
+            if let Some(second) = offset.checked_sub(warmup).map(|time| time.as_secs()) {
+                let mut measurements = measurements.lock();
+                measurements.start_delays.record_result(second, Ok(start_delay));
+                let sizes = &recorder.workload.assistant_sizes;
+                measurements.select_series(&operation, sizes).record_result(second, result);
+            }
+            drop(permit);
+        });
+    }
+    timer.sleep_until(start + warmup + duration).await?;
+    let _all_permits = permits.acquire_many(schedule.max_in_flight).await?;
+    let (.., measurements) = &*shared;
+    Ok(std::mem::take(&mut measurements.lock()))
+}

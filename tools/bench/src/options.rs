@@ -1,0 +1,71 @@
+//! The options that all benchmarks share.
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+
+use crate::driver::Target;
+use crate::loader::load_memories;
+use crate::recorder::Recorder;
+use crate::workload::{Vectors, Workload};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Data and verification")]
+pub struct CommonOptions {
+    /// Seed of the data and the traffic [default: random]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Number of values in an embedding
+    #[arg(long, default_value_t = 384)]
+    pub dimension: usize,
+    /// Real embeddings in the fvecs format, instead of synthetic ones
+    #[arg(long = "vectors", value_name = "FILE")]
+    vectors_file: Option<PathBuf>,
+    /// Cosine of unrelated synthetic vectors; 0.8 resembles a model with a narrow distribution
+    #[arg(long, default_value_t = 0.2, value_parser = parse_fraction)]
+    #[arg(conflicts_with = "vectors_file")]
+    mean_cosine: f64,
+    /// Verify only one in this many answers
+    #[arg(long = "verify-one-in", value_name = "COUNT", default_value = "1")]
+    sampling_interval: NonZero<u64>,
+    /// Threads that send requests [default: a quarter of the cores]
+    #[arg(long = "threads", value_name = "COUNT")]
+    thread_count: Option<NonZero<usize>>,
+    /// Print each result as one line of JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl CommonOptions {
+    pub fn thread_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        self.thread_count.map_or(core_count.div_ceil(4), NonZero::get)
+    }
+
+    /// Generates assistants of `assistant_sizes` and loads them into `target`.
+    pub fn load_workload<T: Target>(
+        &self,
+        target: &T,
+        assistant_sizes: Vec<u32>,
+    ) -> Result<Arc<Recorder<T::Driver>>> {
+        // 32 bits survive tools that read JSON numbers as f64.
+        let seed = self.seed.unwrap_or_else(|| fastrand::u32(..).into());
+        eprintln!("seed {seed}");
+        let vectors = match &self.vectors_file {
+            Some(path) => Vectors::read_file(path, self.dimension)
+                .with_context(|| format!("cannot read --vectors {}", path.display()))?,
+            None => Vectors::generate_synthetic(seed, self.dimension, self.mean_cosine as f32),
+        };
+        let workload = Workload::new(seed, assistant_sizes, vectors);
+        let recorder = Arc::new(Recorder::new(workload, self.sampling_interval.get()));
+        load_memories(target, &recorder, self.thread_count())?;
+        Ok(recorder)
+    }
+}
+
+pub fn parse_fraction(text: &str) -> Result<f64, &'static str> {
+    let value = text.parse().ok().filter(|value| (0.0..1.0).contains(value));
+    value.ok_or("expected a number that is at least 0 and less than 1")
+}

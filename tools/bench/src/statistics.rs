@@ -1,0 +1,114 @@
+//! Latency distributions and failure counts.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use crate::driver::OperationError;
+
+/// The latency recorded for a failed operation, so that failing fast cannot improve a percentile.
+pub const FAILURE_LATENCY: Duration = Duration::from_secs(10);
+
+/// The operations of one kind.
+#[derive(Default)]
+pub struct Series {
+    /// Microseconds, by the second of the scheduled arrival.
+    latencies: BTreeMap<u64, Histogram<u32>>,
+    success_count: u64,
+    unknown_count: u64,
+    refusal_counts: BTreeMap<String, u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Summary {
+    pub success_count: u64,
+    pub refused_count: u64,
+    pub unknown_count: u64,
+    pub refusals_by_cause: BTreeMap<String, u64>,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+    pub worst_second_p99_ms: f64,
+    /// Operations that failed or took more than a second.
+    pub over_one_second_count: u64,
+}
+
+fn create_histogram() -> Histogram<u32> {
+    // Two significant digits round a latency up by less than 1%.
+    Histogram::new(2).expect("the precision is valid")
+}
+
+impl Series {
+    pub fn record_result(
+        &mut self,
+        arrival_second: u64,
+        result: Result<Duration, OperationError>,
+    ) {
+        let latency = *result.as_ref().unwrap_or(&FAILURE_LATENCY);
+        *self.latencies.entry(arrival_second).or_insert_with(create_histogram) +=
+            latency.as_micros() as u64;
+        match result {
+            Ok(_) => self.success_count += 1,
+            Err(OperationError::Refused(cause)) => {
+                *self.refusal_counts.entry(cause).or_default() += 1;
+            }
+            Err(OperationError::Unknown) => self.unknown_count += 1,
+            // The recorder counts it as a wrong answer.
+            Err(OperationError::Unexpected(_)) => {}
+        }
+    }
+}
+
+pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summary {
+    let (mut merged, mut total) = (Series::default(), create_histogram());
+    for part in parts {
+        for (second, histogram) in &part.latencies {
+            *merged.latencies.entry(*second).or_insert_with(create_histogram) += histogram;
+            total += histogram;
+        }
+        for (cause, count) in &part.refusal_counts {
+            *merged.refusal_counts.entry(cause.clone()).or_default() += count;
+        }
+        merged.success_count += part.success_count;
+        merged.unknown_count += part.unknown_count;
+    }
+    let get_quantile_ms =
+        |histogram: &Histogram<u32>, quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
+    let p99_by_second = merged.latencies.values().map(|second| get_quantile_ms(second, 0.99));
+    let slow_buckets = total.iter_recorded().filter(|bucket| bucket.value_iterated_to() > 1_000_000);
+    Summary {
+        success_count: merged.success_count,
+        refused_count: merged.refusal_counts.values().sum(),
+        unknown_count: merged.unknown_count,
+        p50_ms: get_quantile_ms(&total, 0.5),
+        p99_ms: get_quantile_ms(&total, 0.99),
+        p999_ms: get_quantile_ms(&total, 0.999),
+        max_ms: get_quantile_ms(&total, 1.0),
+        worst_second_p99_ms: p99_by_second.fold(0.0, f64::max),
+        over_one_second_count: slow_buckets.map(|bucket| u64::from(bucket.count_at_value())).sum(),
+        refusals_by_cause: merged.refusal_counts,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_outage_shows_in_the_worst_second_but_not_in_the_overall_p99() {
+        let (mut healthy, mut failing) = (Series::default(), Series::default());
+        for index in 0..1000 {
+            healthy.record_result(index / 100, Ok(Duration::from_micros(200)));
+        }
+        failing.record_result(3, Err(OperationError::Unknown));
+        failing.record_result(3, Err(OperationError::Refused("NoPeer".to_owned())));
+        let summary = summarize_series([&healthy, &failing]);
+        assert_eq!(summary.p99_ms, 0.2);
+        assert!(summary.worst_second_p99_ms >= 10_000.0);
+        assert_eq!((summary.refused_count, summary.unknown_count), (1, 1));
+        assert_eq!((summary.success_count, summary.over_one_second_count), (1000, 2));
+    }
+}
