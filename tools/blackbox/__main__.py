@@ -40,7 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--sessions", type=int, default=48, help="concurrent sessions per client process")
     add("--tenants", type=int, default=8, help="number of groups of three assistants")
     add("--disk-gib", type=int, default=1, help="size of each loop disk; 0 uses plain directories")
-    add("--tail-kib", type=int, default=512, help="tail_bytes; segment_bytes is four times this")
+    add("--tail-kib", type=int, default=512, help="tail size; also scales segments and the scrub")
     add("--timeout", type=float, default=120, help="seconds allowed for recovery from a fault")
     return parser.parse_args()
 
@@ -62,6 +62,7 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
             tuning={
                 "tail_bytes": arguments.tail_kib << 10,
                 "segment_bytes": arguments.tail_kib << 12,
+                "scrub_bytes_per_second": arguments.tail_kib << 14,
                 "reserved_disk_bytes": 16 << 20,
             },
         ),

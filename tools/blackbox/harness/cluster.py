@@ -94,6 +94,21 @@ class Cluster:
             )
         self.recorder.record_control("replicated", watermark=target)
 
+    async def wait_for_scrub(self, replica: Replica) -> int:
+        """Waits for a whole scrub pass and its repairs, and returns `damage_found_count`."""
+        # The pass that is in progress may have started before the call.
+        pass_count = (await self.wait_until_ready(replica))["counters"]["scrub_pass_count"] + 2
+        status = await self.wait_for_status(
+            replica,
+            "scrub pass and repair",
+            lambda status: (
+                status["counters"]["scrub_pass_count"] >= pass_count
+                and not status["counters"]["damage_pending_count"]
+                and not status["rebuild"]
+            ),
+        )
+        return int(status["counters"]["damage_found_count"])
+
     async def activate_replica(self, replica: Replica, activate: Callable[[], None]) -> None:
         """Records what all peers hold. Whichever one `replica` contacts, it must fetch that."""
         statuses = await self.fetch_statuses(peer for peer in self.replicas if peer is not replica)

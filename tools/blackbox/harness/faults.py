@@ -95,7 +95,9 @@ class FaultInjector:
                 print(f"{time.monotonic() - start_time:7.1f} s  {name}", flush=True)
                 await self._run_fault(name)
             if time.monotonic() - start_time >= duration_s:
-                return
+                break
+        # The final audit reports a flipped bit that the scrub has not repaired.
+        await asyncio.gather(*map(self._cluster.wait_for_scrub, self._cluster.replicas))
 
     async def _run_fault(self, name: str) -> None:
         # Reseeding keeps later faults independent of how many draws this one makes.

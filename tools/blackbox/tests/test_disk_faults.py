@@ -143,29 +143,15 @@ async def test_scrub_repairs_a_flipped_bit(tmp_path, subdirectory):
     async with run_scenario(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
         replica, peer = cluster.replicas
 
-        async def wait_for_counters(description, predicate):
-            status = await cluster.wait_for_status(
-                replica, description, lambda status: predicate(status["counters"])
-            )
-            return status["counters"]
-
         # Less than two tails give one run, which no merge can replace before the scrub reads it.
         await add_memories(cluster, replica, 200)
         await cluster.wait_until_replicated()
         await cluster.wait_for_status(replica, "flush", lambda status: status["index"]["run_count"])
         assert replica.flip_bit(replica.get_file_sizes(subdirectory), random.Random(0))
 
-        repaired = await wait_for_counters(
-            "repair",
-            lambda counters: (
-                counters["damage_found_count"] and not counters["damage_pending_count"]
-            ),
-        )
-        rescrubbed = await wait_for_counters(
-            "complete scrub pass",
-            lambda counters: counters["scrub_pass_count"] >= repaired["scrub_pass_count"] + 2,
-        )
-        assert rescrubbed["damage_found_count"] == repaired["damage_found_count"]
+        damage_count = await cluster.wait_for_scrub(replica)
+        assert damage_count > 0
+        assert await cluster.wait_for_scrub(replica) == damage_count
 
         # The repaired copy becomes the only one, so the final check depends on it.
         await peer.kill()
