@@ -51,18 +51,29 @@ impl Settings {
         };
         Self {
             protocol: ProtocolSettings {
-                stream_window_bytes: get_share(128, 1 << 20, 32 << 20),
                 recent_frame_bytes: get_share(64, 1 << 20, 64 << 20),
                 ..ProtocolSettings::default()
             },
             acknowledgement_timeout: Duration::from_secs(2),
             segment_bytes: get_share(8, 8 << 20, 128 << 20),
-            tail_bytes: get_share(16, 1 << 20, 256 << 20),
+            tail_bytes: 0,
             cache_bytes: budget_bytes / 2,
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
-            backlog_commit_bytes: get_share(64, 256 << 10, 8 << 20) as usize,
+            backlog_commit_bytes: 0,
             reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
             scrub_bytes_per_second: 4 << 20,
+        }
+        .with_tail_bytes(get_share(16, 1 << 20, 256 << 20))
+    }
+
+    /// Also scales the steps of a replay, so that it cannot overshoot into the part of the index
+    /// backlog that is reserved for local writes.
+    pub fn with_tail_bytes(mut self, tail_bytes: u64) -> Self {
+        self.protocol.stream_window_bytes = tail_bytes.div_ceil(4).min(32 << 20);
+        Self {
+            tail_bytes,
+            backlog_commit_bytes: tail_bytes.div_ceil(4).min(8 << 20) as usize,
+            ..self
         }
     }
 }

@@ -86,8 +86,9 @@ impl Replica {
         let result = match job {
             ShipJob::Stream(read) => {
                 let origin = read.stream.origin.incarnation;
-                let window_bytes = self.config.settings.protocol.stream_window_bytes as usize;
-                let result = self.snapshot.load_full().read_span(origin, read.after, window_bytes);
+
+                let result =
+                    self.snapshot.load_full().read_span(origin, read.after, read.max_bytes);
                 let span = result.as_ref().ok().and_then(Option::as_ref);
                 self.update_core(|core, now| core.replicator.handle_log_read(read, span, now));
                 result.map(drop)

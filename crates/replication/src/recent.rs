@@ -26,6 +26,14 @@ impl FrameSpan {
         Some(Self { origin, first, last, frames })
     }
 
+    /// Keeps the frames that start within the first `max_bytes` bytes.
+    pub fn truncate_frames(self, max_bytes: usize) -> Option<Self> {
+        if self.frames.byte_count() <= max_bytes {
+            return Some(self);
+        }
+        Self::new(self.frames.truncate_frames(max_bytes))
+    }
+
     pub fn origin(&self) -> Origin {
         self.origin
     }

@@ -20,6 +20,8 @@ pub struct LogRead {
     pub link: Link,
     pub stream: Stream,
     pub after: Sequence,
+    /// The receiver's remaining credit. No frame may start after this many bytes.
+    pub max_bytes: usize,
 }
 
 pub(crate) struct Outbound {
@@ -128,21 +130,28 @@ impl Replicator {
         let interval = self.settings.batch_interval.as_nanos() as u64;
         let next_batch_at =
             Duration::from_nanos((now.as_nanos() as u64 + 1).next_multiple_of(interval));
-        let max_joined_bytes = MAX_JOINED_BYTES.min(self.settings.stream_window_bytes);
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let link = connection.link;
             for outbound in connection.outbound.values_mut() {
                 let stream = outbound.stream;
                 let durable = self.durable.get(stream.origin.incarnation);
                 while outbound.is_due(durable, now) {
-                    let after = outbound.sent;
-                    if let Some(span) =
-                        self.recent.find_span(stream.origin, after, max_joined_bytes)
+                    let (after, max_bytes) =
+                        (outbound.sent, (outbound.credit - outbound.sent_bytes) as usize);
+                    if let Some(span) = self
+                        .recent
+                        .find_span(stream.origin, after, MAX_JOINED_BYTES)
+                        .and_then(|span| span.truncate_frames(max_bytes))
                     {
                         self.actions.push_back(outbound.send_span(link, &span));
                     } else if now >= outbound.retry_read_at {
                         outbound.is_reading = true;
-                        self.actions.push_back(Action::ReadLog(LogRead { link, stream, after }));
+                        self.actions.push_back(Action::ReadLog(LogRead {
+                            link,
+                            stream,
+                            after,
+                            max_bytes,
+                        }));
                     } else {
                         break;
                     }

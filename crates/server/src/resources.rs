@@ -40,14 +40,15 @@ impl Resources {
     pub fn build_settings(&self, config: &ServerConfig) -> Settings {
         let (tuning, base) =
             (&config.tuning, Settings::for_memory_budget(self.memory_budget_bytes));
+        let tail_bytes = tuning.tail_bytes.map_or(base.tail_bytes, NonZero::get);
         Settings {
             segment_bytes: tuning.segment_bytes.map_or(base.segment_bytes, NonZero::get),
-            tail_bytes: tuning.tail_bytes.map_or(base.tail_bytes, NonZero::get),
+
             reserved_disk_bytes: tuning.reserved_disk_bytes.unwrap_or(base.reserved_disk_bytes),
             scrub_bytes_per_second: tuning
                 .scrub_bytes_per_second
                 .unwrap_or(base.scrub_bytes_per_second),
-            ..base
+            ..base.with_tail_bytes(tail_bytes)
         }
     }
 }
