@@ -31,3 +31,10 @@ acknowledgement timeout, was the first idea; it would let an erase hide other re
 
 The outlier threshold (100 ms) must be below the window. Otherwise one clock that is fast but tolerated would push every
 replica's logical clock past clients' bounds.
+
+## The clock ran away anyway
+
+The first 12-replica run at 40,000 operations a second ended with four writes refused as "more than 10 s ahead". Under overload,
+clients doubled their windows up to 4 s, a hedge then moved the logical clock by that much, which made other clients' bounds expire
+and double too. The argument above had covered only the initial window. A client now delays an attempt until its `Recall-After` is
+within one initial window of the present, so the clock's lead cannot grow.

@@ -27,8 +27,8 @@ const RESPONSIVE_DELAY_FACTOR: u32 = 5;
 const MAX_EXPIRED_WINDOWS: u32 = 4;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Bounds the drift of the client's monotonic clock against the server's time.
-const MAX_TIME_SAMPLE_AGE: Duration = Duration::from_mins(5);
+/// A logical clock that is ahead stands still, so an older sample could give a refused bound.
+const MAX_TIME_SAMPLE_AGE: Duration = Duration::from_secs(5);
 
 type SharedAttempts = Mutex<WriteAttempts<Bytes>>;
 type AttemptResult = Result<Bytes, Failure>;
@@ -74,10 +74,12 @@ async fn run_attempt(
 ) -> AttemptResult {
     // Connecting comes first: it must not put a write in doubt or use up its timestamp window.
     let connection = endpoint.pool.acquire_connection().await?;
-    let attempt = write_attempts.map(|attempts| {
-        let server_time = cluster.estimate_server_time().expect("fetched before the first write");
-        attempts.lock().start_attempt(server_time)
-    });
+    let estimate_time = || cluster.estimate_server_time().expect("fetched before the first write");
+    let delay = write_attempts.map(|attempts| attempts.lock().compute_start_delay(estimate_time()));
+    if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
+        tokio::time::sleep(delay).await;
+    }
+    let attempt = write_attempts.map(|attempts| attempts.lock().start_attempt(estimate_time()));
     let result = cluster.send_attempt(&endpoint.pool, connection, request, attempt).await;
     if let Some((attempts, attempt)) = write_attempts.zip(attempt) {
         let outcome = match &result {
@@ -212,7 +214,8 @@ impl<'a> Dispatch<'a> {
             .find(|index| self.get_endpoint(*index).lock_health(class).try_admit_request(now))
             .unwrap_or(first_candidate);
         let endpoint = self.get_endpoint(endpoint_index);
-        let attempt = run_attempt(&self.client.cluster, endpoint, self.request, self.write_attempts);
+        let attempt =
+            run_attempt(&self.client.cluster, endpoint, self.request, self.write_attempts);
         let future = Box::pin(attempt);
         self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
         self.is_retry_due = false;
@@ -285,9 +288,8 @@ impl<'a> Dispatch<'a> {
             Err(failure) => {
                 retry_delay = self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
                 // A replica's explanation is worth more than another's connection error.
-                let get_rank = |failure: &Failure| {
-                    (!failure.is_retryable(), failure.error_code().is_some())
-                };
+                let get_rank =
+                    |failure: &Failure| (!failure.is_retryable(), failure.error_code().is_some());
                 if self.failure.as_ref().is_none_or(|kept| get_rank(kept) < get_rank(&failure)) {
                     self.failure = Some(failure);
                 }
@@ -310,7 +312,9 @@ impl<'a> Dispatch<'a> {
         let code = failure.error_code();
         match code {
             // The answer corrected the time estimate, so the same replica should now accept.
-            Some(ErrorCode::NotAfterExceeded) if self.expired_window_count < MAX_EXPIRED_WINDOWS => {
+            Some(ErrorCode::NotAfterExceeded)
+                if self.expired_window_count < MAX_EXPIRED_WINDOWS =>
+            {
                 self.expired_window_count += 1;
                 return Duration::ZERO;
             }

@@ -79,6 +79,14 @@ impl<Receipt> Default for WriteAttempts<Receipt> {
 }
 
 impl<Receipt> WriteAttempts<Receipt> {
+    /// How long to wait before the next attempt. Its `Recall-After` moves the replica's clock, and
+    /// a move of more than the initial window would raise other clients' bounds, and so on.
+    pub fn compute_start_delay(&self, server_time: Timestamp) -> Duration {
+        let after = self.in_doubt.last().map_or(0, |(attempt, _)| attempt.not_after.0);
+        let delay = after.saturating_sub(add_duration(server_time, INITIAL_WINDOW).0);
+        Duration::from_nanos(delay).min(MAX_WINDOW)
+    }
+
     /// Registers an attempt. `server_time` comes from [`TimeSample::estimate_server_time`].
     pub fn start_attempt(&mut self, server_time: Timestamp) -> Attempt {
         let previous = self.in_doubt.last().map(|(attempt, _)| *attempt);

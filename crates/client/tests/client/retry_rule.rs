@@ -67,3 +67,14 @@ proptest! {
         }
     }
 }
+
+/// Under overload, hedges after doubled windows once moved a cluster's clock 10 s ahead.
+#[test]
+fn an_attempt_waits_until_its_lower_bound_is_within_the_initial_window() {
+    let mut attempts = WriteAttempts::<()>::default();
+    let expired = attempts.start_attempt(Timestamp(0));
+    assert!(attempts.compute_start_delay(Timestamp(0)).is_zero());
+    attempts.record_outcome(expired.id, AttemptOutcome::Failed(ErrorCode::NotAfterExceeded));
+    attempts.start_attempt(Timestamp(0));
+    assert_eq!(attempts.compute_start_delay(Timestamp(100_000_000)).as_millis(), 150);
+}
