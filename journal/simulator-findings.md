@@ -67,3 +67,4 @@ each other without a pause. A failed kind now waits for the next maintenance int
   ties the update to the new put.
 - The model did not truncate a trace at 1,000 versions.
 - The fault injector counted a salvage file as a copy of a frame that the replica had logged again.
+- The final write was sent within 250 ms of the end of a pause, when `stalled` is the right answer.

@@ -60,6 +60,7 @@ pub struct Process {
     pub threads: Threads,
     pub links: BTreeSet<Link>,
     pub pause: Option<Pause>,
+    pub pause_ends_at: Duration,
     pub last_tick_at: Duration,
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
@@ -107,6 +108,7 @@ impl Simulation {
                     threads: Threads::default(),
                     links: BTreeSet::new(),
                     pause: None,
+                    pause_ends_at: Duration::ZERO,
                     last_tick_at: self.now,
                     logged: watermark.clone(),
                     watermark,
@@ -135,8 +137,9 @@ impl Simulation {
         if !self.is_responsive(node) {
             return;
         }
+        let ends_at = self.now + duration;
         let process = self.get_process_mut(node);
-        process.pause = Some(Pause::new());
+        (process.pause, process.pause_ends_at) = (Some(Pause::new()), ends_at);
         let incarnation = process.incarnation;
         self.schedule_event(duration, move |this| {
             let pause =

@@ -38,6 +38,11 @@ impl<T> Task<T> {
 impl<T> Drop for Task<T> {
     fn drop(&mut self) {
         let mut coroutine = self.0.take().expect("set until the drop");
+        if std::thread::panicking() {
+            // After a violation the call could panic too, which would abort all other seeds.
+            YIELDER.set(ptr::null());
+            return std::mem::forget(coroutine);
+        }
         IS_DISCARDING.set(true);
         while !coroutine.done() {
             coroutine.resume(());

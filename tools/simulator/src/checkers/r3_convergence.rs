@@ -11,6 +11,8 @@ use crate::clients::Session;
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The index backlog at which a replica starts to delay writes.
 const WRITE_DELAY_BACKLOG: f64 = 0.7;
+/// A replica refuses writes with `stalled` for 250 ms after its first tick that follows a pause.
+const STALL_DRAIN_DURATION: Duration = Duration::from_millis(260);
 const FINAL_QUERY_COUNT: usize = 8;
 
 impl Simulation {
@@ -44,6 +46,9 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
             ("S6", cause)
         } else if status.rebuild.is_some() {
             ("S4", "has not finished its rebuild".to_owned())
+        } else if simulation.now < simulation.get_process(node).pause_ends_at + STALL_DRAIN_DURATION
+        {
+            ("R3", "has just resumed from a pause".to_owned())
         } else if simulation.has_busy_thread(node) {
             ("R3", "has a busy thread".to_owned())
         } else if status.index.backlog >= WRITE_DELAY_BACKLOG {
