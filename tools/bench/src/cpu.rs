@@ -1,4 +1,10 @@
-//! CPU time of processes.
+//! CPU time of processes, with all their threads and descendants.
+
+#[cfg(target_os = "linux")]
+mod linux;
+
+#[cfg(target_os = "linux")]
+use self::linux::read_cpu_seconds;
 
 /// Measures the user and system time that a set of processes uses from its creation on.
 pub struct CpuMeter {
@@ -20,15 +26,6 @@ impl CpuMeter {
 
 fn sum_cpu_seconds(process_ids: &[u32]) -> Option<f64> {
     process_ids.iter().copied().map(read_cpu_seconds).sum()
-}
-
-#[cfg(target_os = "linux")]
-fn read_cpu_seconds(process_id: u32) -> Option<f64> {
-    let stat = std::fs::read_to_string(format!("/proc/{process_id}/stat")).ok()?;
-    // utime and stime are fields 14 and 15. Field 2, the name, may contain spaces.
-    let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-    let tick_count = fields.map(|field| field.parse::<f64>().ok()).sum::<Option<f64>>()?;
-    Some(tick_count / rustix::param::clock_ticks_per_second() as f64)
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -40,6 +40,7 @@ pub fn load_memories<T: Target>(
         async { senders.join_all().await.into_iter().collect::<Result<()>>() }
     })
     .context("loading failed")?;
+    target.finish_loading()?;
     wait_until_converged(target)?;
     eprintln!("loaded in {:.1?}", start.elapsed());
     Ok(())

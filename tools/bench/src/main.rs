@@ -7,6 +7,8 @@ mod loader;
 mod main_job;
 mod open_loop;
 mod options;
+#[cfg(feature = "peers")]
+mod peer_command;
 mod recorder;
 mod report;
 mod search_cost;
@@ -35,6 +37,9 @@ enum Command {
     Run(Arguments<MainJobOptions>),
     /// Report the server CPU time of one top-10 search, by assistant size and filter
     SearchCost(Arguments<SearchCostOptions>),
+    #[cfg(feature = "peers")]
+    #[command(flatten)]
+    Peer(peer_command::PeerCommand),
 }
 
 #[derive(Args)]
@@ -69,5 +74,7 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Run(arguments) => arguments.run_benchmark(run_main_job),
         Command::SearchCost(arguments) => arguments.run_benchmark(run_search_cost),
+        #[cfg(feature = "peers")]
+        Command::Peer(command) => command.run_benchmark(),
     }
 }

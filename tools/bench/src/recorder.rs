@@ -60,6 +60,7 @@ impl<D: Driver> Recorder<D> {
     pub fn build_route(&self, assistant_index: usize, session_index: usize) -> Route<D::Session> {
         Route {
             assistant: self.workload.format_assistant_name(assistant_index),
+            loaded_count: self.workload.assistant_sizes[assistant_index],
             placement: self.workload.get_placement(assistant_index, session_index),
             session: self.assistants[assistant_index].lock().sessions[session_index].session.clone(),
         }
@@ -179,7 +180,8 @@ impl<D: Driver> Recorder<D> {
     pub fn verify_searches(&self) -> Verification {
         let mut states: Vec<_> = self.assistants.iter().map(Mutex::lock).collect();
         let histories: Vec<&History> = states.iter().map(|state| &state.history).collect();
-        let mut verification = verify_histories(&self.workload, &histories, D::SCORE_TOLERANCE);
+        let mut verification =
+            verify_histories(&self.workload, &histories, D::SCORE_TOLERANCE, D::IS_EXACT);
         verification.merge_from(std::mem::take(&mut self.unexpected_errors.lock()));
         for state in &mut states {
             state.history.searches = Vec::new();

@@ -131,6 +131,12 @@ impl Display for SearchCostReport {
 
 impl Display for Verification {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} answers verified, {} wrong", self.verified_count, self.wrong_count)
+        write!(formatter, "{} answers verified, {} wrong", self.verified_count, self.wrong_count)?;
+        let accuracy = self.accuracy;
+        if accuracy.expected_count > 0 {
+            let recall = 1.0 - accuracy.missed_count as f64 / accuracy.expected_count as f64;
+            write!(formatter, ", {} stale, recall {recall:.4}", accuracy.stale_count)?;
+        }
+        Ok(())
     }
 }

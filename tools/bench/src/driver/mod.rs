@@ -1,6 +1,12 @@
 //! The interface between the load generator and a store.
 
+#[cfg(feature = "peers")]
+pub mod peer;
+#[cfg(feature = "peers")]
+pub mod postgres;
 mod recallstore;
+#[cfg(feature = "peers")]
+pub mod redis;
 
 use anyhow::Result;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -17,6 +23,11 @@ pub trait Target: Sync {
 
     /// The processes whose CPU time counts.
     fn list_process_ids(&self) -> Vec<u32>;
+
+    /// Lets the store reorganize the loaded memories. It is not timed.
+    fn finish_loading(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// One thread's connections to a store. Calls may overlap.
@@ -26,6 +37,9 @@ pub trait Driver: Send + Sync + 'static {
 
     /// How far a reported score may be from the cosine computed in f64.
     const SCORE_TOLERANCE: f64;
+
+    /// If false, misses and stale reads are counted, and are not wrong answers.
+    const IS_EXACT: bool = true;
 
     /// Stores pairs of id and content. It is not timed.
     fn load_memories(
@@ -53,6 +67,9 @@ pub trait Driver: Send + Sync + 'static {
 
 pub struct Route<Session> {
     pub assistant: String,
+    /// The assistant's initial size, for stores whose client must choose the index.
+    #[cfg_attr(not(feature = "peers"), allow(dead_code))]
+    pub loaded_count: u32,
     /// Modulo the number of replicas, the one that the session prefers.
     pub placement: usize,
     pub session: Session,

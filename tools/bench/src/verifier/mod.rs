@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::model::AssistantModel;
+use self::model::accuracy::Accuracy;
 use crate::history::History;
 use crate::workload::Workload;
 
@@ -23,17 +24,20 @@ pub struct Verification {
     pub verified_count: u64,
     pub wrong_count: u64,
     pub wrong_examples: Vec<String>,
+    /// All zero for an exact store.
+    pub accuracy: Accuracy,
 }
 
 impl Verification {
     pub fn record_wrong_answer(&mut self, description: String) {
         let wrong_examples = vec![description];
-        self.merge_from(Self { verified_count: 0, wrong_count: 1, wrong_examples });
+        self.merge_from(Self { wrong_count: 1, wrong_examples, ..Self::default() });
     }
 
     pub fn merge_from(&mut self, other: Self) {
         self.verified_count += other.verified_count;
         self.wrong_count += other.wrong_count;
+        self.accuracy += other.accuracy;
         self.wrong_examples.extend(other.wrong_examples);
         self.wrong_examples.truncate(MAX_EXAMPLES);
     }
@@ -44,6 +48,7 @@ pub fn verify_histories(
     workload: &Workload,
     histories: &[&History],
     score_tolerance: f64,
+    is_exact: bool,
 ) -> Verification {
     let tasks = Mutex::new(histories.iter().enumerate().flat_map(|(index, history)| {
         history.searches.chunks(SEARCHES_PER_TASK).map(move |searches| (index, searches))
@@ -53,13 +58,20 @@ pub fn verify_histories(
     let run_tasks = || {
         while let Some((index, searches)) = take_task() {
             let model = AssistantModel::new(workload, index, histories[index], score_tolerance);
+            let mut accuracy = Accuracy::default();
             for search in searches {
-                if let Err(violation) = model.verify_search(search) {
+                let result = if is_exact {
+                    model.verify_search(search)
+                } else {
+                    model.measure_accuracy(search).map(|part| accuracy += part)
+                };
+                if let Err(violation) = result {
                     let assistant = workload.format_assistant_name(index);
                     let description = format!("{assistant}: {violation:?} in {:?}", search.query);
                     verification.lock().record_wrong_answer(description);
                 }
             }
+            verification.lock().accuracy += accuracy;
             verification.lock().verified_count += searches.len() as u64;
         }
     };

@@ -1,5 +1,7 @@
 //! Every version of one assistant's memories, and the brute-force check of one answer.
 
+pub mod accuracy;
+
 use std::collections::{HashMap, HashSet};
 
 use super::visibility::{Visibility, find_excluded_write, get_visibility};

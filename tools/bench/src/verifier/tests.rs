@@ -1,5 +1,6 @@
 //! Plants each kind of wrong answer, and checks that the allowed races are accepted.
 
+use super::model::accuracy::Accuracy;
 use super::model::{AssistantModel, Violation, compute_cosine};
 use super::verify_histories;
 use crate::driver::{Answer, Hit, Position};
@@ -106,7 +107,7 @@ fn each_corruption_of_a_correct_answer_is_detected() {
         fixture.history.searches.push(search);
     }
     fixture.history.searches.push(correct);
-    let verification = verify_histories(&fixture.workload, &[&fixture.history], SCORE_TOLERANCE);
+    let verification = verify_histories(&fixture.workload, &[&fixture.history], SCORE_TOLERANCE, true);
     assert_eq!((verification.verified_count, verification.wrong_count), (11, 10));
 }
 
@@ -193,4 +194,31 @@ fn later_or_refused_write_must_not_be_seen() {
     assert_eq!(fixture.verify_search(&search), Err(Violation::InvisibleVersion { rank: 0 }));
     fixture.history.writes.clear();
     assert_eq!(fixture.verify_search(&search), Err(Violation::UnknownContent { rank: 0 }));
+}
+
+#[test]
+fn accuracy_counts_misses_and_stale_reads_but_rejects_corrupt_hits() {
+    let mut fixture = Fixture::new();
+    let exact = fixture.run_search(5, 0);
+    let (mut approximate, mut corrupt) = (exact.clone(), exact.clone());
+    remove_hit(&mut approximate, 3);
+    corrupt.answer.hits[1].content_hash ^= 1;
+    fixture.record_write(OWN_SESSION, 5, None);
+    let with_deleted_memory = fixture.run_search(5, 0);
+    fixture.record_write(OWN_SESSION, NEW_CONTENT, Some(NEW_CONTENT));
+    let without_own_write = fixture.run_search(NEW_CONTENT, 1);
+    let other_session = SearchRecord { session_index: OTHER_SESSION, ..without_own_write.clone() };
+
+    let model = AssistantModel::new(&fixture.workload, 0, &fixture.history, SCORE_TOLERANCE);
+    for (search, expected_count, missed_count, stale_count) in [
+        (exact, 10, 0, 0),
+        (approximate, 9, 1, 0),
+        (with_deleted_memory, 10, 1, 1),
+        (without_own_write, 10, 1, 1),
+        (other_session, 10, 0, 0),
+    ] {
+        let expected = Accuracy { expected_count, missed_count, stale_count };
+        assert_eq!(model.measure_accuracy(&search), Ok(expected));
+    }
+    assert_eq!(model.measure_accuracy(&corrupt), Err(Violation::UnknownContent { rank: 1 }));
 }

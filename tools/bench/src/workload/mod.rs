@@ -1,7 +1,7 @@
 //! The data and traffic of the main job. Contents are functions of the seed, so the verifier
 //! regenerates them instead of storing them.
 
-mod content;
+pub mod content;
 mod filter;
 mod sizes;
 mod traffic;

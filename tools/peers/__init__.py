@@ -1,0 +1,1 @@
+"""Compares recallstore with PostgreSQL and Redis. Run it through scripts/compare-peers."""
