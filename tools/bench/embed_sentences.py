@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Write all-MiniLM-L6-v2 embeddings in the fvecs format that `--vectors` reads.
 
-Requires: pip install onnxruntime tokenizers huggingface_hub numpy
+Requires: pip install onnxruntime 'tokenizers<1' huggingface_hub numpy
 """
 
 import argparse
