@@ -12,8 +12,8 @@ use crate::recorder::Recorder;
 use crate::threads::run_on_threads;
 use crate::workload::ContentIndex;
 
-const BATCH_SIZE: usize = 500;
-const BATCHES_IN_FLIGHT_PER_THREAD: usize = 4;
+const MEMORIES_IN_FLIGHT_PER_THREAD: usize = 2000;
+const MAX_SENDERS_PER_THREAD: usize = 128;
 
 /// The assistant index and the first memory of each batch that has not been sent.
 type BatchQueue = Mutex<Vec<(usize, ContentIndex)>>;
@@ -22,6 +22,7 @@ pub fn load_memories<T: Target>(
     target: &T,
     recorder: &Arc<Recorder<T::Driver>>,
     thread_count: usize,
+    batch_size: usize,
 ) -> Result<()> {
     let sizes = &recorder.workload.assistant_sizes;
     let memory_count: u64 = sizes.iter().copied().map(u64::from).sum();
@@ -29,14 +30,18 @@ pub fn load_memories<T: Target>(
     let start = Instant::now();
     let mut batches = Vec::new();
     for (assistant_index, &size) in sizes.iter().enumerate() {
-        batches.extend((0..size).step_by(BATCH_SIZE).map(|first| (assistant_index, first)));
+        batches.extend((0..size).step_by(batch_size).map(|first| (assistant_index, first)));
     }
     // A large assistant grows over a long time, so its memories are not adjacent in a log.
     fastrand::Rng::with_seed(recorder.workload.seed).shuffle(&mut batches);
+    let largest_batch = sizes.iter().max().map_or(1, |&size| (size as usize).clamp(1, batch_size));
+    let sender_count =
+        MEMORIES_IN_FLIGHT_PER_THREAD.div_ceil(largest_batch).min(MAX_SENDERS_PER_THREAD);
     let batches = Arc::new(BatchQueue::new(batches));
     run_on_threads(target, thread_count, |_, driver| {
-        let create_sender = |_| send_batches(driver.clone(), recorder.clone(), batches.clone());
-        let senders: JoinSet<_> = (0..BATCHES_IN_FLIGHT_PER_THREAD).map(create_sender).collect();
+        let create_sender =
+            |_| send_batches(driver.clone(), recorder.clone(), batches.clone(), batch_size);
+        let senders: JoinSet<_> = (0..sender_count).map(create_sender).collect();
         async { senders.join_all().await.into_iter().collect::<Result<()>>() }
     })
     .context("loading failed")?;
@@ -55,11 +60,12 @@ async fn send_batches<D: Driver>(
     driver: Arc<D>,
     recorder: Arc<Recorder<D>>,
     batches: Arc<BatchQueue>,
+    batch_size: usize,
 ) -> Result<()> {
     let workload = &recorder.workload;
     let take_batch = || batches.lock().pop();
     while let Some((assistant_index, first)) = take_batch() {
-        let indexes = (first..workload.assistant_sizes[assistant_index]).take(BATCH_SIZE);
+        let indexes = (first..workload.assistant_sizes[assistant_index]).take(batch_size);
         let memories = indexes.map(|index| {
             let id = workload.generate_id(assistant_index, index);
             (id, workload.generate_content(assistant_index, index))

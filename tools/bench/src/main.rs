@@ -1,7 +1,9 @@
 //! The load generator. `tools/bench/README.md` describes its use and its workload.
 
 mod cpu;
+mod disk;
 mod driver;
+mod figures;
 mod history;
 mod loader;
 mod main_job;
@@ -11,11 +13,13 @@ mod options;
 mod peer_command;
 mod recorder;
 mod report;
+mod scenario;
 mod search_cost;
 mod statistics;
 mod threads;
 mod timer;
 mod verifier;
+mod width;
 mod workload;
 
 use anyhow::Result;
@@ -23,9 +27,15 @@ use clap::{Args, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::driver::{RecallstoreOptions, RecallstoreTarget};
-use crate::main_job::{MainJobOptions, run_main_job};
+use crate::main_job::TrafficOptions;
 use crate::options::CommonOptions;
+use crate::scenario::catch_up::{CatchUpOptions, run_catch_up};
+use crate::scenario::disk_use::{DiskUseOptions, run_disk_use};
+use crate::scenario::disturbance::{RunOptions, run_scenarios};
+use crate::scenario::origins::{OriginsOptions, run_many_restarts};
+use crate::scenario::recovery::{RestartOptions, run_rebuild, run_restart};
 use crate::search_cost::{SearchCostOptions, run_search_cost};
+use crate::width::{WidthOptions, run_width};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -34,9 +44,21 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 enum Command {
     /// Send searches and writes in an open loop, and report throughput per core and latency
-    Run(Arguments<MainJobOptions>),
+    Run(Arguments<RunOptions>),
     /// Report the server CPU time of one top-10 search, by assistant size and filter
     SearchCost(Arguments<SearchCostOptions>),
+    /// Report the cost of each other kind of request
+    Width(Arguments<WidthOptions>),
+    /// Time the catch-up of a region after a partition
+    CatchUp(Arguments<CatchUpOptions>),
+    /// Time the rebuild of a replica's deleted index
+    Rebuild(Arguments<TrafficOptions>),
+    /// Time a replica's return after a crash, with or without its data
+    Restart(Arguments<RestartOptions>),
+    /// Report the size and cost of tokens, heartbeats and responses after many restarts
+    ManyRestarts(Arguments<OriginsOptions>),
+    /// Report disk use and write amplification under sustained overwrites and deletes
+    DiskUse(Arguments<DiskUseOptions>),
     #[cfg(feature = "peers")]
     #[command(flatten)]
     Peer(peer_command::PeerCommand),
@@ -53,6 +75,11 @@ struct Arguments<Options: Args> {
 }
 
 impl<Options: Args> Arguments<Options> {
+    fn with_proxies(mut self) -> Self {
+        self.cluster.round_trip_ms.get_or_insert(0);
+        self
+    }
+
     fn run_benchmark(
         &self,
         benchmark: impl FnOnce(&RecallstoreTarget, &CommonOptions, &Options) -> Result<()>,
@@ -72,8 +99,16 @@ fn main() -> Result<()> {
         eprintln!("warning: cannot raise the limit on open files: {error}");
     }
     match Command::parse() {
-        Command::Run(arguments) => arguments.run_benchmark(run_main_job),
+        Command::Run(arguments) => arguments.run_benchmark(run_scenarios),
         Command::SearchCost(arguments) => arguments.run_benchmark(run_search_cost),
+        Command::Width(arguments) => arguments.run_benchmark(run_width),
+        Command::CatchUp(arguments) => arguments.with_proxies().run_benchmark(run_catch_up),
+        Command::Rebuild(arguments) => arguments.run_benchmark(run_rebuild),
+        Command::Restart(arguments) => arguments.run_benchmark(run_restart),
+        Command::ManyRestarts(arguments) => {
+            arguments.with_proxies().run_benchmark(run_many_restarts)
+        }
+        Command::DiskUse(arguments) => arguments.run_benchmark(run_disk_use),
         #[cfg(feature = "peers")]
         Command::Peer(command) => command.run_benchmark(),
     }

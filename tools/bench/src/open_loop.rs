@@ -1,6 +1,7 @@
 //! Starts operations at their scheduled times, whether or not earlier ones have finished.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -49,15 +50,18 @@ impl Measurements {
     }
 }
 
+/// Continues beyond the schedule's duration while `is_extended` is set.
 pub async fn run_schedule<D: Driver>(
     recorder: Arc<Recorder<D>>,
     driver: Arc<D>,
     thread_index: usize,
     schedule: Schedule,
+    is_extended: Arc<AtomicBool>,
 ) -> Result<Measurements> {
     let Schedule { start, workload_time, warmup, duration, popularity, .. } = schedule;
     let rate = schedule.operations_per_second;
-    let mut traffic = Traffic::new(&recorder.workload, popularity, thread_index, rate, workload_time);
+    let mut traffic =
+        Traffic::new(&recorder.workload, popularity, thread_index, rate, workload_time);
     let timer = PreciseTimer::new()?;
     let permits = Arc::new(Semaphore::new(schedule.max_in_flight as usize));
     // Tasks clone this and not `recorder`, whose reference count all threads would contend for.
@@ -65,7 +69,7 @@ pub async fn run_schedule<D: Driver>(
     loop {
         let (arrival_time, operation) = traffic.generate_arrival();
         let offset = arrival_time - workload_time;
-        if offset >= warmup + duration {
+        if offset >= warmup + duration && !is_extended.load(Ordering::Relaxed) {
             break;
         }
         let arrival = start + offset;

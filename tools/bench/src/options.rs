@@ -11,7 +11,7 @@ use crate::loader::load_memories;
 use crate::recorder::Recorder;
 use crate::workload::{Vectors, Workload};
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Data and verification")]
 pub struct CommonOptions {
     /// Seed of the data and the traffic [default: random]
@@ -27,6 +27,9 @@ pub struct CommonOptions {
     #[arg(long, default_value_t = 0.2, value_parser = parse_fraction)]
     #[arg(conflicts_with = "vectors_file")]
     mean_cosine: f64,
+    /// Memories in one request while loading. With 1, each has its own frame and idempotency key
+    #[arg(long, value_name = "COUNT", default_value = "500")]
+    load_batch_size: NonZero<usize>,
     /// Verify only one in this many answers
     #[arg(long = "verify-one-in", value_name = "COUNT", default_value = "1")]
     sampling_interval: NonZero<u64>,
@@ -42,6 +45,10 @@ impl CommonOptions {
     pub fn thread_count(&self) -> usize {
         let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         self.thread_count.map_or(core_count.div_ceil(4), NonZero::get)
+    }
+
+    pub fn with_sampling_interval(&self, sampling_interval: NonZero<u64>) -> Self {
+        Self { sampling_interval, ..self.clone() }
     }
 
     /// Generates assistants of `assistant_sizes` and loads them into `target`.
@@ -60,7 +67,7 @@ impl CommonOptions {
         };
         let workload = Workload::new(seed, assistant_sizes, vectors);
         let recorder = Arc::new(Recorder::new(workload, self.sampling_interval.get()));
-        load_memories(target, &recorder, self.thread_count())?;
+        load_memories(target, &recorder, self.thread_count(), self.load_batch_size.get())?;
         Ok(recorder)
     }
 }

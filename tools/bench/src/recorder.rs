@@ -51,7 +51,11 @@ impl<D: Driver> Recorder<D> {
                 writable_memories: (index as u32..size).step_by(SESSIONS_PER_ASSISTANT).collect(),
                 last_written_content: None,
             });
-            Mutex::new(AssistantState { sessions, content_count: size, history: History::default() })
+            Mutex::new(AssistantState {
+                sessions,
+                content_count: size,
+                history: History::default(),
+            })
         };
         let assistants = workload.assistant_sizes.iter().map(create_assistant).collect();
         Self { workload, assistants, sampling_interval, unexpected_errors: Mutex::default() }
@@ -62,7 +66,9 @@ impl<D: Driver> Recorder<D> {
             assistant: self.workload.format_assistant_name(assistant_index),
             loaded_count: self.workload.assistant_sizes[assistant_index],
             placement: self.workload.get_placement(assistant_index, session_index),
-            session: self.assistants[assistant_index].lock().sessions[session_index].session.clone(),
+            session: self.assistants[assistant_index].lock().sessions[session_index]
+                .session
+                .clone(),
         }
     }
 
@@ -116,11 +122,13 @@ impl<D: Driver> Recorder<D> {
         let route = self.build_route(assistant_index, session_index);
         let result = driver.write_memory(&route, write).await;
 
-        let AssistantState { sessions, history, .. } = &mut *self.assistants[assistant_index].lock();
+        let AssistantState { sessions, history, .. } =
+            &mut *self.assistants[assistant_index].lock();
         let session = &mut sessions[session_index];
         match result {
             Ok(acknowledgement) => {
-                let (finished_at, position) = (history.draw_event_number(), acknowledgement.position);
+                let (finished_at, position) =
+                    (history.draw_event_number(), acknowledgement.position);
                 record.outcome = WriteOutcome::Acknowledged { finished_at, position };
                 history.writes.push(record);
                 if is_add {
@@ -173,6 +181,22 @@ impl<D: Driver> Recorder<D> {
             None => Write::Add { content: generate_content() },
         };
         (record, write)
+    }
+
+    /// Omits the memories whose latest write is in flight or has an unknown outcome.
+    pub fn count_live_memories(&self) -> usize {
+        let count_memories = |state: &Mutex<AssistantState<_>>| -> usize {
+            state.lock().sessions.iter().map(|session| session.writable_memories.len()).sum()
+        };
+        self.assistants.iter().map(count_memories).sum()
+    }
+
+    /// Counts the adds and updates that were not refused.
+    pub fn count_stored_contents(&self) -> usize {
+        let count_contents = |state: &Mutex<AssistantState<_>>| {
+            state.lock().history.writes.iter().filter(|write| write.content.is_some()).count()
+        };
+        self.assistants.iter().map(count_contents).sum()
     }
 
     /// Verifies and discards the recorded searches. The store must have converged, with no

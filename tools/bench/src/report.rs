@@ -6,6 +6,7 @@ use std::io::{self, Write};
 use anyhow::{Result, ensure};
 use serde::Serialize;
 
+use crate::figures::Figures;
 use crate::open_loop::SIZE_CLASS_LIMITS;
 use crate::statistics::Summary;
 use crate::verifier::Verification;
@@ -22,11 +23,43 @@ pub struct RateReport {
     pub elapsed_seconds: f64,
     /// From the last answer until all replicas held all writes.
     pub convergence_seconds: f64,
+    /// Of the replica that used most, page cache included, since its start.
+    pub peak_memory_mb: Option<f64>,
+    /// All reads of the device, those of writes and of maintenance included.
+    pub disk_reads_per_search: Option<f64>,
+    pub disk_read_kb_per_search: Option<f64>,
     pub searches: Summary,
     pub searches_by_size: [Summary; SIZE_CLASS_LIMITS.len() + 1],
     pub writes: Summary,
     pub start_delay: Summary,
     pub verification: Verification,
+}
+
+impl RateReport {
+    /// Returns the main figures, for output in one line.
+    pub fn to_figures(&self, label: &str) -> Figures {
+        let Self { searches, writes, verification, .. } = self;
+        let slow_count = searches.over_one_second_count + writes.over_one_second_count;
+        let figures = Figures::new(label)
+            .with("operations", self.start_delay.success_count as f64)
+            .with("failed_or_over_1s", slow_count as f64)
+            .with("search_p99_ms", searches.p99_ms)
+            .with("search_worst_second_ms", searches.worst_second_p99_ms)
+            .with("write_p99_ms", writes.p99_ms)
+            .with("write_worst_second_ms", writes.worst_second_p99_ms)
+            .with("per_core_second", self.correct_per_core_second)
+            .with("verified", verification.verified_count as f64)
+            .with("wrong", verification.wrong_count as f64);
+        self.add_memory_figures(figures)
+    }
+
+    fn add_memory_figures(&self, figures: Figures) -> Figures {
+        let Some(peak_memory_mb) = self.peak_memory_mb else { return figures };
+        figures
+            .with("peak_memory_mb", peak_memory_mb)
+            .with("disk_reads_per_search", self.disk_reads_per_search)
+            .with("disk_read_kb_per_search", self.disk_read_kb_per_search)
+    }
 }
 
 #[derive(Serialize)]
@@ -40,16 +73,24 @@ pub struct SearchCostReport {
     pub verification: Verification,
 }
 
+pub fn print_report(report: &(impl Display + Serialize), as_json: bool) -> Result<()> {
+    let text = if as_json { serde_json::to_string(report)? } else { report.to_string() };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
 /// Prints `report`, and then fails if it has a wrong answer.
 pub fn publish_report(
     report: &(impl Display + Serialize),
     verification: &Verification,
     as_json: bool,
 ) -> Result<()> {
-    let text = if as_json { serde_json::to_string(report)? } else { report.to_string() };
-    writeln!(io::stdout(), "{text}")?;
+    print_report(report, as_json)?;
     let Verification { wrong_count, wrong_examples, .. } = verification;
-    ensure!(*wrong_count == 0, "{wrong_count} wrong answers, such as:\n{}", wrong_examples.join("\n"));
+    ensure!(
+        *wrong_count == 0,
+        "{wrong_count} wrong answers, such as:\n{}",
+        wrong_examples.join("\n")
+    );
     Ok(())
 }
 
@@ -96,6 +137,9 @@ impl Display for RateReport {
             if summary.refused_count > 0 {
                 writeln!(formatter, "refused {name}: {:?}", summary.refusals_by_cause)?;
             }
+        }
+        if self.peak_memory_mb.is_some() {
+            writeln!(formatter, "{}", self.add_memory_figures(Figures::new("memory")))?;
         }
         writeln!(
             formatter,

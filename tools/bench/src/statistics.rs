@@ -42,11 +42,7 @@ fn create_histogram() -> Histogram<u32> {
 }
 
 impl Series {
-    pub fn record_result(
-        &mut self,
-        arrival_second: u64,
-        result: Result<Duration, OperationError>,
-    ) {
+    pub fn record_result(&mut self, arrival_second: u64, result: Result<Duration, OperationError>) {
         let latency = *result.as_ref().unwrap_or(&FAILURE_LATENCY);
         *self.latencies.entry(arrival_second).or_insert_with(create_histogram) +=
             latency.as_micros() as u64;
@@ -78,7 +74,8 @@ pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summ
     let get_quantile_ms =
         |histogram: &Histogram<u32>, quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
     let p99_by_second = merged.latencies.values().map(|second| get_quantile_ms(second, 0.99));
-    let slow_buckets = total.iter_recorded().filter(|bucket| bucket.value_iterated_to() > 1_000_000);
+    let slow_buckets =
+        total.iter_recorded().filter(|bucket| bucket.value_iterated_to() > 1_000_000);
     Summary {
         success_count: merged.success_count,
         refused_count: merged.refusal_counts.values().sum(),

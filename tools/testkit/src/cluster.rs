@@ -11,6 +11,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::cgroup::Cgroup;
 use crate::ports::PortBlock;
 use crate::proxy::Proxy;
 use crate::{DEFAULT_TIMEOUT, ReplicaProcess, try_wait_until, wait_until};
@@ -23,6 +24,7 @@ pub struct ClusterBuilder {
     replicas_per_region: usize,
     dimension: usize,
     has_proxies: bool,
+    memory_limit_bytes: Option<u64>,
     tuning: Vec<(String, u64)>,
 }
 
@@ -36,6 +38,7 @@ impl ClusterBuilder {
             replicas_per_region: 2,
             dimension: 384,
             has_proxies: false,
+            memory_limit_bytes: None,
             tuning: Vec::new(),
         }
     }
@@ -58,6 +61,13 @@ impl ClusterBuilder {
         Self { has_proxies: true, ..self }
     }
 
+    /// Limits the memory of each replica with a cgroup, page cache included.
+    pub fn with_memory_limit(self, megabytes: u64) -> Self {
+        // The default budget assumes that the replicas of one host share one limit.
+        Self { memory_limit_bytes: Some(megabytes << 20), ..self }
+            .with_tuning("memory_budget_mb", megabytes.div_ceil(2))
+    }
+
     /// Sets `key` in the `[tuning]` table of every replica.
     pub fn with_tuning(mut self, key: &str, value: u64) -> Self {
         self.tuning.push((key.to_owned(), value));
@@ -67,8 +77,7 @@ impl ClusterBuilder {
     /// Starts every replica, and waits until each is ready and sees all its peers as ready.
     pub fn start(&self) -> Result<Cluster> {
         let cluster = self.create_stopped()?;
-        cluster.replicas.iter().try_for_each(ReplicaProcess::try_start)?;
-        cluster.try_wait_until_connected()?;
+        cluster.start_replicas()?;
         Ok(cluster)
     }
 
@@ -124,6 +133,11 @@ impl ClusterBuilder {
                 binary: self.binary.clone(),
                 admin_key: admin_key.to_owned(),
                 child: Default::default(),
+                memory_cgroup: self
+                    .memory_limit_bytes
+                    .map(Cgroup::create_with_memory_limit)
+                    .transpose()?,
+                disk_cgroup: Default::default(),
             })
         };
         let members = config["members"].as_array().context("members is not an array")?;
@@ -156,6 +170,12 @@ impl Cluster {
 
     pub fn directory(&self) -> &Path {
         self.directory.path()
+    }
+
+    /// Starts the replicas of a stopped cluster, and waits until they are connected.
+    pub fn start_replicas(&self) -> Result<()> {
+        self.replicas.iter().try_for_each(ReplicaProcess::try_start)?;
+        self.try_wait_until_connected()
     }
 
     /// Waits until every replica is ready and sees all its peers as ready.

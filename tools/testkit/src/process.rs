@@ -4,12 +4,13 @@ use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use rustix::process::{Pid, Signal};
 use serde_json::Value;
 
+use crate::cgroup::Cgroup;
 use crate::{DEFAULT_TIMEOUT, Request, try_wait_until, wait_until};
 
 /// Methods take `&self`, so that one thread can inject faults while others send requests.
@@ -24,6 +25,8 @@ pub struct ReplicaProcess {
     pub(crate) binary: PathBuf,
     pub(crate) admin_key: String,
     pub(crate) child: Mutex<Option<Child>>,
+    pub(crate) memory_cgroup: Option<Cgroup>,
+    pub(crate) disk_cgroup: OnceLock<Result<Cgroup>>,
 }
 
 impl ReplicaProcess {
@@ -45,8 +48,22 @@ impl ReplicaProcess {
         let mut command = Command::new(&self.binary);
         command.args(["serve", "--config"]).arg(self.directory.join("replica.toml"));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-        *self.lock_child() = Some(command.spawn().with_context(|| format!("{command:?} failed"))?);
-        Ok(())
+        let child = command.spawn().with_context(|| format!("{command:?} failed"))?;
+        let process_id = self.lock_child().insert(child).id();
+        self.memory_cgroup.iter().try_for_each(|cgroup| cgroup.add_process(process_id))
+    }
+
+    /// Limits the running process to `iops` disk reads and writes per second, or removes the limit.
+    pub fn set_disk_limit(&self, iops: Option<u32>) -> Result<()> {
+        let cgroup = self.disk_cgroup.get_or_init(Cgroup::create_for_disk_limit);
+        let cgroup = cgroup.as_ref().map_err(|error| anyhow!("{error:#}"))?;
+        cgroup.add_process(self.get_process_id().context("the replica is not running")?)?;
+        cgroup.set_disk_limit(&self.directory, iops)
+    }
+
+    /// Includes the page cache. Returns `None` if the replica has no memory limit.
+    pub fn read_peak_memory_bytes(&self) -> Option<u64> {
+        self.memory_cgroup.as_ref()?.read_peak_memory_bytes()
     }
 
     /// Sends SIGKILL, if the process is running, and waits until it has exited.
@@ -135,11 +152,15 @@ impl ReplicaProcess {
         fs::read_to_string(self.directory.join("serve.log")).unwrap_or_default()
     }
 
+    pub fn read_config(&self) -> toml::Table {
+        let text = fs::read_to_string(self.directory.join("replica.toml"));
+        text.expect("cannot read replica.toml").parse().expect("replica.toml is invalid")
+    }
+
     /// Rewrites `replica.toml`. The change takes effect at the next start.
     pub fn edit_config(&self, edit: impl FnOnce(&mut toml::Table)) {
         let path = self.directory.join("replica.toml");
-        let text = fs::read_to_string(&path).expect("cannot read replica.toml");
-        let mut config: toml::Table = text.parse().expect("replica.toml is invalid");
+        let mut config = self.read_config();
         edit(&mut config);
         fs::write(path, config.to_string()).expect("cannot write replica.toml");
     }

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::RUNTIME;
 
-const CHUNK_BYTES: usize = 64 << 10;
+const CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 1024;
 
 #[derive(Clone, Copy, Default)]

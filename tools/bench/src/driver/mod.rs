@@ -8,10 +8,14 @@ mod recallstore;
 #[cfg(feature = "peers")]
 pub mod redis;
 
+use std::path::Path;
+
 use anyhow::Result;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub use self::recallstore::{RecallstoreOptions, RecallstoreTarget};
+pub use self::recallstore::{
+    RecallstoreDriver, RecallstoreOptions, RecallstoreTarget, build_batch_add, to_raw_json,
+};
 use crate::workload::{Content, Query};
 
 /// A running store.
@@ -23,6 +27,16 @@ pub trait Target: Sync {
 
     /// The processes whose CPU time counts.
     fn list_process_ids(&self) -> Vec<u32>;
+
+    /// A directory on the disk whose traffic counts.
+    fn get_data_directory(&self) -> Option<&Path> {
+        None
+    }
+
+    /// The greatest memory use of a replica so far, if it runs under a limit.
+    fn read_peak_memory_bytes(&self) -> Option<u64> {
+        None
+    }
 
     /// Lets the store reorganize the loaded memories. It is not timed.
     fn finish_loading(&self) -> Result<()> {

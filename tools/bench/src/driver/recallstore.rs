@@ -1,6 +1,9 @@
 //! Drives recallstore through its Rust client, with the client's default settings.
 
-use std::path::PathBuf;
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -11,8 +14,9 @@ use recallstore_client::{
     Client, ClientOptions, Error, Failure, Origin, Precondition, Sequence, Session, SessionToken,
     WriteOptions,
 };
-use recallstore_testkit::{Cluster, ClusterBuilder};
+use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess};
 use serde_json::value::RawValue;
+use tempfile::TempDir;
 
 use super::{Acknowledgement, Answer, Driver, Hit, OperationError, Position, Route, Target, Write};
 use crate::workload::{Content, Query};
@@ -36,13 +40,23 @@ pub struct RecallstoreOptions {
     /// Where the cluster's temporary directory is created. On tmpfs, fsync does nothing
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
     data_directory: PathBuf,
+    /// Where the replicas outside the last region keep their data, so that it has the disk alone
+    #[arg(long, value_name = "DIRECTORY")]
+    other_regions_directory: Option<PathBuf>,
+    /// Limit on each replica's memory, page cache included. It needs the right to create cgroups
+    #[arg(long, value_name = "MIB")]
+    memory_limit_mb: Option<u64>,
+    /// Route peer links through proxies, which add this round trip between regions
+    #[arg(long, value_name = "MILLISECONDS")]
+    pub round_trip_ms: Option<u64>,
     /// A value for the [tuning] table of every replica, such as memory_budget_mb=256
     #[arg(long, value_name = "KEY=NUMBER", value_parser = parse_tuning, value_delimiter = ',')]
     tuning: Vec<(String, u64)>,
     /// All URLs of a running cluster to use instead. The key is read from RECALLSTORE_API_KEY
     #[arg(long = "url", value_name = "URL,...", value_delimiter = ',')]
     #[arg(conflicts_with_all = ["binary", "region_count", "replicas_per_region"])]
-    #[arg(conflicts_with_all = ["data_directory", "tuning"])]
+    #[arg(conflicts_with_all = ["data_directory", "other_regions_directory", "tuning"])]
+    #[arg(conflicts_with_all = ["memory_limit_mb", "round_trip_ms"])]
     urls: Vec<String>,
     /// Process ids of the running cluster's replicas, to measure their CPU time
     #[arg(long = "pid", value_name = "PID,...", value_delimiter = ',', requires = "urls")]
@@ -57,12 +71,14 @@ fn parse_tuning(text: &str) -> Result<(String, u64)> {
     Ok((key.to_owned(), value.parse()?))
 }
 
+#[derive(Clone)]
 pub struct RecallstoreTarget {
     urls: Vec<String>,
     api_key: String,
     client_options: ClientOptions,
     process_ids: Vec<u32>,
-    started_cluster: Option<Cluster>,
+    started_cluster: Option<Arc<Cluster>>,
+    _other_regions_directory: Option<Arc<TempDir>>,
 }
 
 impl RecallstoreTarget {
@@ -72,13 +88,15 @@ impl RecallstoreTarget {
             return Self::start_cluster(options, dimension);
         }
         let ca_certificates_pem = options.ca_certificate_file.as_ref().map(std::fs::read);
-        let ca_certificates_pem = ca_certificates_pem.transpose().context("cannot read --ca-cert")?;
+        let ca_certificates_pem =
+            ca_certificates_pem.transpose().context("cannot read --ca-cert")?;
         Ok(Self {
             urls: options.urls.clone(),
             api_key: std::env::var("RECALLSTORE_API_KEY").context("RECALLSTORE_API_KEY")?,
             client_options: ClientOptions { ca_certificates_pem, ..ClientOptions::default() },
             process_ids: options.process_ids.clone(),
             started_cluster: None,
+            _other_regions_directory: None,
         })
     }
 
@@ -88,27 +106,86 @@ impl RecallstoreTarget {
             .with_topology(options.region_count, options.replicas_per_region)
             .with_dimension(dimension)
             .with_parent_directory(&options.data_directory);
+        if let Some(megabytes) = options.memory_limit_mb {
+            builder = builder.with_memory_limit(megabytes);
+        }
+        if options.round_trip_ms.is_some() {
+            builder = builder.with_proxies();
+        }
         for (key, value) in &options.tuning {
             builder = builder.with_tuning(key, *value);
         }
-        let cluster = builder.start()?;
+        let cluster = builder.create_stopped()?;
+        let parent = options.other_regions_directory.as_ref();
+        let directory =
+            parent.map(|parent| relocate_other_regions(&cluster, parent)).transpose()?;
+        if let Some(milliseconds) = options.round_trip_ms {
+            set_round_trip(&cluster, Duration::from_millis(milliseconds));
+        }
+        cluster.start_replicas()?;
         let replicas = cluster.replicas();
         Ok(Self {
             urls: replicas.iter().map(|replica| replica.url.clone()).collect(),
             api_key: cluster.admin_key().to_owned(),
             client_options: ClientOptions::default(),
-            process_ids: replicas.iter().filter_map(|replica| replica.get_process_id()).collect(),
-            started_cluster: Some(cluster),
+            process_ids: Vec::new(),
+            started_cluster: Some(Arc::new(cluster)),
+            _other_regions_directory: directory.map(Arc::new),
         })
+    }
+
+    pub fn replica_count(&self) -> usize {
+        self.urls.len()
+    }
+
+    /// Returns a target whose drivers use only the replicas at `indexes`.
+    pub fn select_replicas(&self, indexes: Range<usize>) -> Self {
+        Self { urls: self.urls[indexes].to_vec(), ..self.clone() }
+    }
+
+    pub fn get_cluster(&self) -> Result<&Cluster> {
+        self.started_cluster.as_deref().context("this measurement cannot be used with --url")
+    }
+
+    pub fn get_last_replica(&self) -> Result<&ReplicaProcess> {
+        self.get_cluster()?.replicas().last().context("the cluster has no replica")
+    }
+
+    /// Counts the started replicas that keep their data under `--data-directory`.
+    pub fn count_replicas_on_disk(&self) -> usize {
+        self.iter_started().filter(|replica| replica.directory.join("data").exists()).count()
+    }
+
+    fn iter_started(&self) -> impl Iterator<Item = &ReplicaProcess> {
+        self.started_cluster.iter().flat_map(|cluster| cluster.replicas())
     }
 
     /// Fails if a replica that was started here has exited, which failover would otherwise hide.
     pub fn check_running(&self) -> Result<()> {
-        for replica in self.started_cluster.iter().flat_map(Cluster::replicas) {
+        for replica in self.iter_started() {
             let is_running = replica.get_process_id().is_some();
             ensure!(is_running, "replica {} exited:\n{}", replica.name, replica.read_output());
         }
         Ok(())
+    }
+}
+
+/// Gives the replicas outside the last region data directories under `parent`.
+fn relocate_other_regions(cluster: &Cluster, parent: &Path) -> Result<TempDir> {
+    let directory = TempDir::with_prefix_in("recallstore-", parent)?;
+    let last_region = cluster.replicas().last().map(|replica| &replica.region);
+    for replica in cluster.replicas().iter().filter(|other| Some(&other.region) != last_region) {
+        let path = directory.path().join(&replica.name).display().to_string();
+        replica.edit_config(|config| config["data_directory"] = path.into());
+    }
+    Ok(directory)
+}
+
+fn set_round_trip(cluster: &Cluster, round_trip: Duration) {
+    for first in cluster.replicas() {
+        for second in cluster.replicas().iter().filter(|second| second.region > first.region) {
+            cluster.set_delay(&first.name, &second.name, round_trip / 2);
+        }
     }
 }
 
@@ -126,12 +203,21 @@ impl Target for RecallstoreTarget {
     }
 
     fn list_process_ids(&self) -> Vec<u32> {
-        self.process_ids.clone()
+        let started_ids = self.iter_started().filter_map(ReplicaProcess::get_process_id);
+        started_ids.chain(self.process_ids.iter().copied()).collect()
+    }
+
+    fn get_data_directory(&self) -> Option<&Path> {
+        self.started_cluster.as_deref().map(Cluster::directory)
+    }
+
+    fn read_peak_memory_bytes(&self) -> Option<u64> {
+        self.iter_started().filter_map(ReplicaProcess::read_peak_memory_bytes).max()
     }
 }
 
 pub struct RecallstoreDriver {
-    client: Client,
+    pub client: Client,
     load_client: Client,
 }
 
@@ -145,10 +231,10 @@ impl Driver for RecallstoreDriver {
         route: &Route<SessionToken>,
         memories: Vec<(String, Content)>,
     ) -> Result<()> {
-        let build_put = |(id, content)| {
-            let MemoryBody { text, metadata, embedding, .. } = build_body(content);
-            let (op, id, text) = (BatchOperationKind::Put, Some(id), Some(text));
-            BatchOperation { op, id, text, metadata, embedding, ..BatchOperation::default() }
+        let build_put = |(id, content)| BatchOperation {
+            op: BatchOperationKind::Put,
+            id: Some(id),
+            ..build_batch_add(content)
         };
         let batch = BatchRequest { operations: memories.into_iter().map(build_put).collect() };
         let session = resume_session(&self.load_client, route);
@@ -171,8 +257,9 @@ impl Driver for RecallstoreDriver {
         let start = Instant::now();
         for replica in replicas {
             loop {
-                let watermark = replica.get_status().await?.watermark;
-                if positions.iter().all(|&(origin, last)| watermark.get(origin) >= Some(last)) {
+                let watermark: HashMap<_, _> =
+                    replica.get_status().await?.watermark.0.into_iter().collect();
+                if positions.iter().all(|(origin, last)| watermark.get(origin) >= Some(last)) {
                     break;
                 }
                 let url = replica.url();
@@ -265,7 +352,12 @@ fn build_body(content: Content) -> MemoryBody {
     }
 }
 
-fn to_raw_json(json: String) -> Box<RawValue> {
+pub fn build_batch_add(content: Content) -> BatchOperation {
+    let MemoryBody { text, metadata, embedding, .. } = build_body(content);
+    BatchOperation { text: Some(text), metadata, embedding, ..BatchOperation::default() }
+}
+
+pub fn to_raw_json(json: String) -> Box<RawValue> {
     RawValue::from_string(json).expect("the workload generates valid JSON")
 }
 

@@ -17,17 +17,35 @@ const F32_SCORE_ERROR: f64 = 1e-4;
 pub enum Violation {
     TooManyHits,
     /// The text or metadata was never written to this assistant, or its write was refused.
-    UnknownContent { rank: usize },
-    WrongId { rank: usize },
-    WrongScore { rank: usize },
-    WrongOrder { rank: usize },
-    DuplicateMemory { rank: usize },
-    FilterMismatch { rank: usize },
+    UnknownContent {
+        rank: usize,
+    },
+    WrongId {
+        rank: usize,
+    },
+    WrongScore {
+        rank: usize,
+    },
+    WrongOrder {
+        rank: usize,
+    },
+    DuplicateMemory {
+        rank: usize,
+    },
+    FilterMismatch {
+        rank: usize,
+    },
     /// The version was deleted, superseded, not yet written or above the watermark.
-    InvisibleVersion { rank: usize },
-    MissingMemory { memory: ContentIndex },
+    InvisibleVersion {
+        rank: usize,
+    },
+    MissingMemory {
+        memory: ContentIndex,
+    },
     /// The watermark excludes an earlier write of the session.
-    StaleWatermark { memory: ContentIndex },
+    StaleWatermark {
+        memory: ContentIndex,
+    },
 }
 
 struct Version {
@@ -62,11 +80,13 @@ impl<'a> AssistantModel<'a> {
         score_tolerance: f64,
     ) -> Self {
         let loaded = (0..workload.assistant_sizes[assistant_index]).map(|index| (index, index));
-        let written = history.writes.iter().filter_map(|write| Some((write.memory, write.content?)));
+        let written =
+            history.writes.iter().filter_map(|write| Some((write.memory, write.content?)));
         let (mut versions, mut contents_by_hash) = (Vec::new(), HashMap::new());
         for (memory, content) in loaded.chain(written) {
             let generated = workload.generate_content(assistant_index, content);
-            contents_by_hash.insert(hash_content(&generated.text, &generated.metadata_json), content);
+            contents_by_hash
+                .insert(hash_content(&generated.text, &generated.metadata_json), content);
             let (attributes, embedding) = (generated.attributes, generated.embedding);
             versions.push(Version { memory, content, attributes, embedding });
         }
@@ -143,7 +163,8 @@ impl<'a> AssistantModel<'a> {
         returned_memories: &HashSet<ContentIndex>,
     ) -> Option<ContentIndex> {
         let outranks_hit = |version: &Version, last: &Version, score: f64| {
-            if f64::from(compute_dot_product(vector, &version.embedding)) < score - F32_SCORE_ERROR {
+            if f64::from(compute_dot_product(vector, &version.embedding)) < score - F32_SCORE_ERROR
+            {
                 false
             } else if version.embedding == last.embedding {
                 self.has_lower_id(version, last)

@@ -39,7 +39,13 @@ impl Fixture {
     ) {
         let [started_at, finished_at] = [(); 2].map(|()| self.history.draw_event_number());
         let outcome = WriteOutcome::Acknowledged { finished_at, position: Some(WRITE_POSITION) };
-        self.history.writes.push(WriteRecord { session_index, memory, content, started_at, outcome });
+        self.history.writes.push(WriteRecord {
+            session_index,
+            memory,
+            content,
+            started_at,
+            outcome,
+        });
     }
 
     /// Searches close to `similar_content` on a replica that applied `applied_count` writes.
@@ -59,7 +65,9 @@ impl Fixture {
             (Hit::new(&id, &content.text, &content.metadata_json, score), id)
         };
         let mut hits: Vec<_> = live.into_iter().map(build_hit).collect();
-        hits.sort_by(|left, right| right.0.score.total_cmp(&left.0.score).then(left.1.cmp(&right.1)));
+        hits.sort_by(|left, right| {
+            right.0.score.total_cmp(&left.0.score).then(left.1.cmp(&right.1))
+        });
         let hits = hits.into_iter().take(query.k).map(|(hit, _)| hit).collect();
         let answer = Answer { hits, watermark: Vec::new() };
         let [started_at, finished_at] = [(); 2].map(|()| self.history.draw_event_number());
@@ -107,7 +115,8 @@ fn each_corruption_of_a_correct_answer_is_detected() {
         fixture.history.searches.push(search);
     }
     fixture.history.searches.push(correct);
-    let verification = verify_histories(&fixture.workload, &[&fixture.history], SCORE_TOLERANCE, true);
+    let verification =
+        verify_histories(&fixture.workload, &[&fixture.history], SCORE_TOLERANCE, true);
     assert_eq!((verification.verified_count, verification.wrong_count), (11, 10));
 }
 

@@ -6,7 +6,16 @@ use super::ContentIndex;
 
 /// Equally frequent, so that a filter on one kind matches 10%.
 pub const KINDS: [&str; 10] = [
-    "fact", "preference", "event", "task", "goal", "habit", "contact", "decision", "summary", "note",
+    "fact",
+    "preference",
+    "event",
+    "task",
+    "goal",
+    "habit",
+    "contact",
+    "decision",
+    "summary",
+    "note",
 ];
 pub const TAGS: [&str; 16] = [
     "travel", "food", "work", "family", "health", "money", "music", "sport", "home", "study",

@@ -20,7 +20,8 @@ pub fn compute_assistant_sizes(memory_count: u64) -> Vec<u32> {
     let (mut low, mut high) = (0.0, MAX_SIZE);
     for _ in 0..50 {
         let middle = f64::midpoint(low, high);
-        (low, high) = if sum_sizes(middle) <= memory_count { (middle, high) } else { (low, middle) };
+        (low, high) =
+            if sum_sizes(middle) <= memory_count { (middle, high) } else { (low, middle) };
     }
     let mut sizes: Vec<u32> = scale_weights(low).collect();
     sizes[0] += (memory_count - sum_sizes(low)) as u32;
@@ -34,7 +35,10 @@ mod tests {
     #[test]
     fn sizes_are_heavy_tailed_and_sum_to_the_memory_count() {
         for memory_count in [1, 134, 200_000] {
-            assert_eq!(compute_assistant_sizes(memory_count.into()).iter().sum::<u32>(), memory_count);
+            assert_eq!(
+                compute_assistant_sizes(memory_count.into()).iter().sum::<u32>(),
+                memory_count
+            );
         }
         let sizes = compute_assistant_sizes(4_000_000);
         assert!(sizes[0] > 100_000 && sizes[10] > 10_000, "{:?}", &sizes[..11]);

@@ -28,11 +28,18 @@ pub struct Popularity {
 #[derive(Clone, Copy, Debug)]
 pub enum OperationKind {
     /// With `targets_last_write`, the vector is close to the session's last acknowledged write.
-    Search { query: Query, targets_last_write: bool },
+    Search {
+        query: Query,
+        targets_last_write: bool,
+    },
     Add,
     /// `selector` chooses among the session's memories.
-    Update { selector: u32 },
-    Delete { selector: u32 },
+    Update {
+        selector: u32,
+    },
+    Delete {
+        selector: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]

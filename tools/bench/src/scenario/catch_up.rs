@@ -1,0 +1,100 @@
+//! The `catch-up` command: the last region is cut off, misses a backlog, and is reconnected.
+
+use std::num::NonZero;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use recallstore_testkit::{Cluster, ReplicaProcess};
+
+use super::{BulkMeter, compare_digests, count_entries, fetch_status, wait_for_status};
+use crate::driver::RecallstoreTarget;
+use crate::figures::Figures;
+use crate::main_job::{MainJob, TrafficOptions};
+use crate::options::CommonOptions;
+use crate::workload::compute_assistant_sizes;
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(10);
+const BACKLOG_VERIFICATION_TIME: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct CatchUpOptions {
+    /// Memories that are written while the last region is cut off
+    #[arg(long = "backlog", value_name = "COUNT", default_value = "450000")]
+    backlog_count: NonZero<u64>,
+    #[command(flatten)]
+    traffic: TrafficOptions,
+}
+
+pub fn run_catch_up(
+    target: &RecallstoreTarget,
+    common: &CommonOptions,
+    options: &CatchUpOptions,
+) -> Result<()> {
+    let (cluster, receiver) = (target.get_cluster()?, target.get_last_replica()?);
+    let sender_count = cluster.replicas().partition_point(|other| other.region != receiver.region);
+    ensure!(sender_count >= 2, "{sender_count} replicas are outside the last region; 2 are needed");
+    let mut job = MainJob::load(target, common, &options.traffic)?;
+    cluster.partition_network(&[&receiver.region]);
+    let sizes = compute_assistant_sizes(options.backlog_count.get());
+    let backlog = common.load_workload(&target.select_replicas(0..sender_count), sizes)?;
+    job.measure_during(Duration::ZERO, || measure_heal(cluster, sender_count))?;
+
+    job.recorder = backlog;
+    job.measure_during(BACKLOG_VERIFICATION_TIME, || Ok(Figures::new("traffic on the backlog")))?;
+    compare_digests(target)
+}
+
+fn measure_heal(cluster: &Cluster, sender_count: usize) -> Result<Figures> {
+    let (senders, receivers) = cluster.replicas().split_at(sender_count);
+    let receiver = &receivers[receivers.len() - 1];
+    let count_link_bytes = || -> u64 {
+        let names = senders.iter().map(|sender| &sender.name);
+        names.map(|name| cluster.count_delivered_bytes(name, &receiver.region)).sum()
+    };
+    let (expected, initial) = (fetch_status(&senders[0])?.durable, fetch_status(receiver)?);
+    let (initial_link_bytes, meter) = (count_link_bytes(), BulkMeter::new(receiver));
+    cluster.heal_network();
+    let wait_for_backlog = || {
+        for replica in receivers {
+            wait_for_status(replica, |status| {
+                expected.0.iter().all(|&(origin, last)| status.watermark.get(origin) >= Some(last))
+            })?;
+        }
+        let entry_count = count_entries(&expected) - count_entries(&initial.durable);
+        anyhow::Ok(meter.read_figures("catch-up", entry_count))
+    };
+    let figures = thread::scope(|scope| {
+        let waiter = scope.spawn(wait_for_backlog);
+        let (failure_count, max_latency) = probe_local_writes(receiver, || waiter.is_finished())?;
+        let figures = waiter.join().expect("a thread panicked")?;
+        let figures = figures.with("local_write_failures", f64::from(failure_count));
+        anyhow::Ok(figures.with("local_write_max_ms", max_latency.as_secs_f64() * 1e3))
+    })?;
+    let link_bytes = (count_link_bytes() - initial_link_bytes) as f64;
+    let log_bytes = fetch_status(receiver)?.counters.log_bytes - initial.counters.log_bytes;
+    let figures = figures.with("link_mb", link_bytes / 1e6);
+    Ok(figures.with("link_bytes_per_log_byte", link_bytes / log_bytes as f64))
+}
+
+/// Writes without retries, since the client's failover would hide a refusal. Returns the number of
+/// failures and the greatest latency.
+fn probe_local_writes(
+    replica: &ReplicaProcess,
+    is_finished: impl Fn() -> bool,
+) -> Result<(u32, Duration)> {
+    let (mut failure_count, mut max_latency) = (0, Duration::ZERO);
+    while !is_finished() {
+        let start = Instant::now();
+        let request = replica.build_request("POST", "/v1/assistants/probe/memories");
+        let response = request.with_body(r#"{"text":"probe"}"#).try_send()?;
+        // A region of one replica has no peer until its links are connected again.
+        let is_reconnecting = max_latency.is_zero() && response.json["error"]["code"] == "no_peer";
+        if !is_reconnecting {
+            failure_count += u32::from(response.status != 200);
+            max_latency = max_latency.max(start.elapsed());
+        }
+        thread::sleep(PROBE_INTERVAL);
+    }
+    Ok((failure_count, max_latency))
+}
