@@ -92,7 +92,7 @@ fn measure_idle_costs(target: &RecallstoreTarget) -> Result<Figures> {
     std::thread::sleep(IDLE_TIME);
     let (link_bytes, cpu_seconds) = (count_bytes() - initial_bytes, meter.read_seconds());
     let request = replica.build_request("POST", "/v1/assistants/restarts/list");
-    let response = request.with_body(r#"{"limit":10}"#).try_send()?;
+    let response = request.with_body(r#"{"limit":1}"#).try_send()?;
     let token = response.json["token"].as_str().context("the response has no token")?;
     let seconds = IDLE_TIME.as_secs_f64();
     Ok(Figures::new("many-restarts")
