@@ -84,6 +84,7 @@ pub struct LogEntry<'a> {
 impl<'a> From<Entry<'a>> for LogEntry<'a> {
     fn from(entry: Entry<'a>) -> Self {
         let (op, version) = (entry.operation(), entry.version());
+        let has_content = op.has_content() && !entry.is_bare();
         Self {
             origin: entry.origin(),
             sequence: entry.sequence(),
@@ -93,8 +94,8 @@ impl<'a> From<Entry<'a>> for LogEntry<'a> {
             timestamp: entry.timestamp(),
             assistant: entry.assistant().into(),
             id: (op != OperationKind::Erase).then(|| entry.id().into()),
-            text: op.has_content().then(|| entry.text().into()),
-            metadata: op.has_content().then(|| borrow_metadata(entry)),
+            text: has_content.then(|| entry.text().into()),
+            metadata: has_content.then(|| borrow_metadata(entry)),
         }
     }
 }

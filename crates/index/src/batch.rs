@@ -38,7 +38,8 @@ impl IndexBatch {
     /// Quantizes the embeddings. Call it before the commit, and not on the commit thread.
     pub fn new(entries: &Entries, dimension: usize) -> Self {
         let to_position = |(offset, entry)| (LogPosition(offset as u64), entry);
-        Self::from_entries(|| entries.iter_with_offsets().map(to_position), dimension)
+        let iter_operations = || entries.iter_with_offsets().filter(|(_, entry)| !entry.is_skip());
+        Self::from_entries(|| iter_operations().map(to_position), dimension)
     }
 
     fn from_entries<'a, I>(iter_entries: impl Fn() -> I, dimension: usize) -> Self
@@ -151,7 +152,8 @@ fn encode_record(entry: Entry<'_>, position: LogPosition, dimension: usize, outp
         position,
         entry_bytes: entry.byte_count() as u32,
         embedding_kind: EmbeddingKind::None as u16,
-        has_content: entry.operation().has_content().into(),
+        has_content: (entry.operation().has_content() && !entry.is_bare()).into(),
+        is_bare: entry.is_bare().into(),
     };
     for text in get_text_fields(entry) {
         let (field, rest) = remaining.split_at_mut(text.len());

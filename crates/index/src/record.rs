@@ -20,13 +20,19 @@ pub(crate) struct Slot {
     pub entry_bytes: u32,
     /// An `EmbeddingKind`.
     pub embedding_kind: u16,
-    /// 1 for an add, put or update, and 0 for a delete or erase.
-    pub has_content: u16,
+    /// 1 for a whole add, put or update, and 0 for a delete, an erase or a bare entry.
+    pub has_content: u8,
+    pub is_bare: u8,
 }
 
 impl Slot {
     pub fn location(&self) -> LogLocation {
         LogLocation { position: self.position, byte_count: self.entry_bytes }
+    }
+
+    /// Whether this slot would be visible if compaction had not removed its content.
+    pub fn lacks_content(&self, erase: Timestamp) -> bool {
+        self.is_bare != 0 && !is_erased(self.creation, erase)
     }
 
     /// Whether this slot is a visible memory if it wins, given the assistant's latest `erase`.

@@ -14,8 +14,8 @@ mod version_vector;
 
 pub use date_time::DateTime;
 pub use entry::{
-    Ancestor, Content, EmbeddingKind, Entries, Entry, EntryDraft, EntryError, FrameBuilder,
-    OperationKind, OwnedEntry, RequestIdentity, Stamp,
+    Ancestor, Content, Dependencies, EmbeddingKind, Entries, Entry, EntryDraft, EntryError,
+    FrameBuilder, OperationKind, OwnedEntry, RequestIdentity, Skip, Stamp,
 };
 pub use error::{ErrorCode, StoreError};
 pub use ids::{

@@ -16,6 +16,10 @@ impl VersionVector {
         self.0.get(&incarnation).map_or(Sequence(0), |(_, sequence)| *sequence)
     }
 
+    pub fn find_origin(&self, incarnation: Incarnation) -> Option<Origin> {
+        self.0.get(&incarnation).map(|&(replica, _)| Origin { incarnation, replica })
+    }
+
     pub fn contains(&self, incarnation: Incarnation, sequence: Sequence) -> bool {
         self.get(incarnation) >= sequence
     }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use bytemuck::bytes_of;
 use recallstore_model::{Entry, LogLocation, LogPosition, VersionVector};
-use recallstore_storage::{ReadMode, RowBatch, RowKey, StorageResult};
+use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
 
 use crate::snapshot::Snapshot;
 use crate::{Replica, RequestResult};
@@ -28,6 +29,22 @@ struct SetHash {
 }
 
 impl SetHash {
+    /// Inserts the fields of `row` that its stored entry still determines.
+    fn insert_row(&mut self, row: &Row, snapshot: &Snapshot) {
+        let Row { key, version, creation, position, .. } = row;
+        match snapshot.log.get_stored_form(row) {
+            StoredForm::Whole => self.insert(bytes_of(row)),
+            StoredForm::Bare => self.insert(
+                &[bytes_of(key), bytes_of(version), bytes_of(creation), bytes_of(position)]
+                    .concat(),
+            ),
+            StoredForm::Skip => {
+                self.insert(bytes_of(&[version.incarnation.0, version.sequence.0, position.0]))
+            }
+            StoredForm::Removed => {}
+        }
+    }
+
     fn insert(&mut self, element: &[u8]) {
         self.count += 1;
         self.sum = self.sum.wrapping_add(xxhash_rust::xxh3::xxh3_128(element));
@@ -76,18 +93,18 @@ impl Audit<'_> {
     fn check_log(&mut self) -> StorageResult<()> {
         let snapshot = self.snapshot;
         let mut logged = VersionVector::default();
-        for result in snapshot.log.scan_frames(snapshot.log_range()) {
+        for result in snapshot.log.scan_frames(snapshot.log.range()) {
             let (position, frames) = result?;
             for row in RowBatch::new(&frames).iter_at(position).filter(|row| !row.is_request()) {
-                self.expected_rows.insert(bytemuck::bytes_of(&row));
+                self.expected_rows.insert_row(&row, snapshot);
             }
             for (offset, entry) in frames.iter_with_offsets() {
                 let previous = logged.get(entry.incarnation());
-                if entry.sequence() != previous.next() {
+                if entry.first_sequence() != previous.next() {
                     self.add_violation(format!("log entry {entry:?} follows sequence {previous}"));
                 }
                 logged.advance_to(entry.origin(), entry.sequence());
-                if self.is_live(entry, position + offset)? {
+                if !entry.is_bare() && self.is_live(entry, position + offset)? {
                     let live = self.live_entries.entry(entry.assistant().to_owned()).or_default();
                     live.insert(entry.as_bytes());
                 }
@@ -108,8 +125,8 @@ impl Audit<'_> {
 
     fn check_rows(&mut self) -> StorageResult<()> {
         let mut rows = SetHash::default();
-        for row in self.snapshot.rows().scan_entry_rows(self.snapshot.log_range()) {
-            rows.insert(bytemuck::bytes_of(&row?));
+        for row in self.snapshot.rows().scan_entry_rows(self.snapshot.log.range()) {
+            rows.insert_row(&row?, self.snapshot);
         }
         if rows != self.expected_rows {
             let (row_count, entry_count) = (rows.count, self.expected_rows.count);

@@ -41,6 +41,10 @@ pub struct Settings {
     /// Free disk space below which writes are refused. Flushes and merges may use it.
     pub reserved_disk_bytes: u64,
     pub scrub_bytes_per_second: u64,
+    /// How long a dead version stays in the trace, and its idempotency key in force.
+    pub history_retention: Duration,
+    /// The time within which the content of a dead version leaves every file.
+    pub erasure_deadline: Duration,
 }
 
 impl Settings {
@@ -62,6 +66,8 @@ impl Settings {
             backlog_commit_bytes: 0,
             reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
             scrub_bytes_per_second: 4 << 20,
+            history_retention: Duration::from_hours(1),
+            erasure_deadline: Duration::from_hours(7 * 24),
         }
         .with_tail_bytes(get_share(16, 1 << 20, 256 << 20))
     }

@@ -19,18 +19,27 @@ pub enum Worker {
     Merge,
     /// Derives missing or damaged runs from the log.
     Rebuild,
-    /// Verifies stored data at a low rate, and repairs the log from peers.
+    /// Rewrites log segments, to remove dead entries or to repair damage.
+    Compact,
+    /// Verifies stored data at a low rate.
     Scrub,
 }
 
 impl Worker {
-    pub const ALL: [Self; 6] =
-        [Self::Commit, Self::Ship, Self::Flush, Self::Merge, Self::Rebuild, Self::Scrub];
+    pub const ALL: [Self; 7] = [
+        Self::Commit,
+        Self::Ship,
+        Self::Flush,
+        Self::Merge,
+        Self::Rebuild,
+        Self::Compact,
+        Self::Scrub,
+    ];
 
     /// The number of threads that this kind of work can use on `core_count` cores.
     pub fn get_thread_count(self, core_count: usize) -> usize {
         match self {
-            Self::Commit | Self::Flush | Self::Scrub => 1,
+            Self::Commit | Self::Flush | Self::Compact | Self::Scrub => 1,
             // At least two, so that a long merge or read does not delay the short ones.
             Self::Ship | Self::Merge => core_count.clamp(2, 4),
             Self::Rebuild => (core_count / 2).clamp(1, 8),

@@ -1,7 +1,7 @@
 //! Connects the protocol to the log: verifies incoming frames, and reads outgoing ones.
 
 use bytes::Bytes;
-use recallstore_model::{Entries, Entry, Incarnation, Sequence};
+use recallstore_model::{EmbeddingKind, Entries, Entry, Incarnation, Sequence};
 use recallstore_replication::{Channel, FrameSpan, Link, LogRead, Message, Stream};
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
@@ -73,7 +73,8 @@ impl Replica {
         let (frames, None) = Entries::parse_frames(payload) else { return None };
         let is_valid = |entry: Entry<'_>| {
             entry.cluster_id() == self.config.cluster_id
-                && [0, 4 * self.config.dimension].contains(&entry.embedding_bytes().len())
+                && (entry.embedding_kind() == EmbeddingKind::None
+                    || entry.embedding_bytes().len() == 4 * self.config.dimension)
         };
         FrameSpan::new(frames)
             .filter(|span| span.origin() == stream.origin && span.frames().iter().all(is_valid))
@@ -111,6 +112,7 @@ impl Replica {
         let rows = snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking)?;
         if let Some(row) =
             rows.iter().find(|row| (row.version.incarnation, row.version.sequence) == entry)
+            && snapshot.has_entry(row)
         {
             let copy = snapshot.read_row_entry(row, ReadMode::Blocking)?;
             let payload = Bytes::copy_from_slice(copy.as_entry().as_bytes());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use recallstore_index::IndexRun;
 use recallstore_model::{LogPosition, Timestamp, VersionVector};
 use recallstore_storage::{
-    Damage, Directory, LogRange, LogReader, LogSummary, RowRun, Run, RunSet, StorageError,
+    Damage, Directory, LogRange, LogReader, RowRun, RowTable, Run, RunSet, StorageError,
     StorageResult, Volume, open_log, truncate_log,
 };
 
@@ -27,19 +27,16 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
         }
     };
     let (mut watermark, mut max_timestamp) = (VersionVector::default(), Timestamp(0));
-    let mut add_summary = |summary: &LogSummary| {
+    let mut missing_dependencies = log.collect_dependencies(log.range());
+    let rows = RowTable { runs: &layout.row_runs, tails: &layout.row_tails, end: log.end() };
+    rows.visit_summaries(|summary| {
         watermark.extend(summary.iter_last_sequences());
         max_timestamp = max_timestamp.max(summary.max_timestamp());
-    };
-    layout.row_runs.iter().for_each(|run| add_summary(run.summary()));
-    layout.row_tails.iter().for_each(|tail| add_summary(&tail.summary()));
-    Ok(Snapshot {
-        log,
-        layout: Arc::new(layout),
-        watermark,
-        max_timestamp,
-        cluster: Arc::default(),
-    })
+        missing_dependencies.add_all(summary.dependencies());
+    });
+    missing_dependencies.remove_satisfied(&watermark);
+    let (layout, cluster) = (Arc::new(layout), Arc::default());
+    Ok(Snapshot { log, layout, watermark, max_timestamp, missing_dependencies, cluster })
 }
 
 fn recover_layout(

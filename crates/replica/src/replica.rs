@@ -118,7 +118,9 @@ impl Replica {
             if now >= core.next_maintenance_at {
                 core.next_maintenance_at = now + MAINTENANCE_INTERVAL;
                 self.maintenance.failed_workers.lock().clear();
-                for worker in [Worker::Flush, Worker::Merge, Worker::Rebuild, Worker::Scrub] {
+                for worker in
+                    [Worker::Flush, Worker::Merge, Worker::Rebuild, Worker::Compact, Worker::Scrub]
+                {
                     self.host.wake_worker(worker);
                 }
             }
@@ -134,7 +136,7 @@ impl Replica {
         match worker {
             Worker::Commit => self.commit_group(),
             Worker::Ship => Ok(self.ship_entries()),
-            Worker::Flush | Worker::Merge | Worker::Rebuild
+            Worker::Flush | Worker::Merge | Worker::Rebuild | Worker::Compact
                 if self.maintenance.failed_workers.lock().contains(&worker) =>
             {
                 Ok(false)
@@ -142,7 +144,8 @@ impl Replica {
             Worker::Flush => Ok(self.tolerate_failure(worker, self.flush_tail())),
             Worker::Merge => Ok(self.tolerate_failure(worker, self.merge_runs())),
             Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
-            Worker::Scrub => self.scrub_and_repair(),
+            Worker::Compact => Ok(self.repair_log()? | self.compact_log()?),
+            Worker::Scrub => Ok(self.scrub_and_salvage()),
         }
     }
 
@@ -158,7 +161,9 @@ impl Replica {
     pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
         let was_paused = self.was_paused(self.host.get_monotonic_time());
         let snapshot = self.snapshot.load_full();
-        if snapshot.cluster.state == ReplicaState::Ready && !was_paused {
+
+        let is_complete = snapshot.missing_dependencies.origin_count() == 0;
+        if snapshot.cluster.state == ReplicaState::Ready && is_complete && !was_paused {
             return Ok(snapshot);
         }
         let message =

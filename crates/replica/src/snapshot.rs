@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use recallstore_index::{EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail};
 use recallstore_model::{
-    Entries, Entry, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence, Timestamp,
-    VersionVector, is_erased,
+    Dependencies, Entries, Entry, ErrorCode, Incarnation, LogLocation, LogPosition, OwnedEntry,
+    Sequence, StoreError, Timestamp, VersionVector, is_erased,
 };
 use recallstore_replication::{ClusterView, FrameSpan, TARGET_MESSAGE_BYTES};
 use recallstore_storage::{
     Damage, LogRange, LogReader, ReadMode, Row, RowBatch, RowKey, RowRun, RowTable, RowTail,
-    RunSet, StorageResult,
+    RunSet, StorageResult, StoredForm,
 };
 
 use crate::ReplicaConfig;
+use crate::error::Failure;
 
 /// Published by one pointer swap, so a row, its index entry, its log entry and the watermark
 /// become visible together.
@@ -23,6 +24,8 @@ pub(crate) struct Snapshot {
     pub layout: Arc<Layout>,
     pub watermark: VersionVector,
     pub max_timestamp: Timestamp,
+    /// What superseded removed entries and is not in the log yet. Until then nothing is served.
+    pub missing_dependencies: Dependencies,
     pub cluster: Arc<ClusterView>,
 }
 
@@ -90,8 +93,9 @@ impl Snapshot {
         IndexSnapshot { runs: index_runs, tails: index_tails, end: self.log.end(), source: self }
     }
 
-    pub fn log_range(&self) -> LogRange {
-        LogRange { start: LogPosition(0), end: self.log.end() }
+    /// Whether the entry of `row` can still be read, whole or bare.
+    pub fn has_entry(&self, row: &Row) -> bool {
+        self.log.get_stored_form(row) <= StoredForm::Bare
     }
 
     /// Reads the entry that `row` points to, and checks that the two agree.
@@ -107,11 +111,15 @@ impl Snapshot {
         assistant: &str,
         id: &str,
         mode: ReadMode,
-    ) -> StorageResult<Option<OwnedEntry>> {
+    ) -> Result<Option<OwnedEntry>, Failure> {
         let winner = self.rows().find_winner(RowKey::for_memory(assistant, id), mode)?;
         let Some(row) = winner.filter(Row::has_content) else { return Ok(None) };
         let entry = self.read_row_entry(&row, mode)?;
-        Ok(self.find_hiding_erase(entry.as_entry(), mode)?.is_none().then_some(entry))
+        match self.find_hiding_erase(entry.as_entry(), mode)? {
+            Some(_) => Ok(None),
+            None if entry.as_entry().is_bare() => Err(build_bare_winner_error(assistant).into()),
+            None => Ok(Some(entry)),
+        }
     }
 
     pub fn find_hiding_erase(
@@ -133,17 +141,18 @@ impl Snapshot {
         max_bytes: usize,
     ) -> StorageResult<Option<FrameSpan>> {
         let (mut parts, mut byte_count, mut next) = (Vec::new(), 0, after.next());
+        let mut scanned = after;
         'extents: while byte_count < TARGET_MESSAGE_BYTES.min(max_bytes)
             && self.watermark.contains(origin, next)
-            && let Some(range) = self.rows().locate_sequence(origin, next)
+            && let Some((range, last_sequence)) =
+                self.rows().locate_sequence(origin, scanned.next())
         {
+            scanned = last_sequence;
             for result in self.log.scan_frames(range) {
                 if byte_count >= max_bytes || result.is_err() && byte_count > 0 {
                     break 'extents;
                 }
-                let part = (result?.1).filter_entries(|entry| {
-                    entry.incarnation() == origin && entry.sequence() >= next
-                });
+                let part = result?.1.select_sequences(origin, next..=Sequence(u64::MAX));
                 let part = part.truncate_frames(max_bytes - byte_count);
                 if let Some(last) = part.iter().last() {
                     next = last.sequence().next();
@@ -167,6 +176,15 @@ impl EntrySource for Snapshot {
 
     fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
         tracing::debug!("building an assistant from rows during a rebuild");
-        self.rows().locate_entries(assistant, range)
+        let rows = self.rows().list_assistant_rows(assistant, range)?;
+        Ok(rows.iter().filter(|row| self.has_entry(row)).map(Row::location).collect())
     }
+}
+
+pub(crate) fn build_bare_winner_error(assistant: &str) -> StoreError {
+    tracing::debug!("refusing a read whose winning version is bare");
+    let message = format!(
+        "assistant {assistant:?} has a compacted version whose successor has not arrived yet"
+    );
+    StoreError::new(ErrorCode::CatchingUp, message)
 }

@@ -21,6 +21,7 @@ pub struct Status {
     pub lag: u64,
     pub peers: Vec<PeerStatus>,
     pub rebuild: Option<Progress>,
+    pub compaction: Option<Progress>,
     pub index: IndexStatus,
     pub counters: Counters,
 }
@@ -75,7 +76,9 @@ impl Replica {
             cache_bytes: self.views.byte_count(),
             kernel: recallstore_vector::get_kernel_name(),
         };
-        let (log_bytes, damage_pending_count) = (snapshot.log.end().0, self.count_pending_damage());
+        let compaction = self.get_compaction_progress();
+        let (log_bytes, damage_pending_count) =
+            (snapshot.log.count_stored_bytes(snapshot.log.range()), self.count_pending_damage());
         self.update_core(|core, _| Status {
             state: if is_ready { ReplicaState::Ready } else { ReplicaState::CatchingUp },
             // A commit publishes its entries directly after the sync.
@@ -85,6 +88,7 @@ impl Replica {
             is_safe_to_wipe: core.replicator.is_safe_to_wipe() && damage_pending_count == 0,
             lag: core.replicator.count_missing_entries(),
             peers: core.replicator.list_peer_statuses(),
+            compaction,
             rebuild: (!gaps.is_empty()).then_some(Progress { done_bytes, total_bytes }),
             index,
             counters: Counters { log_bytes, damage_pending_count, ..core.counters },

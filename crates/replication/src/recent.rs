@@ -17,10 +17,10 @@ impl FrameSpan {
     /// Returns `None` if `frames` is empty, mixes origins or skips a sequence.
     pub fn new(frames: Entries) -> Option<Self> {
         let head = frames.iter().next()?;
-        let (origin, first) = (head.origin(), head.sequence());
-        let last = frames.iter().skip(1).try_fold(first, |previous, entry| {
-            let is_next =
-                entry.incarnation() == origin.incarnation && entry.sequence() == previous.next();
+        let (origin, first) = (head.origin(), head.first_sequence());
+        let last = frames.iter().skip(1).try_fold(head.sequence(), |previous, entry| {
+            let is_next = entry.incarnation() == origin.incarnation
+                && entry.first_sequence() == previous.next();
             is_next.then(|| entry.sequence())
         })?;
         Some(Self { origin, first, last, frames })

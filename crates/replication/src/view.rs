@@ -27,7 +27,7 @@ pub struct ClusterView {
     /// All origins except the finished ones on which all reachable members agree.
     pub active_origins: Vec<Origin>,
     /// Entries that every member has held at some time.
-    held_by_all: VersionVector,
+    pub held_by_all: VersionVector,
     token_origin_count: usize,
     /// Whether this replica is certain to hold every write that any token omits.
     pub holds_pruned_writes: bool,
@@ -91,6 +91,21 @@ impl Replicator {
     ) -> Vec<(ReplicaName, Option<Link>)> {
         let holders = self.peers.iter().filter(|peer| peer.durable.contains(origin, sequence));
         holders.map(|peer| (peer.member.name, peer.link())).collect()
+    }
+
+    /// The entries that this replica and all peers in contact hold, if one of those is ready.
+    pub fn compute_held_by_contacts(&self) -> Option<VersionVector> {
+        let get_common = |(origin, own): (Origin, Sequence)| {
+            (
+                origin,
+                self.iter_contacts()
+                    .map(|peer| peer.durable.get(origin.incarnation))
+                    .fold(own, Ord::min),
+            )
+        };
+        let mut held = VersionVector::default();
+        held.extend(self.durable.iter().map(get_common));
+        self.peers.iter().any(Peer::is_ready).then_some(held)
     }
 
     /// Whether two ready peers hold each entry that this replica holds.

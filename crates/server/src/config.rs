@@ -56,6 +56,8 @@ pub struct Tuning {
     pub tail_bytes: Option<NonZeroU64>,
     pub reserved_disk_bytes: Option<u64>,
     pub scrub_bytes_per_second: Option<u64>,
+    pub history_retention_seconds: Option<u32>,
+    pub erasure_deadline_seconds: Option<NonZeroU32>,
     /// Unlimited by default, because a limit below the write rate ends in `index_backlog`. Set it
     /// to leave bandwidth to other users of a shared disk (journal/http-and-transport.md).
     pub compaction_bytes_per_second: Option<NonZeroU64>,
@@ -103,6 +105,9 @@ impl ServerConfig {
     pub(crate) fn validate_fields(&self) -> Result<()> {
         check_range("dimension", self.dimension, 1, MAX_DIMENSION)?;
         check_member_count(self.members.len())?;
+        // Offsets in a compacted segment have 32 bits, and a commit can overshoot the size.
+        let segment_bytes = self.tuning.segment_bytes.map_or(1, NonZeroU64::get);
+        check_range("tuning.segment_bytes", segment_bytes as usize, 1, 1 << 30)?;
         let mut names = BTreeSet::new();
         for member @ MemberConfig { name, peer_address, .. } in &self.members {
             ensure!(names.insert(name), "member {name} is listed twice");

@@ -1,6 +1,7 @@
 //! A replica's share of the machine's memory, cores and file descriptors.
 
 use std::num::NonZero;
+use std::time::Duration;
 
 use anyhow::Result;
 use recallstore_replica::Settings;
@@ -48,6 +49,12 @@ impl Resources {
             scrub_bytes_per_second: tuning
                 .scrub_bytes_per_second
                 .unwrap_or(base.scrub_bytes_per_second),
+            history_retention: tuning
+                .history_retention_seconds
+                .map_or(base.history_retention, |seconds| Duration::from_secs(seconds.into())),
+            erasure_deadline: tuning
+                .erasure_deadline_seconds
+                .map_or(base.erasure_deadline, |seconds| Duration::from_secs(seconds.get().into())),
             ..base.with_tail_bytes(tail_bytes)
         }
     }

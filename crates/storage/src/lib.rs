@@ -5,11 +5,15 @@ mod error;
 mod log;
 mod rows;
 mod run;
+mod staged_file;
 mod volume;
 
 pub use disk::{Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk};
 pub use error::{Damage, StorageError, StorageResult};
-pub use log::{LogReader, LogSummary, LogWriter, SalvageFile, open_log, truncate_log};
+pub use log::{
+    LogReader, LogSummary, LogWriter, RewrittenSegment, SalvageFile, SegmentRewriter, StoredForm,
+    open_log, read_erasure_time, truncate_log, write_erasure_time,
+};
 pub use rows::{Row, RowBatch, RowKey, RowRun, RowTable, RowTail};
 pub use run::{BlockHandle, Coverage, LogRange, Run, RunFile, RunSet, RunWriter, remove_run_file};
 pub use volume::Volume;

@@ -71,8 +71,9 @@ fn read_header(file: &dyn File) -> Option<FileHeader> {
     (header == FileHeader::new(header.cluster_id, header.format_version)).then_some(header)
 }
 
-/// Parses `HEX-HEX` followed by `suffix`, the form of all file names.
-pub(crate) fn parse_file_name(name: &str, suffix: &str) -> Option<(u64, u64)> {
-    let (first, second) = name.strip_suffix(suffix)?.split_once('-')?;
-    u64::from_str_radix(first, 16).ok().zip(u64::from_str_radix(second, 16).ok())
+/// Parses `N` hexadecimal numbers, joined by hyphens and followed by `suffix`.
+pub(crate) fn parse_file_name<const N: usize>(name: &str, suffix: &str) -> Option<[u64; N]> {
+    let numbers =
+        name.strip_suffix(suffix)?.split('-').map(|part| u64::from_str_radix(part, 16).ok());
+    numbers.collect::<Option<Vec<_>>>()?.try_into().ok()
 }

@@ -10,7 +10,9 @@ use std::sync::Arc;
 pub(crate) use builder::RunBuilder;
 use directory::RunDirectory;
 use recallstore_model::LogPosition;
-use recallstore_storage::{BlockHandle, ReadMode, Run, RunFile, RunWriter, StorageResult};
+use recallstore_storage::{
+    BlockHandle, LogReader, ReadMode, Run, RunFile, RunWriter, StorageResult,
+};
 
 use crate::chunk::{BlockBuffer, Chunk};
 use crate::partition::find_partition_point;
@@ -62,7 +64,11 @@ impl Run for IndexRun {
         &self.file
     }
 
-    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter) -> StorageResult<Self> {
+    fn merge_runs(
+        inputs: &[Arc<Self>],
+        writer: RunWriter,
+        _log: &LogReader,
+    ) -> StorageResult<Self> {
         merge::merge_runs(inputs, RunBuilder::new(writer))
     }
 

@@ -64,6 +64,11 @@ impl AssistantView {
         self.iter_chunks().map(ViewChunk::live_count).sum()
     }
 
+    /// Whether a memory's content is unknown: its winner arrived bare, before what superseded it.
+    pub fn has_bare_winner(&self) -> bool {
+        self.iter_chunks().any(ViewChunk::has_bare_winner)
+    }
+
     /// Yields the log entry of each live memory, in no particular order.
     pub fn iter_live(&self) -> impl Iterator<Item = LogLocation> {
         self.iter_chunks().flat_map(|view_chunk| {

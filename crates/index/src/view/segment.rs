@@ -22,6 +22,8 @@ pub(crate) struct ViewChunk {
     /// The live slots of each `EmbeddingKind`.
     live: [Bitmap; 3],
     live_counts: [usize; 3],
+    /// The winners that are bare and not erased.
+    bare: Bitmap,
     /// The slots that lost, and the erased ones that still have their content.
     garbage_count: usize,
 }
@@ -31,9 +33,9 @@ impl ViewChunk {
     pub(super) fn new(chunk: Arc<Chunk>, erase: Timestamp) -> Self {
         let winner_count = chunk.data().slots.len();
         let winners = Bitmap::from_count(winner_count);
-        let (live, live_counts, garbage_count) = Default::default();
+        let (live, live_counts, bare, garbage_count) = Default::default();
         let mut view_chunk =
-            Self { chunk, winners, winner_count, live, live_counts, garbage_count };
+            Self { chunk, winners, winner_count, live, live_counts, bare, garbage_count };
         view_chunk.mark_live_slots(erase);
         view_chunk
     }
@@ -52,6 +54,10 @@ impl ViewChunk {
 
     pub fn count_live_slots_of_kind(&self, kind: EmbeddingKind) -> usize {
         self.live_counts[kind as usize]
+    }
+
+    pub(super) fn has_bare_winner(&self) -> bool {
+        !self.bare.is_empty()
     }
 
     pub(super) fn winner_count(&self) -> usize {
@@ -78,6 +84,7 @@ impl ViewChunk {
         let built_in = select_kind(live - client, EmbeddingKind::BuiltIn);
         self.live = [live - client - built_in, built_in, client];
         self.live_counts = self.live.map(|slots| slots.len());
+        self.bare = (self.winners - live).filter(|index| data.slots[index].lacks_content(erase));
         let erased = (self.winners - live).filter(|index| {
             let record = data.get_record(index);
             !record.code.is_empty() || !record.metadata.is_empty()
@@ -87,6 +94,7 @@ impl ViewChunk {
 
     fn remove_winner(&mut self, index: usize) {
         self.winners.remove(index);
+        self.bare.remove(index);
         self.winner_count -= 1;
         self.garbage_count += 1;
         for (slots, count) in self.live.iter_mut().zip(&mut self.live_counts) {

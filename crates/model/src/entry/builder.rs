@@ -2,11 +2,11 @@
 
 use bytemuck::Zeroable;
 
+use super::Entries;
 use super::header::{
-    CHECKSUM_BYTES, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, HEADER_BYTES, Header,
-    OperationKind,
+    EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, HEADER_BYTES, Header, OperationKind,
+    write_checksum,
 };
-use super::view::Entries;
 use crate::{ClusterId, DateTime, Origin, RequestKey, Sequence, Timestamp};
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
@@ -135,12 +135,11 @@ impl FrameBuilder {
             header.creation = fill_timestamp(header.creation);
             header.created_at = fill_date(header.created_at);
             header.updated_at = fill_date(header.updated_at);
-            let checksum = crc32fast::hash(&remaining[CHECKSUM_BYTES..byte_count]);
-            remaining[..CHECKSUM_BYTES].copy_from_slice(&checksum.to_le_bytes());
+            write_checksum(&mut remaining[..byte_count]);
             remaining = &mut remaining[byte_count..];
             sequence = sequence.next();
         }
-        Entries(self.bytes.into())
+        Entries::from_verified(self.bytes)
     }
 }
 

@@ -11,6 +11,8 @@ pub(super) const CHECKSUM_BYTES: usize = size_of::<u32>();
 pub(super) const FLAG_ENDS_FRAME: u8 = 1;
 /// Set on a delete by filter that left matches, so that a replay gives the same answer.
 pub(super) const FLAG_HAS_MORE: u8 = 2;
+/// Set on an add, put or update whose content compaction has removed.
+pub(super) const FLAG_BARE: u8 = 4;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -83,11 +85,14 @@ pub enum OperationKind {
     Delete = 4,
     /// Hides every memory of the assistant that was created earlier. Its id is empty.
     Erase = 5,
+    /// Not an operation: stands for entries that compaction removed. See [`crate::Skip`].
+    #[serde(skip)]
+    Skip = 6,
 }
 
 impl OperationKind {
     pub fn from_byte(byte: u8) -> Option<Self> {
-        let kinds = [Self::Add, Self::Put, Self::Update, Self::Delete, Self::Erase];
+        let kinds = [Self::Add, Self::Put, Self::Update, Self::Delete, Self::Erase, Self::Skip];
         kinds.into_iter().find(|kind| *kind as u8 == byte)
     }
 
@@ -111,4 +116,10 @@ impl EmbeddingKind {
     pub fn from_byte(byte: u8) -> Option<Self> {
         [Self::None, Self::BuiltIn, Self::Client].get(usize::from(byte)).copied()
     }
+}
+
+/// Sets the checksum of the encoded entry that fills `bytes`.
+pub(super) fn write_checksum(bytes: &mut [u8]) {
+    let (checksum, covered) = bytes.split_at_mut(CHECKSUM_BYTES);
+    checksum.copy_from_slice(&crc32fast::hash(covered).to_le_bytes());
 }

@@ -4,9 +4,13 @@
 //! metadata. A *frame* is the consecutive entries of one request, and commits as a unit.
 
 mod builder;
+mod compacted;
+mod entries;
 mod header;
 mod view;
 
 pub use builder::{Ancestor, Content, EntryDraft, FrameBuilder, RequestIdentity, Stamp};
+pub use compacted::{Dependencies, Skip};
+pub use entries::Entries;
 pub use header::{EmbeddingKind, OperationKind};
-pub use view::{Entries, Entry, EntryError, OwnedEntry};
+pub use view::{Entry, EntryError, OwnedEntry};

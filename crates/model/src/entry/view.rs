@@ -7,8 +7,8 @@ use bytes::Bytes;
 
 use super::builder::{Ancestor, Content, RequestIdentity};
 use super::header::{
-    CHECKSUM_BYTES, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, Field, HEADER_BYTES, Header,
-    OperationKind,
+    CHECKSUM_BYTES, EmbeddingKind, FLAG_BARE, FLAG_ENDS_FRAME, FLAG_HAS_MORE, Field, HEADER_BYTES,
+    Header, OperationKind,
 };
 use crate::limits::MAX_ENTRY_BYTES;
 use crate::{
@@ -54,9 +54,13 @@ impl<'a> Entry<'a> {
             && [Field::Assistant, Field::Id, Field::Text, Field::Metadata]
                 .into_iter()
                 .all(|field| decode_text(field).is_ok())
-            && (header.id_bytes == 0) == (operation == OperationKind::Erase)
-            && (header.embedding_bytes == 0) == (embedding_kind == EmbeddingKind::None)
-            && header.embedding_bytes.is_multiple_of(4);
+            && if operation == OperationKind::Skip {
+                (1..=header.sequence.0).contains(&{ header.generation.0 })
+            } else {
+                (header.id_bytes == 0) == (operation == OperationKind::Erase)
+                    && (header.embedding_bytes == 0) == (embedding_kind == EmbeddingKind::None)
+                    && header.embedding_bytes.is_multiple_of(4)
+            };
         if is_valid { Ok(Self(bytes)) } else { Err(EntryError::InvalidField) }
     }
 
@@ -67,18 +71,18 @@ impl<'a> Entry<'a> {
 
     /// `bytes` must start with an entry that `parse` accepted or that `FrameBuilder` encoded.
     #[inline]
-    fn from_verified(bytes: &'a [u8]) -> Self {
+    pub(super) fn from_verified(bytes: &'a [u8]) -> Self {
         Self(&bytes[..Self(bytes).header().entry_byte_count()])
     }
 
     #[inline]
-    fn header(self) -> &'a Header {
+    pub(super) fn header(self) -> &'a Header {
         bytemuck::from_bytes(&self.0[..HEADER_BYTES])
     }
 
     #[inline]
     fn get_text_field(self, field: Field) -> &'a str {
-        // SAFETY: `parse` checked that each text field is UTF-8, `FrameBuilder` copies them from
+        // SAFETY: `parse` checked that each text field is UTF-8, the encoders copy them from
         // `&str` values, and no other code constructs an `Entry`.
         unsafe { str::from_utf8_unchecked(&self.0[self.header().locate_field(field)]) }
     }
@@ -113,6 +117,23 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn sequence(self) -> Sequence {
         self.header().sequence
+    }
+
+    /// Equals `sequence`, except for a skip, whose `sequence` is the last of its range.
+    #[inline]
+    pub fn first_sequence(self) -> Sequence {
+        if self.is_skip() { Sequence(self.header().generation.0) } else { self.sequence() }
+    }
+
+    #[inline]
+    pub fn is_skip(self) -> bool {
+        self.header().operation == OperationKind::Skip as u8
+    }
+
+    /// Whether compaction removed the text, metadata and embedding, which are then empty.
+    #[inline]
+    pub fn is_bare(self) -> bool {
+        self.header().flags & FLAG_BARE != 0
     }
 
     /// The hybrid logical timestamp that the origin gave to the entry's frame.
@@ -240,7 +261,7 @@ impl fmt::Debug for Entry<'_> {
 
 /// One verified entry that owns its bytes.
 #[derive(Clone, PartialEq, Eq)]
-pub struct OwnedEntry(Bytes);
+pub struct OwnedEntry(pub(super) Bytes);
 
 impl OwnedEntry {
     /// Verifies the entry at the start of `bytes` and drops what follows it.
@@ -258,86 +279,5 @@ impl OwnedEntry {
 impl fmt::Debug for OwnedEntry {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.as_entry().fmt(formatter)
-    }
-}
-
-/// Verified entries that are adjacent in one buffer.
-#[derive(Clone, Default, PartialEq, Eq)]
-pub struct Entries(pub(super) Bytes);
-
-impl Entries {
-    /// Returns the whole frames at the start of `bytes`. If bytes remain after them, it also
-    /// returns the offset of the first entry that is invalid or missing, and the cause.
-    pub fn parse_frames(mut bytes: Bytes) -> (Self, Option<(usize, EntryError)>) {
-        let (mut offset, mut frame_end, mut failure) = (0, 0, None);
-        while frame_end < bytes.len() && failure.is_none() {
-            match Entry::parse(&bytes[offset..]) {
-                Ok(entry) => {
-                    offset += entry.byte_count();
-                    frame_end = if entry.ends_frame() { offset } else { frame_end };
-                }
-                Err(error) => failure = Some((offset, error)),
-            }
-        }
-        bytes.truncate(frame_end);
-        (Self(bytes), failure)
-    }
-
-    /// Concatenates `parts`, without copying if there is only one.
-    pub fn concat(parts: &[Self]) -> Self {
-        match parts {
-            [part] => part.clone(),
-            _ => Self(parts.iter().map(|part| &*part.0).collect::<Vec<_>>().concat().into()),
-        }
-    }
-
-    /// Returns the entries that satisfy `predicate`, without copying if all do.
-    pub fn filter_entries(&self, predicate: impl Fn(Entry<'_>) -> bool) -> Self {
-        if self.iter().all(&predicate) {
-            return self.clone();
-        }
-        let parts: Vec<_> =
-            self.iter().filter(|entry| predicate(*entry)).map(Entry::as_bytes).collect();
-        Self(parts.concat().into())
-    }
-
-    /// Keeps the frames that start before the offset `byte_count`, and at least one.
-    pub fn truncate_frames(mut self, byte_count: usize) -> Self {
-        if byte_count < self.byte_count() {
-            let last_entries = self.iter_with_offsets().filter(|(_, entry)| entry.ends_frame());
-            let end = (last_entries.map(|(offset, entry)| offset + entry.byte_count()))
-                .find(|end| *end >= byte_count);
-            self.0.truncate(end.unwrap_or(usize::MAX));
-        }
-        self
-    }
-
-    pub fn as_bytes(&self) -> &Bytes {
-        &self.0
-    }
-
-    pub fn byte_count(&self) -> usize {
-        self.0.len()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Entry<'_>> {
-        self.iter_with_offsets().map(|(_, entry)| entry)
-    }
-
-    /// Yields each entry with its byte offset in the buffer.
-    pub fn iter_with_offsets(&self) -> impl Iterator<Item = (usize, Entry<'_>)> {
-        let mut next_offset = 0;
-        std::iter::from_fn(move || {
-            let offset = next_offset;
-            let entry = (offset < self.0.len()).then(|| Entry::from_verified(&self.0[offset..]))?;
-            next_offset += entry.byte_count();
-            Some((offset, entry))
-        })
-    }
-}
-
-impl fmt::Debug for Entries {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_list().entries(self.iter()).finish()
     }
 }

@@ -5,15 +5,15 @@ use std::collections::BTreeSet;
 use recallstore_model::LogPosition;
 use recallstore_storage::{Damage, Directory, LogRange, Run, StorageError, remove_run_file};
 
-use super::repair::DamagedEntry;
+use super::repair::SegmentRepair;
 use crate::{Replica, Worker};
 
 #[derive(Default)]
 pub(super) struct DamageRegistry {
     /// Damage in the log and the rows. A damaged index run becomes a gap at once instead.
     pub pending: BTreeSet<Damage>,
-    /// The log entries for which a peer's copy is requested.
-    pub entries: Vec<DamagedEntry>,
+    /// The log segments that wait for peers' copies.
+    pub repairs: Vec<SegmentRepair>,
     pub salvage_file_count: usize,
     /// Index runs that left the layout and whose files still exist.
     dropped_index_runs: Vec<LogRange>,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use recallstore_model::LogPosition;
 use recallstore_storage::{
     Directory, LogRange, Run, RunSet, RunWriter, StorageError, StorageResult, remove_run_file,
 };
@@ -12,12 +13,15 @@ use crate::{Replica, Worker};
 
 impl Replica {
     pub(crate) fn merge_runs(&self) -> StorageResult<bool> {
-        let busy = &self.maintenance;
-        let rows =
-            self.merge_in(Directory::Rows, &busy.busy_row_ranges, |layout| &mut layout.row_runs);
-        let index = self
-            .merge_in(Directory::Index, &busy.busy_index_ranges, |layout| &mut layout.index_runs);
-        Ok(self.tolerate_failure(Worker::Merge, rows) | index?)
+        let busy_ranges = &self.maintenance.busy_row_ranges;
+        let rows = self.merge_in(Directory::Rows, busy_ranges, |layout| &mut layout.row_runs, None);
+        Ok(self.tolerate_failure(Worker::Merge, rows) | self.merge_index_runs(None)?)
+    }
+
+    /// With `forced_end`, it merges all runs before that position into one, if they are available.
+    pub(super) fn merge_index_runs(&self, forced_end: Option<LogPosition>) -> StorageResult<bool> {
+        let busy_ranges = &self.maintenance.busy_index_ranges;
+        self.merge_in(Directory::Index, busy_ranges, |layout| &mut layout.index_runs, forced_end)
     }
 
     fn merge_in<R: Run>(
@@ -25,12 +29,16 @@ impl Replica {
         directory: Directory,
         busy_ranges: &Mutex<Vec<LogRange>>,
         select_runs: fn(&mut Layout) -> &mut RunSet<R>,
+        forced_end: Option<LogPosition>,
     ) -> StorageResult<bool> {
         let damaged = self.maintenance.damage.lock().list_damaged_runs(directory);
         let Some((claim, inputs)) = self.claim_range(busy_ranges, |snapshot, busy| {
             let mut layout = Layout::clone(&snapshot.layout);
-            let (range, inputs) =
-                select_runs(&mut layout).plan_merge(&[busy, &damaged].concat())?;
+            let (runs, unavailable) = (select_runs(&mut layout), [busy, &damaged].concat());
+            let (range, inputs) = match forced_end {
+                Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
+                None => runs.plan_merge(&unavailable)?,
+            };
             Some((range, inputs.to_vec()))
         }) else {
             return Ok(false);
@@ -58,8 +66,9 @@ impl Replica {
         // Another thread can take the next merge meanwhile.
         self.host.wake_worker(Worker::Merge);
         self.remove_dropped_index_files();
-        let coverage = self.snapshot.load().log.get_coverage(range);
-        let output = R::merge_runs(inputs, RunWriter::create(&self.volume, directory, coverage)?)?;
+        let log = self.snapshot.load().log.clone();
+        let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?;
+        let output = R::merge_runs(inputs, writer, &log)?;
         for input in inputs {
             remove_run_file(&self.volume, directory, input.file().range());
         }

@@ -1,10 +1,13 @@
 //! Background work on stored data. None of it changes an answer, and all of it can be repeated.
 
+mod compaction;
 mod damage;
 mod flush;
+mod garbage;
 mod merge;
 mod rebuild;
 mod repair;
+mod rewrite;
 mod salvage;
 mod scrub;
 
@@ -12,7 +15,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use recallstore_storage::{LogRange, StorageError, StorageResult, Volume};
+use recallstore_storage::{LogRange, LogReader, StorageError, StorageResult, Volume};
 
 pub(crate) use rebuild::derive_row_run;
 
@@ -27,10 +30,12 @@ pub(crate) struct Maintenance {
     /// when it starts, so jobs that keep failing would otherwise repeat without a pause.
     pub failed_workers: Mutex<BTreeSet<Worker>>,
     damage: Mutex<damage::DamageRegistry>,
+    compaction: compaction::Compaction,
     scrub: Mutex<scrub::ScrubState>,
     salvage: Mutex<salvage::SalvageState>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
     retired_layouts: Mutex<Vec<Arc<Layout>>>,
+    retired_logs: Mutex<Vec<LogReader>>,
 }
 
 impl Maintenance {
@@ -44,6 +49,8 @@ impl Maintenance {
             scrub: Mutex::new(scrub::ScrubState::new(snapshot)),
             salvage: Mutex::new(salvage),
             retired_layouts: Mutex::default(),
+            retired_logs: Mutex::default(),
+            compaction: compaction::Compaction::open(volume)?,
         })
     }
 
@@ -77,14 +84,15 @@ impl Replica {
         })
     }
 
-    pub(crate) fn scrub_and_repair(&self) -> StorageResult<bool> {
+    pub(crate) fn scrub_and_salvage(&self) -> bool {
         let is_unused = |layout: &mut Arc<Layout>| Arc::strong_count(layout) == 1;
         let unused: Vec<_> =
             self.maintenance.retired_layouts.lock().extract_if(.., is_unused).collect();
-        drop(unused);
-        self.repair_log()?;
+        let unused_logs: Vec<_> =
+            self.maintenance.retired_logs.lock().extract_if(.., |log| !log.is_shared()).collect();
+        drop((unused, unused_logs));
         let salvaged = self.tolerate_failure(Worker::Scrub, self.salvage_frames());
-        Ok(self.scrub_step() || salvaged)
+        self.scrub_step() || salvaged
     }
 
     /// Lets `plan` choose a job from the current snapshot and the busy ranges, and claims the
@@ -105,7 +113,9 @@ impl Replica {
             self.maintenance.retired_layouts.lock().push(next.layout.clone());
             update(Arc::make_mut(&mut next.layout));
         });
-        for worker in [Worker::Commit, Worker::Merge, Worker::Rebuild, Worker::Scrub] {
+        for worker in
+            [Worker::Commit, Worker::Merge, Worker::Rebuild, Worker::Compact, Worker::Scrub]
+        {
             self.host.wake_worker(worker);
         }
     }

@@ -3,6 +3,7 @@
 //! This matters when no peer holds them: every replica may have cut its log at different damage.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use recallstore_model::{Entries, Origin, Sequence};
@@ -97,20 +98,21 @@ impl Replica {
         &self,
         entries: &Entries,
     ) -> BTreeMap<Origin, (Option<Sequence>, Sequence)> {
-        let mut sequences_by_origin: BTreeMap<Origin, Vec<Sequence>> = BTreeMap::new();
+        let mut sequences_by_origin: BTreeMap<Origin, Vec<RangeInclusive<Sequence>>> =
+            BTreeMap::new();
         for entry in entries.iter() {
-            sequences_by_origin.entry(entry.origin()).or_default().push(entry.sequence());
+            sequences_by_origin
+                .entry(entry.origin())
+                .or_default()
+                .push(entry.first_sequence()..=entry.sequence());
         }
-        let enqueue_origin = |(origin, sequences): (Origin, Vec<Sequence>)| {
+        let enqueue_origin = |(origin, sequences): (Origin, Vec<RangeInclusive<Sequence>>)| {
             let accepted =
                 self.update_core(|core, _| core.replicator.get_accepted_sequence(origin));
-            let reached = (sequences.iter()).fold(accepted, |last, &sequence| {
-                if sequence == last.next() { sequence } else { last }
+            let reached = (sequences.iter()).fold(accepted, |last, range| {
+                if range.contains(&last.next()) { *range.end() } else { last }
             });
-            let frames = entries.filter_entries(|entry| {
-                entry.incarnation() == origin.incarnation
-                    && (accepted.next()..=reached).contains(&entry.sequence())
-            });
+            let frames = entries.select_sequences(origin.incarnation, accepted.next()..=reached);
             // A span is committed as a whole, so a larger one could exceed the index's capacity.
             let window_bytes = self.config.settings.protocol.stream_window_bytes as usize;
             if let Some(span) = FrameSpan::new(frames.truncate_frames(window_bytes)) {
@@ -119,8 +121,9 @@ impl Replica {
             }
             let accepted =
                 self.update_core(|core, _| core.replicator.get_accepted_sequence(origin));
-            let first_remaining = sequences.iter().copied().find(|sequence| *sequence > accepted);
-            (origin, (first_remaining, sequences[sequences.len() - 1]))
+            let first_remaining =
+                sequences.iter().find(|range| *range.end() > accepted).map(|range| *range.start());
+            (origin, (first_remaining, *sequences[sequences.len() - 1].end()))
         };
         sequences_by_origin.into_iter().map(enqueue_origin).collect()
     }

@@ -35,7 +35,7 @@ struct RunCursor {
 
 impl ScrubState {
     pub fn new(snapshot: &Snapshot) -> Self {
-        Self { cursor: Cursor::Log(snapshot.log_range()), next_step_at: Duration::ZERO }
+        Self { cursor: Cursor::Log(snapshot.log.range()), next_step_at: Duration::ZERO }
     }
 }
 
@@ -48,7 +48,7 @@ impl Replica {
         }
         let snapshot = self.snapshot.load_full();
         let result = match &mut state.cursor {
-            Cursor::Log(remaining) => scrub_log(&self.volume, &snapshot, remaining),
+            Cursor::Log(remaining) => scrub_log(self, &snapshot, remaining),
             Cursor::Rows(cursor) => scrub_runs(&self.volume, &snapshot.layout.row_runs, cursor),
             Cursor::Index(cursor) => scrub_runs(&self.volume, &snapshot.layout.index_runs, cursor),
         };
@@ -67,7 +67,7 @@ impl Replica {
                 0
             }
             (Ok(None), Cursor::Index(_)) => {
-                state.cursor = Cursor::Log(snapshot.log_range());
+                state.cursor = Cursor::Log(snapshot.log.range());
                 self.update_core(|core, _| core.counters.scrub_pass_count += 1);
                 PASS_OVERHEAD_BYTES
             }
@@ -81,18 +81,21 @@ impl Replica {
 
 /// Verifies the next frames, and returns their size, or `None` at the end.
 fn scrub_log(
-    volume: &Volume,
+    replica: &Replica,
     snapshot: &Snapshot,
     remaining: &mut LogRange,
 ) -> StorageResult<Option<u64>> {
     let Some(range) = snapshot.log.split_by_segment(*remaining).next() else { return Ok(None) };
     // After damage the scrub skips to the next segment, because the repair checks the rest.
     remaining.start = range.end;
-    snapshot.log.scrub_header(volume, range.start)?;
+    let is_segment_start = snapshot.log.get_segment_range(range.start).start == range.start;
+    if is_segment_start && snapshot.log.repair_metadata(range.start, &replica.volume)? {
+        replica.update_core(|core, _| core.counters.damage_found_count += 1);
+    }
     snapshot.log.evict_frames(range.start);
-    let byte_count = snapshot.log.read_frames(range)?.byte_count();
-    remaining.start = range.start + byte_count;
-    Ok(Some(byte_count as u64))
+    let frames = snapshot.log.read_frames(range)?;
+    remaining.start = range.start + frames.log_byte_count();
+    Ok(Some(frames.byte_count() as u64))
 }
 
 /// Verifies the next blocks or a footer, and returns their size, or `None` after the last run.

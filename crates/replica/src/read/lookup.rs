@@ -3,11 +3,12 @@
 use recallstore_model::limits::{
     MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
 };
-use recallstore_model::{Entry, Origin, OwnedEntry, Sequence, Token};
+use recallstore_model::{Origin, OwnedEntry, Sequence, Token};
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
 use super::ReadAttempt;
 use crate::error::require_blocking;
+use crate::snapshot::build_bare_winner_error;
 use crate::{LogPage, ReadResponse, Replica, RequestResult, Trace};
 
 const MAX_TRACE_ENTRY_COUNT: usize = 1000;
@@ -41,6 +42,7 @@ impl Replica {
             let key = RowKey::for_memory(assistant, id);
             let Some(winner) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
             let mut rows = snapshot.rows().list_rows(key, MAX_TRACE_ENTRY_COUNT + 1, mode)?;
+            rows.retain(|row| snapshot.has_entry(row));
             let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
             rows.truncate(MAX_TRACE_ENTRY_COUNT);
             let mut history = (rows.iter().filter(|row| **row != winner))
@@ -50,6 +52,8 @@ impl Replica {
             if let Some(erase) = snapshot.find_hiding_erase(current.as_entry(), mode)? {
                 history.insert(0, current);
                 current = snapshot.read_row_entry(&erase, mode)?;
+            } else if current.as_entry().is_bare() {
+                return Err(build_bare_winner_error(assistant).into());
             }
             let (incarnation, sequence) =
                 (current.as_entry().incarnation(), current.as_entry().sequence());
@@ -74,12 +78,10 @@ impl Replica {
                     let Some(span) = span.filter(|span| span.origin() == origin) else {
                         return Ok(LogPage { entries, next_sequence: None });
                     };
-                    let selected = span.frames().iter().take(limit - entries.len());
-                    entries.extend(
-                        selected
-                            .inspect(|entry| after = entry.sequence())
-                            .map(Entry::to_owned_entry),
-                    );
+                    for entry in span.frames().iter().take(limit - entries.len()) {
+                        after = entry.sequence();
+                        entries.extend((!entry.is_skip()).then(|| entry.to_owned_entry()));
+                    }
                     byte_count += span.byte_count();
                 }
                 let has_more = snapshot.watermark.contains(origin.incarnation, after.next());

@@ -14,7 +14,7 @@ use recallstore_vector::{Query, embed_text};
 
 use super::ReadAttempt;
 use crate::error::{Failure, require_blocking};
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, build_bare_winner_error};
 use crate::{
     AssistantPage, ListRequest, QueryInput, ReadResponse, Replica, RequestResult, Scope,
     SearchRequest,
@@ -134,6 +134,9 @@ impl Replica {
                 None if visited_count == 0 && !is_last => return Err(Failure::StaleSnapshot),
                 None => require_blocking(mode).and_then(|()| index.build_view(assistant))?,
             };
+            if view.has_bare_winner() {
+                return Err(build_bare_winner_error(assistant).into());
+            }
             visited_count += 1;
             Ok(visit(assistant, &view)?)
         };

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use recallstore_model::{Entries, Entry, ErrorCode, Stamp, StoreError};
+use recallstore_model::{Entries, ErrorCode, Skip, Stamp, StoreError};
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, StorageError, StorageResult};
 
@@ -176,6 +176,7 @@ impl Replica {
     ) -> Vec<FrameSpan> {
         let (mut position, mut max_timestamp) = (previous.log.end(), previous.max_timestamp);
         let mut watermark = previous.watermark.clone();
+        let mut missing = previous.missing_dependencies.clone();
         let mut spans = Vec::with_capacity(group.len());
         for (span, derived) in group {
             let expected = watermark.get(span.origin().incarnation).next();
@@ -183,16 +184,22 @@ impl Replica {
             previous.layout.append_batch(derived, span.frames(), position);
             position = position + span.frames().byte_count();
             watermark.advance_to(span.origin(), span.last());
-            max_timestamp =
-                span.frames().iter().map(Entry::timestamp).fold(max_timestamp, Ord::max);
+            for entry in span.frames().iter() {
+                max_timestamp = max_timestamp.max(entry.timestamp());
+                if let Some(skip) = Skip::from_entry(entry) {
+                    missing.add_all(&skip.dependencies);
+                }
+            }
             spans.push(span);
         }
+        missing.remove_satisfied(&watermark);
         self.clock.observe_timestamp(max_timestamp);
         let is_tail_full =
             position - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
         self.publish_snapshot(|next| {
             (next.log, next.watermark, next.max_timestamp) =
                 (writer.reader().clone(), watermark, max_timestamp);
+            next.missing_dependencies = missing;
             if is_tail_full {
                 Arc::make_mut(&mut next.layout).start_tail(position, &self.config);
             }

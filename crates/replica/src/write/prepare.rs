@@ -11,7 +11,7 @@ use recallstore_model::filter::Filter;
 use recallstore_model::limits::MAX_DELETE_MATCHES;
 use recallstore_model::{
     Entries, ErrorCode, FrameBuilder, LogPosition, OperationKind, RequestIdentity, RequestKey,
-    StoreError, Version,
+    StoreError, Timestamp, Version,
 };
 use recallstore_storage::{ReadMode, RowKey};
 
@@ -105,6 +105,7 @@ impl Replica {
         snapshot: &Snapshot,
     ) -> Result<(), StoreError> {
         tracing::debug!("planning a write again after a conflict");
+        self.check_ready()?;
         let PreparedWrite { request, identity, matches, .. } = write;
         write.plan =
             match self.plan_write(request, *identity, matches, snapshot, ReadMode::Blocking) {
@@ -132,16 +133,25 @@ impl Replica {
             read_keys: request_keys.clone(),
             written_keys: request_keys,
         };
-        let attempt =
-            identity.map_or(Ok(None), |identity| find_attempt(snapshot, request, identity, mode));
-        if let Some(frame) = attempt.map_err(|failure| self.convert_lookup_failure(failure))? {
+        let attempt = identity.map_or(Ok(None), |identity| {
+            find_attempt(snapshot, request, identity, self.compute_retention_start(), mode)
+        });
+        let is_replayable = |frame: &Entries| {
+            frame.iter().all(|entry| Some(entry.timestamp()) > options.replay_after)
+        };
+        // An attempt whose content is erased cannot be repeated, so the request is executed again.
+        let is_usable =
+            |frame: &Entries| is_replayable(frame) || !frame.iter().any(|entry| entry.is_bare());
+        if let Some(frame) =
+            attempt.map_err(|failure| self.convert_lookup_failure(failure))?.filter(is_usable)
+        {
             if let WriteAction::DeleteMatching(_) = action {
                 let has_more = frame.iter().any(|entry| entry.has_more_matches());
                 let context = build_context(snapshot, &options.token);
                 *matches =
                     Some(Box::new(FilterMatches { versions: Vec::new(), has_more, context }));
             }
-            if frame.iter().all(|entry| Some(entry.timestamp()) > options.replay_after) {
+            if is_replayable(&frame) {
                 return Ok(Plan::Replay(frame));
             }
             tracing::debug!("repeating a stored attempt with a later timestamp");
@@ -256,11 +266,20 @@ fn find_attempt(
     snapshot: &Snapshot,
     request: &WriteRequest,
     identity: RequestIdentity,
+    retention_start: Timestamp,
     mode: ReadMode,
 ) -> Result<Option<Entries>, Failure> {
     let key = RowKey::for_request(&request.assistant, identity.key);
     let Some(row) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
     let frame = snapshot.log.read_frame(row.location(), mode)?;
+    if frame.byte_count() == 0 || frame.iter().any(|entry| entry.is_skip()) {
+        // The key has expired, unless a repair removed a damaged dead entry early.
+        if row.timestamp() <= retention_start {
+            return Ok(None);
+        }
+        let message = "an attempt with this Idempotency-Key was committed, but its receipt is lost";
+        return Err(StoreError::new(ErrorCode::ReplicationTimeout, message).into());
+    }
     if frame.iter().all(|entry| entry.request() == Some(identity)) {
         return Ok(Some(frame));
     }

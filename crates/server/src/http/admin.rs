@@ -4,7 +4,7 @@ use recallstore_api::{
     self as api, AuditResponse, DEFAULT_LIMIT, LogResponse, PeerState, StatusResponse,
 };
 use recallstore_model::{Origin, Sequence};
-use recallstore_replica::{PeerStatus, ReplicaState};
+use recallstore_replica::{PeerStatus, Progress, ReplicaState};
 
 use super::execution::Workload;
 use super::response::{estimate_bytes, render_json, render_small_json};
@@ -58,11 +58,8 @@ impl Api {
             safe_to_wipe: status.is_safe_to_wipe,
             lag: status.lag,
             peers: status.peers.into_iter().map(convert_peer).collect(),
-            rebuild: status.rebuild.map(|progress| api::Progress {
-                done_bytes: progress.done_bytes,
-                total_bytes: progress.total_bytes,
-            }),
-            compaction: None,
+            rebuild: status.rebuild.map(convert_progress),
+            compaction: status.compaction.map(convert_progress),
             index: api::IndexStatus {
                 backlog: index.backlog,
                 unflushed_bytes: index.unflushed_bytes,
@@ -80,6 +77,10 @@ impl Api {
             },
         })
     }
+}
+
+fn convert_progress(Progress { done_bytes, total_bytes }: Progress) -> api::Progress {
+    api::Progress { done_bytes, total_bytes }
 }
 
 fn convert_peer(peer: PeerStatus) -> api::PeerStatus {

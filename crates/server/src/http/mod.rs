@@ -122,6 +122,10 @@ impl Api {
                 self.replica.start_rebuild();
                 Ok(render_ok())
             }
+            Route::Compact => {
+                self.replica.start_compaction();
+                Ok(render_ok())
+            }
             Route::Health => Ok(render_ok()),
             Route::Readiness => self.replica.check_ready().map(|()| render_ok()),
         }

@@ -19,6 +19,7 @@ pub(super) enum Route {
     Status,
     Audit,
     Rebuild,
+    Compact,
     Health,
     Readiness,
 }
@@ -99,6 +100,7 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("GET", ["v1", "status"]) => Route::Status,
         ("POST", ["v1", "audit"]) => Route::Audit,
         ("POST", ["v1", "index", "rebuild"]) => Route::Rebuild,
+        ("POST", ["v1", "compact"]) => Route::Compact,
         ("GET" | "HEAD", ["healthz"]) => Route::Health,
         ("GET" | "HEAD", ["readyz"]) => Route::Readiness,
         _ => return Ok(None),

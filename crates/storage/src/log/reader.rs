@@ -3,14 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use recallstore_model::{Entries, Entry, EntryError, LogLocation, LogPosition, OwnedEntry};
+use recallstore_model::{
+    Dependencies, Entries, EntryError, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence,
+};
 
 use super::segment::Segment;
-use crate::{Coverage, Damage, LogRange, ReadMode, StorageError, StorageResult, Volume};
+use crate::{
+    Coverage, Damage, LogRange, ReadMode, Row, StorageError, StorageResult, StoredForm, Volume,
+};
 
 /// Size of a sequential read. It fits a core's cache, so parsing does not read memory again.
 const SCAN_BYTES: u64 = 512 << 10;
 const PREFETCH_BYTES: u64 = 4 * SCAN_BYTES;
+/// The first read of an entry whose size is unknown.
+const ENTRY_PROBE_BYTES: u64 = 4 << 10;
 
 /// The synced prefix of the log at one moment. Clones are cheap.
 #[derive(Clone, Default)]
@@ -24,10 +30,25 @@ impl LogReader {
         self.end
     }
 
+    pub fn range(&self) -> LogRange {
+        LogRange { start: LogPosition(0), end: self.end }
+    }
+
+    /// Whether a clone exists, so that dropping this reader closes no file.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.segments) > 1
+    }
+
     /// Identifies the content of a non-empty `range`, for a run that is derived from it.
     pub fn get_coverage(&self, range: LogRange) -> Coverage {
-        let (segment, _) = self.find_segment(LogPosition(range.end.0 - 1));
-        Coverage { range, log_writer: segment.writer }
+        let writers = self.find_segment(LogPosition(range.end.0 - 1)).0.list_writers();
+        let (_, log_writer) = writers[writers.partition_point(|(start, _)| *start < range.end) - 1];
+        Coverage { range, log_writer }
+    }
+
+    pub fn get_segment_range(&self, position: LogPosition) -> LogRange {
+        let (segment, end) = self.find_segment(position);
+        LogRange { start: segment.start, end }
     }
 
     /// Splits `range` at the segment boundaries, which are frame boundaries too.
@@ -39,37 +60,100 @@ impl LogReader {
         })
     }
 
+    /// The size of the frames in `range` after compaction.
+    pub fn count_stored_bytes(&self, range: LogRange) -> u64 {
+        let count_bytes = |LogRange { start, end }| {
+            let (segment, _) = self.find_segment(start);
+            segment.to_file_offset(end) - segment.to_file_offset(start)
+        };
+        self.split_by_segment(range).map(count_bytes).sum()
+    }
+
+    pub fn get_stored_form(&self, row: &Row) -> StoredForm {
+        let map = self.find_segment(row.position).0.map();
+        map.map_or(row.original_form(), |map| map.get_form(row.position))
+    }
+
+    /// What the compacted segments that overlap `range` depend on.
+    pub fn collect_dependencies(&self, range: LogRange) -> Dependencies {
+        let mut dependencies = Dependencies::default();
+        let maps =
+            self.split_by_segment(range).filter_map(|part| self.find_segment(part.start).0.map());
+        maps.for_each(|map| dependencies.add_all(&map.dependencies));
+        dependencies
+    }
+
+    /// The first sequence of `origin` in the segment at `position`, if that is compacted.
+    pub fn find_first_sequence(
+        &self,
+        position: LogPosition,
+        origin: Incarnation,
+    ) -> Option<Sequence> {
+        self.find_segment(position).0.map()?.first_sequences.get(&origin).copied()
+    }
+
+    /// The position of the first stored entry of the segment that starts at `start`.
+    pub fn find_first_position(&self, start: LogPosition) -> LogPosition {
+        self.find_segment(start).0.map().map_or(start, |map| map.find_entry(start).0)
+    }
+
+    /// The position of the stored entry after `entry`, or the end of its segment.
+    pub fn find_next_position(&self, position: LogPosition, entry_bytes: usize) -> LogPosition {
+        let map = self.find_segment(position).0.map();
+        map.map_or(position + entry_bytes, |map| map.find_next_position(position, entry_bytes))
+    }
+
+    /// Reads an entry that is whole or bare.
     pub fn read_entry(&self, location: LogLocation, mode: ReadMode) -> StorageResult<OwnedEntry> {
-        let bytes = self.read_bytes(location.position, location.byte_count.into(), mode)?;
-        Ok(OwnedEntry::parse(bytes).map_err(|_| Damage::LogEntry(location.position))?)
+        let bytes = self.read_stored_bytes(location.into(), u64::MAX, mode)?;
+        let entry = OwnedEntry::parse(bytes).ok().filter(|entry| !entry.as_entry().is_skip());
+        Ok(entry.ok_or(Damage::LogEntry(location.position))?)
     }
 
-    pub fn read_frame(&self, location: LogLocation, mode: ReadMode) -> StorageResult<Entries> {
-        let bytes = self.read_bytes(location.position, location.byte_count.into(), mode)?;
-        match Entries::parse_frames(bytes) {
-            (frame, None) => Ok(frame),
-            (_, Some((offset, _))) => Err(Damage::LogEntry(location.position + offset).into()),
-        }
-    }
-
-    /// Reads at least one frame from the start of a non-empty `range`. If that frame is damaged,
-    /// the error names the frame's start.
-    pub fn read_frames(&self, range: LogRange) -> StorageResult<Entries> {
-        let available_bytes = self.find_segment(range.start).1.min(range.end) - range.start;
-        let mut byte_count = SCAN_BYTES.min(available_bytes);
-        loop {
-            let bytes = self.read_bytes(range.start, byte_count, ReadMode::Blocking)?;
-            match Entries::parse_frames(bytes) {
-                (frames, Some((_, error))) if frames.byte_count() == 0 => {
-                    let is_truncated = matches!(error, EntryError::Truncated { .. });
-                    if !is_truncated || byte_count == available_bytes {
-                        return Err(Damage::LogEntry(range.start).into());
-                    }
-                    byte_count = available_bytes.min(4 * byte_count);
-                }
-                (frames, _) => return Ok(frames),
+    /// Reads the stored entry of any form that starts at `position`.
+    pub fn read_entry_at(&self, position: LogPosition) -> StorageResult<OwnedEntry> {
+        let range = LogRange { start: position, end: self.end };
+        let read_prefix = |max_bytes| self.read_stored_bytes(range, max_bytes, ReadMode::Blocking);
+        let result = match OwnedEntry::parse(read_prefix(ENTRY_PROBE_BYTES)?) {
+            Err(EntryError::Truncated { required_bytes }) => {
+                OwnedEntry::parse(read_prefix(required_bytes as u64)?)
             }
+            result => result,
+        };
+        Ok(result.map_err(|_| Damage::LogEntry(position))?)
+    }
+
+    /// Reads what compaction has left of one frame.
+    pub fn read_frame(&self, location: LogLocation, mode: ReadMode) -> StorageResult<Entries> {
+        match Entries::parse_frames(self.read_stored_bytes(location.into(), u64::MAX, mode)?) {
+            (frame, None) => Ok(frame),
+            (_, Some(_)) => Err(Damage::LogEntry(location.position).into()),
         }
+    }
+
+    /// Reads frames from the start of a non-empty `range`; their `log_byte_count` is not zero.
+    /// If the first frame is damaged, the error names `range.start`.
+    pub fn read_frames(&self, range: LogRange) -> StorageResult<Entries> {
+        let mut max_bytes = SCAN_BYTES;
+        let frames = loop {
+            let bytes = self.read_stored_bytes(range, max_bytes, ReadMode::Blocking)?;
+            let has_more = bytes.len() as u64 == max_bytes;
+            match Entries::parse_frames(bytes) {
+                (frames, failure) if failure.is_none() || frames.byte_count() > 0 => break frames,
+                (_, Some((_, EntryError::Truncated { .. }))) if has_more => max_bytes *= 4,
+                _ => return Err(Damage::LogEntry(range.start).into()),
+            }
+        };
+        let Some(map) = self.find_segment(range.start).0.map() else { return Ok(frames) };
+        let first = map.find_entry(range.start).0;
+        let following = frames.iter().scan(first, |position, entry| {
+            *position = map.find_next_position(*position, entry.byte_count());
+            Some(*position)
+        });
+        let positions = std::iter::once(first).chain(following);
+        let offsets =
+            positions.map(|position| (position.min(range.end) - range.start) as usize).collect();
+        Ok(frames.with_log_offsets(offsets))
     }
 
     /// Yields all frames of `range` in groups, each with its position. It ends after an error.
@@ -77,18 +161,18 @@ impl LogReader {
         &self,
         mut range: LogRange,
     ) -> impl Iterator<Item = StorageResult<(LogPosition, Entries)>> + '_ {
-        let mut prefetched_end = range.start;
+        let mut prefetched = (LogPosition(0), 0);
         std::iter::from_fn(move || {
             let position = Some(range.start).filter(|start| *start < range.end)?;
-            if prefetched_end < range.end.min(position + PREFETCH_BYTES as usize) {
-                let (segment, segment_end) = self.find_segment(prefetched_end);
-                let byte_count = PREFETCH_BYTES.min(segment_end.min(range.end) - prefetched_end);
-                segment.file.prefetch_range(segment.to_file_offset(prefetched_end), byte_count);
-                prefetched_end = prefetched_end + byte_count as usize;
+            let (segment, offsets) = self.locate_bytes(range);
+            let (_, start) = prefetched.max((segment.start, offsets.start));
+            if start < offsets.end.min(offsets.start + PREFETCH_BYTES) {
+                prefetched = (segment.start, offsets.end.min(start + PREFETCH_BYTES));
+                segment.file.prefetch_range(start, prefetched.1 - start);
             }
             let result = self.read_frames(range);
             range.start =
-                result.as_ref().map_or(range.end, |frames| position + frames.byte_count());
+                result.as_ref().map_or(range.end, |frames| position + frames.log_byte_count());
             Some(result.map(|frames| (position, frames)))
         })
     }
@@ -105,33 +189,27 @@ impl LogReader {
         segment.file.evict_range(segment.to_file_offset(position), SCAN_BYTES);
     }
 
-    /// Overwrites a damaged entry with an intact copy of the same entry.
-    pub fn repair_entry(
+    /// Repairs the header and the map of the segment at `position`, and returns whether it had to.
+    pub fn repair_metadata(&self, position: LogPosition, volume: &Volume) -> StorageResult<bool> {
+        self.find_segment(position).0.repair_metadata(volume)
+    }
+
+    /// Reads up to `max_bytes` of the entries that start in `range`, within one segment.
+    fn read_stored_bytes(
         &self,
-        volume: &Volume,
-        position: LogPosition,
-        entry: Entry<'_>,
-    ) -> StorageResult<()> {
-        let (segment, _) = self.find_segment(position);
-        let file = segment.open_for_repair(volume)?;
-        file.write_all_at(&[entry.as_bytes()], segment.to_file_offset(position))?;
-        Ok(file.sync_data()?)
+        range: LogRange,
+        max_bytes: u64,
+        mode: ReadMode,
+    ) -> StorageResult<Bytes> {
+        let (segment, offsets) = self.locate_bytes(range);
+        let byte_count = max_bytes.min(offsets.end - offsets.start) as usize;
+        let result = segment.file.read_bytes_at(offsets.start, byte_count, mode);
+        result.map_err(|error| StorageError::from_read(error, Damage::LogEntry(range.start)))
     }
 
-    /// If a segment starts at `position`, verifies its header on the device and repairs it.
-    pub fn scrub_header(&self, volume: &Volume, position: LogPosition) -> StorageResult<()> {
-        let (segment, _) = self.find_segment(position);
-        if segment.start == position && !volume.verify_stored_header(&*segment.file) {
-            segment.rewrite_header(volume)?;
-        }
-        Ok(())
-    }
-
-    fn read_bytes(&self, start: LogPosition, count: u64, mode: ReadMode) -> StorageResult<Bytes> {
-        let (segment, _) = self.find_segment(start);
-        let result =
-            segment.file.read_bytes_at(segment.to_file_offset(start), count as usize, mode);
-        result.map_err(|error| StorageError::from_read(error, Damage::LogEntry(start)))
+    fn locate_bytes(&self, range: LogRange) -> (&Segment, std::ops::Range<u64>) {
+        let (segment, end) = self.find_segment(range.start);
+        (segment, segment.to_file_offset(range.start)..segment.to_file_offset(end.min(range.end)))
     }
 
     /// Returns the segment that holds `position`, and the segment's end.

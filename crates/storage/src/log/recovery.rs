@@ -1,34 +1,60 @@
 //! Opens the log after a crash, and cuts it at a frame that cannot be read.
 
+use std::cmp::Reverse;
+use std::sync::Arc;
+
 use recallstore_model::{Incarnation, LogPosition};
 
+use super::map::SegmentMap;
 use super::salvage::SalvageFile;
-use super::segment::{SEGMENT_SUFFIX, Segment};
+use super::segment::{SEGMENT_SUFFIX, Segment, SegmentKind};
+use crate::staged_file::TEMPORARY_SUFFIX;
 use crate::volume::{FILE_HEADER_BYTES, parse_file_name};
-use crate::{Directory, LogReader, StorageResult, Volume};
+use crate::{Directory, LogReader, ReadMode, StorageResult, Volume};
+
+/// Orders a compaction's output before its inputs that have the same start.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum SegmentName {
+    Compacted { end: Reverse<u64>, frame_bytes: u64 },
+    Original { writer: u64 },
+}
+
+fn parse_segment_name(name: &str) -> Option<(LogPosition, SegmentName)> {
+    if let Some([start, writer]) = parse_file_name(name, SEGMENT_SUFFIX) {
+        return Some((LogPosition(start), SegmentName::Original { writer }));
+    }
+    let [start, end, frame_bytes] = parse_file_name(name, SEGMENT_SUFFIX)?;
+    Some((LogPosition(start), SegmentName::Compacted { end: Reverse(end), frame_bytes }))
+}
 
 /// Opens the gapless prefix of the segments and makes it durable. The frames in it are not
 /// verified yet: the caller replays those that no run covers, and truncates at a bad one.
 pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
+    // A killed process may have left a rename that is not durable, on which removals below rely.
+    volume.disk.sync_directory(Directory::Log)?;
     let mut names = volume.disk.list_files(Directory::Log)?;
-    names.sort();
-    let (mut segments, mut end) = (Vec::new(), LogPosition(0));
+    names.sort_by_key(|name| parse_segment_name(name));
+    let (mut segments, mut end) = (Vec::<Segment>::new(), LogPosition(0));
     for name in &names {
-        let Some((start, writer)) = parse_file_name(name, SEGMENT_SUFFIX) else { continue };
-        let file = volume.disk.open_file(Directory::Log, name)?;
-        let is_header_intact = volume.check_header(&*file, Directory::Log, name)?;
-        let frame_bytes = file.get_length()?.saturating_sub(FILE_HEADER_BYTES);
-        let segment = Segment { start: LogPosition(start), writer: Incarnation(writer), file };
-        if frame_bytes == 0 {
-            volume.disk.remove_file(Directory::Log, name)?;
-        } else if segment.start != end {
-            SalvageFile::rename_segment(volume, &segment)?;
-        } else {
-            if !is_header_intact {
-                segment.rewrite_header(volume)?;
+        let Some((start, parsed)) = parse_segment_name(name) else {
+            if name.ends_with(TEMPORARY_SUFFIX) {
+                volume.disk.remove_file(Directory::Log, name)?;
             }
-            end = end + frame_bytes as usize;
-            segments.push(segment);
+            continue;
+        };
+        let follows_compacted = segments.last().is_some_and(|last| last.map().is_some());
+        match open_segment(volume, name, start, parsed)? {
+            Some((_, segment_end))
+                if segment_end == start || follows_compacted && segment_end <= end =>
+            {
+                volume.disk.remove_file(Directory::Log, name)?;
+            }
+            Some((segment, segment_end)) if start == end => {
+                segment.repair_metadata(volume)?;
+                segments.push(segment);
+                end = segment_end;
+            }
+            _ => SalvageFile::rename_segment(volume, name)?,
         }
     }
     if let Some(last) = segments.last() {
@@ -41,7 +67,32 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
     Ok(LogReader { segments: segments.into(), end })
 }
 
-/// Cuts the log at the frame boundary `end`, and returns the remaining log.
+/// Returns the segment and its end, or `None` if both copies of its map are damaged.
+fn open_segment(
+    volume: &Volume,
+    name: &str,
+    start: LogPosition,
+    parsed: SegmentName,
+) -> StorageResult<Option<(Segment, LogPosition)>> {
+    let file = volume.disk.open_file(Directory::Log, name)?;
+    volume.check_header(&*file, Directory::Log, name)?;
+    let content_bytes = file.get_length()?.saturating_sub(FILE_HEADER_BYTES);
+    let (end, kind) = match parsed {
+        SegmentName::Original { writer } => {
+            (start + content_bytes as usize, SegmentKind::Original(Incarnation(writer)))
+        }
+        SegmentName::Compacted { frame_bytes, .. } => {
+            let map_bytes = content_bytes.saturating_sub(frame_bytes) as usize;
+            let bytes =
+                file.read_bytes_at(FILE_HEADER_BYTES + frame_bytes, map_bytes, ReadMode::Blocking)?;
+            let Some(map) = SegmentMap::decode(&bytes) else { return Ok(None) };
+            (map.end, SegmentKind::Compacted(Arc::new(map)))
+        }
+    };
+    Ok(Some((Segment { start, kind, file }, end)))
+}
+
+/// Cuts the log at or before the frame boundary `end`, and returns the remaining log.
 ///
 /// Recovery cannot tell a torn write from damage to synced frames, so intact frames after the
 /// cut are kept in salvage files, from which the replica commits them again.
@@ -52,9 +103,13 @@ pub fn truncate_log(
 ) -> StorageResult<LogReader> {
     tracing::warn!(%end, cut_bytes = log.end - end, "truncating the log at an unreadable frame");
     let (segment, _) = log.find_segment(end);
-    SalvageFile::copy_segment_suffix(volume, segment, end)?;
-    segment.file.set_length(segment.to_file_offset(end))?;
-    segment.file.sync_data()?;
+    if segment.map().is_some() {
+        SalvageFile::rename_segment(volume, &segment.format_file_name())?;
+    } else {
+        SalvageFile::copy_segment_suffix(volume, segment, end)?;
+        segment.file.set_length(segment.to_file_offset(end))?;
+        segment.file.sync_data()?;
+    }
     // The later segments no longer continue the prefix, so they become salvage files here.
     open_log(volume)
 }

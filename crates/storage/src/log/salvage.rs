@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use recallstore_model::{ClusterId, Entries, Entry, LogPosition};
 
-use super::segment::{SEGMENT_SUFFIX, Segment, format_file_name};
+use super::segment::{SEGMENT_SUFFIX, Segment};
 use crate::volume::FILE_HEADER_BYTES;
 use crate::{Directory, File, ReadMode, StorageResult, Volume};
 
@@ -30,11 +30,13 @@ impl SalvageFile {
         Ok(volume.disk.remove_file(Directory::Log, &self.0)?)
     }
 
-    pub(super) fn rename_segment(volume: &Volume, segment: &Segment) -> StorageResult<()> {
-        let [from, to] = [SEGMENT_SUFFIX, SALVAGE_SUFFIX]
-            .map(|suffix| format_file_name(segment.start, segment.writer, suffix));
-        tracing::warn!(name = from, "salvaging a segment that does not continue the log");
-        Ok(volume.disk.rename_file(Directory::Log, &from, &to)?)
+    pub(super) fn rename_segment(volume: &Volume, name: &str) -> StorageResult<()> {
+        tracing::warn!(name, "salvaging a segment that does not continue the log");
+        Ok(volume.disk.rename_file(
+            Directory::Log,
+            name,
+            &name.replace(SEGMENT_SUFFIX, SALVAGE_SUFFIX),
+        )?)
     }
 
     pub(super) fn copy_segment_suffix(
@@ -47,7 +49,7 @@ impl SalvageFile {
         if entries.byte_count() == 0 {
             return Ok(());
         }
-        let name = format_file_name(start, segment.writer, SALVAGE_SUFFIX);
+        let name = segment.kind.format_file_name(start).replace(SEGMENT_SUFFIX, SALVAGE_SUFFIX);
         tracing::warn!(name, "salvaging intact frames after an unreadable one");
         let file = volume.disk.create_file(Directory::Log, &name)?;
         volume.write_header(&*file)?;

@@ -1,42 +1,87 @@
-//! One file of the log: a file header, then whole frames.
+//! One file of the log: a file header, whole frames, and a map if the file is compacted.
 
 use std::sync::Arc;
 
 use recallstore_model::{Incarnation, LogPosition};
 
+use super::map::SegmentMap;
 use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, StorageResult, Volume};
+use crate::{Directory, File, ReadMode, StorageResult, Volume};
 
+/// Follows `START-WRITER`, or `START-END-FRAME_BYTES` for a compacted segment.
 pub(super) const SEGMENT_SUFFIX: &str = ".log";
 
 #[derive(Clone)]
 pub(super) struct Segment {
     pub start: LogPosition,
-    /// The only process that ever appended to this file.
-    pub writer: Incarnation,
+    pub kind: SegmentKind,
     pub file: Arc<dyn File>,
 }
 
-impl Segment {
-    pub fn to_file_offset(&self, position: LogPosition) -> u64 {
-        FILE_HEADER_BYTES + (position - self.start)
-    }
+#[derive(Clone)]
+pub(super) enum SegmentKind {
+    /// As appended by one process, the only one that ever writes frames to the file.
+    Original(Incarnation),
+    Compacted(Arc<SegmentMap>),
+}
 
-    pub fn rewrite_header(&self, volume: &Volume) -> StorageResult<()> {
-        tracing::warn!(start = %self.start, "rewriting a damaged segment header");
-        let file = self.open_for_repair(volume)?;
-        volume.write_header(&*file)?;
-        Ok(file.sync_data()?)
-    }
-
-    /// Opens a second descriptor. Linux reports a failed write-back once per descriptor, so a
-    /// repair that synced `file` could hide the loss of a concurrent commit's frames.
-    pub fn open_for_repair(&self, volume: &Volume) -> StorageResult<Arc<dyn File>> {
-        let name = format_file_name(self.start, self.writer, SEGMENT_SUFFIX);
-        Ok(volume.disk.open_file(Directory::Log, &name)?)
+impl SegmentKind {
+    pub fn format_file_name(&self, start: LogPosition) -> String {
+        match self {
+            Self::Original(writer) => format!("{start}-{writer}{SEGMENT_SUFFIX}"),
+            Self::Compacted(map) => {
+                format!("{start}-{}-{:x}{SEGMENT_SUFFIX}", map.end, map.frame_bytes)
+            }
+        }
     }
 }
 
-pub(super) fn format_file_name(start: LogPosition, writer: Incarnation, suffix: &str) -> String {
-    format!("{start}-{writer}{suffix}")
+impl Segment {
+    pub fn format_file_name(&self) -> String {
+        self.kind.format_file_name(self.start)
+    }
+
+    #[inline]
+    pub fn map(&self) -> Option<&SegmentMap> {
+        if let SegmentKind::Compacted(map) = &self.kind { Some(map) } else { None }
+    }
+
+    /// The file offset of the first stored entry at or after `position`.
+    #[inline]
+    pub fn to_file_offset(&self, position: LogPosition) -> u64 {
+        FILE_HEADER_BYTES
+            + self.map().map_or(position - self.start, |map| map.find_entry(position).1)
+    }
+
+    /// Lists the start and the writer of the original segments that this one covers.
+    pub fn list_writers(&self) -> Vec<(LogPosition, Incarnation)> {
+        match &self.kind {
+            SegmentKind::Original(writer) => vec![(self.start, *writer)],
+            SegmentKind::Compacted(map) => map.writers.clone(),
+        }
+    }
+
+    /// Rewrites the header and the map from memory if they are damaged, and returns whether it did.
+    pub fn repair_metadata(&self, volume: &Volume) -> StorageResult<bool> {
+        let damaged_map = self.map().and_then(|map| {
+            let (expected, offset) = (map.encode(), FILE_HEADER_BYTES + map.frame_bytes);
+            self.file.evict_range(offset, expected.len() as u64);
+            let stored = self.file.read_bytes_at(offset, expected.len(), ReadMode::Blocking);
+            (!stored.is_ok_and(|stored| stored == expected)).then_some((expected, offset))
+        });
+        if damaged_map.is_none() && volume.verify_stored_header(&*self.file) {
+            return Ok(false);
+        }
+        let name = self.format_file_name();
+        tracing::warn!(name, "rewriting a damaged segment header");
+        // Linux reports a failed write-back once per descriptor, so syncing `self.file` could hide
+        // the loss of a concurrent commit's frames.
+        let file = volume.disk.open_file(Directory::Log, &name)?;
+        volume.write_header(&*file)?;
+        if let Some((map, offset)) = damaged_map {
+            file.write_all_at(&[&map], offset)?;
+        }
+        file.sync_data()?;
+        Ok(true)
+    }
 }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use recallstore_model::{Entries, Incarnation, LogPosition, Origin, Sequence, Timestamp};
+use recallstore_model::{
+    Dependencies, Entries, Incarnation, LogPosition, Origin, Sequence, Skip, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::LogRange;
@@ -23,11 +25,17 @@ struct Extent {
 pub struct LogSummary {
     origins: BTreeMap<Incarnation, (Origin, Vec<Extent>)>,
     max_timestamp: Timestamp,
+    /// Of the skips that were in the range when it was summarized.
+    dependencies: Dependencies,
 }
 
 impl LogSummary {
     pub fn max_timestamp(&self) -> Timestamp {
         self.max_timestamp
+    }
+
+    pub fn dependencies(&self) -> &Dependencies {
+        &self.dependencies
     }
 
     /// Yields the last sequence of each origin in the range.
@@ -36,21 +44,31 @@ impl LogSummary {
         origins.filter_map(|(origin, extents)| Some((*origin, extents.last()?.last_sequence)))
     }
 
-    /// Returns the first range of frames that holds `sequence` or a later one.
+    /// Returns the first range of frames that held `sequence` or a later one, and its last sequence.
     pub fn locate_sequence(
         &self,
         incarnation: Incarnation,
         sequence: Sequence,
-    ) -> Option<LogRange> {
+    ) -> Option<(LogRange, Sequence)> {
         let (_, extents) = self.origins.get(&incarnation)?;
         let index = extents.partition_point(|extent| extent.last_sequence < sequence);
-        extents.get(index).map(|&Extent { start, end, .. }| LogRange { start, end })
+        extents
+            .get(index)
+            .map(|&Extent { start, end, last_sequence }| (LogRange { start, end }, last_sequence))
     }
 
     pub(crate) fn record_frames(&mut self, frames: &Entries, position: LogPosition) {
-        let mut start = position;
-        for (offset, entry) in frames.iter_with_offsets().filter(|(_, entry)| entry.ends_frame()) {
-            let end = position + offset + entry.byte_count();
+        let mut frame_start = None;
+        for (range, entry) in frames.iter_with_ranges() {
+            if let Some(skip) = Skip::from_entry(entry) {
+                self.dependencies.add_all(&skip.dependencies);
+            }
+            let (start, end) =
+                (frame_start.take().unwrap_or(position + range.start), position + range.end);
+            if !entry.ends_frame() {
+                frame_start = Some(start);
+                continue;
+            }
             let frame = Extent { last_sequence: entry.sequence(), start, end };
             let slot = self.origins.entry(entry.incarnation());
             let (_, extents) = slot.or_insert_with(|| (entry.origin(), Vec::new()));
@@ -61,7 +79,6 @@ impl LogSummary {
                 _ => extents.push(frame),
             }
             self.max_timestamp = self.max_timestamp.max(entry.timestamp());
-            start = end;
         }
     }
 
@@ -70,6 +87,7 @@ impl LogSummary {
         for (&incarnation, (origin, extents)) in &next.origins {
             self.origins.entry(incarnation).or_insert((*origin, Vec::new())).1.extend(extents);
         }
+        self.dependencies.add_all(&next.dependencies);
         self.max_timestamp = self.max_timestamp.max(next.max_timestamp);
     }
 }

@@ -1,9 +1,9 @@
 //! Appends frames to the log under a group sync.
 
-use recallstore_model::{Entries, Incarnation};
+use recallstore_model::{Entries, Incarnation, LogPosition};
 
-use super::segment::{SEGMENT_SUFFIX, Segment, format_file_name};
-use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
+use super::segment::{Segment, SegmentKind};
+use crate::{Directory, LogReader, RewrittenSegment, StorageError, StorageResult, Volume};
 
 /// Space is reserved in steps of this fraction of a segment, so most commits need no call.
 const RESERVATIONS_PER_SEGMENT: u64 = 32;
@@ -68,12 +68,30 @@ impl LogWriter {
         Ok(())
     }
 
+    /// The end of the segments that no longer grow.
+    pub fn closed_end(&self) -> LogPosition {
+        self.active.as_ref().map_or(self.reader.end, |(active, _)| active.start)
+    }
+
+    /// Makes `closed_end` the end of the log.
+    pub fn close_segment(&mut self) {
+        self.active.take_if(|(active, _)| active.start < self.reader.end);
+    }
+
+    pub fn replace_segments(&mut self, rewritten: &RewrittenSegment) {
+        let retained =
+            self.reader.segments.iter().filter(|segment| !rewritten.range.contains(segment.start));
+        let mut segments: Vec<_> = retained.chain([&rewritten.segment]).cloned().collect();
+        segments.sort_by_key(|segment| segment.start);
+        self.reader.segments = segments.into();
+    }
+
     fn create_segment(&self) -> StorageResult<Segment> {
-        let (start, writer) = (self.reader.end, self.incarnation);
-        let name = format_file_name(start, writer, SEGMENT_SUFFIX);
+        let (start, kind) = (self.reader.end, SegmentKind::Original(self.incarnation));
+        let name = kind.format_file_name(start);
         let file = self.volume.disk.create_file(Directory::Log, &name)?;
         self.volume.write_header(&*file)?;
         self.volume.disk.sync_directory(Directory::Log).map_err(StorageError::Io)?;
-        Ok(Segment { start, writer, file })
+        Ok(Segment { start, kind, file })
     }
 }

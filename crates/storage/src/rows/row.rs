@@ -4,24 +4,28 @@ use std::cmp::{Ordering, Reverse};
 
 use bytemuck::{Pod, Zeroable};
 use recallstore_model::{
-    Entries, LogLocation, LogPosition, OperationKind, RequestKey, VectorId, Version,
+    Entries, LogLocation, LogPosition, OperationKind, RequestKey, Timestamp, VectorId, Version,
 };
 
-const REQUEST_KIND: u32 = 0;
+use crate::StoredForm;
+
+const REQUEST_KIND: u8 = 0;
+/// Set in every key but that of the erases, which therefore precede an assistant's other rows.
+const NOT_ERASE_BIT: u64 = 1 << 63;
 
 /// Names a memory, an assistant's erases, or a request. Keys of one assistant are adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
 #[repr(C)]
 pub struct RowKey {
     /// Only groups rows, so a collision costs reads but changes no answer.
-    pub(super) assistant_hash: u64,
+    pub assistant_hash: u64,
     /// A `VectorId` or a `RequestKey`, as integers because they compare faster than bytes.
     hash: [u64; 2],
 }
 
 impl RowKey {
     pub fn for_memory(assistant: &str, id: &str) -> Self {
-        Self::new(assistant, VectorId::new(assistant, id).0)
+        Self::new(assistant, VectorId::new(assistant, id).0, id.is_empty())
     }
 
     pub fn for_erase(assistant: &str) -> Self {
@@ -29,12 +33,18 @@ impl RowKey {
     }
 
     pub fn for_request(assistant: &str, key: RequestKey) -> Self {
-        Self::new(assistant, key.0)
+        Self::new(assistant, key.0, false)
     }
 
-    pub(super) fn new(assistant: &str, hash: [u8; 16]) -> Self {
+    pub(super) fn for_first_row(assistant: &str) -> Self {
+        Self::new(assistant, [0; 16], true)
+    }
+
+    fn new(assistant: &str, hash: [u8; 16], is_erase: bool) -> Self {
         let assistant_hash = xxhash_rust::xxh3::xxh3_64(assistant.as_bytes());
-        Self { assistant_hash, hash: bytemuck::cast(hash) }
+        let [first, second]: [u64; 2] = bytemuck::cast(hash);
+        let first = if is_erase { first & !NOT_ERASE_BIT } else { first | NOT_ERASE_BIT };
+        Self { assistant_hash, hash: [first, second] }
     }
 
     pub(super) fn to_hash_bytes(self) -> [u8; 16] {
@@ -49,9 +59,12 @@ impl RowKey {
 pub struct Row {
     pub key: RowKey,
     pub version: Version,
+    pub creation: Timestamp,
     pub position: LogPosition,
     byte_count: u32,
-    kind: u32,
+    kind: u8,
+    is_bare: u8,
+    ends_frame: u16,
 }
 
 impl Row {
@@ -61,11 +74,29 @@ impl Row {
 
     /// The entry's operation, or `None` for the row of a request.
     pub fn operation(&self) -> Option<OperationKind> {
-        OperationKind::from_byte(self.kind as u8)
+        OperationKind::from_byte(self.kind)
     }
 
     pub fn has_content(&self) -> bool {
         self.operation().is_some_and(OperationKind::has_content)
+    }
+
+    pub fn ends_frame(&self) -> bool {
+        self.ends_frame != 0
+    }
+
+    /// The timestamp of the entry's frame.
+    pub fn timestamp(&self) -> Timestamp {
+        self.version.revision.max(self.creation)
+    }
+
+    /// The entry's form when the row was derived. Compaction may have changed it since.
+    pub(crate) fn original_form(&self) -> StoredForm {
+        match (self.operation(), self.is_bare) {
+            (Some(OperationKind::Skip), _) => StoredForm::Skip,
+            (_, 0) => StoredForm::Whole,
+            _ => StoredForm::Bare,
+        }
     }
 
     pub fn is_request(&self) -> bool {
@@ -93,28 +124,33 @@ pub struct RowBatch(Vec<Row>);
 impl RowBatch {
     pub fn new(frames: &Entries) -> Self {
         let mut rows = Vec::new();
-        let mut frame_offset = 0;
-        for (offset, entry) in frames.iter_with_offsets() {
-            rows.push(Row {
+        let mut frame_start = None;
+        for (range, entry) in frames.iter_with_ranges() {
+            let row = Row {
                 key: RowKey::for_memory(entry.assistant(), entry.id()),
                 version: entry.version(),
-                position: LogPosition(offset as u64),
-                byte_count: entry.byte_count() as u32,
-                kind: entry.operation() as u32,
-            });
+                creation: entry.creation(),
+                position: LogPosition(range.start as u64),
+                byte_count: range.len() as u32,
+                kind: entry.operation() as u8,
+                is_bare: entry.is_bare().into(),
+                ends_frame: entry.ends_frame().into(),
+            };
+            rows.push(row);
+            let start = frame_start.take().unwrap_or(range.start);
             if !entry.ends_frame() {
+                frame_start = Some(start);
                 continue;
             }
-            let frame_end = offset + entry.byte_count();
             let timestamp = entry.timestamp();
             rows.extend(entry.request().map(|request| Row {
                 key: RowKey::for_request(entry.assistant(), request.key),
-                version: Version { generation: timestamp, revision: timestamp, ..entry.version() },
-                position: LogPosition(frame_offset as u64),
-                byte_count: (frame_end - frame_offset) as u32,
+                version: Version { generation: timestamp, revision: timestamp, ..row.version },
+                position: LogPosition(start as u64),
+                byte_count: (range.end - start) as u32,
                 kind: REQUEST_KIND,
+                ..row
             }));
-            frame_offset = frame_end;
         }
         Self(rows)
     }

@@ -8,7 +8,10 @@ use itertools::Itertools;
 
 use super::bloom::BloomFilter;
 use super::{Row, RowKey};
-use crate::{BlockHandle, LogSummary, ReadMode, Run, RunFile, RunWriter, StorageResult};
+use crate::{
+    BlockHandle, LogReader, LogSummary, ReadMode, Run, RunFile, RunWriter, StorageResult,
+    StoredForm,
+};
 
 const PAGE_ROW_COUNT: usize = 4096 / size_of::<Row>();
 /// A scan doubles its read size up to this many pages.
@@ -51,6 +54,13 @@ impl RowRun {
     /// Yields all rows in order. It yields an error for damaged pages, and continues after them.
     pub fn scan_rows(&self) -> impl Iterator<Item = StorageResult<Row>> + '_ {
         self.scan_from(RowKey::zeroed(), ReadMode::Blocking)
+    }
+
+    /// Yields the rows of all `runs` in order. An error sorts first, so it is yielded at once.
+    pub fn scan_union(runs: &[Arc<Self>]) -> impl Iterator<Item = StorageResult<Row>> + '_ {
+        runs.iter()
+            .map(|run| run.scan_rows())
+            .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
     }
 
     /// Yields the rows of `key`, greatest version first.
@@ -112,14 +122,17 @@ impl Run for RowRun {
         &self.file
     }
 
-    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter) -> StorageResult<Self> {
+    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter, log: &LogReader) -> StorageResult<Self> {
         let mut summary = LogSummary::default();
         inputs.iter().for_each(|input| summary.append_summary(&input.summary));
         let expiry = summary.max_timestamp().0.saturating_sub(REQUEST_RETENTION.as_nanos() as u64);
-        // Errors sort first, so the merge stops at once.
-        let rows = (inputs.iter().map(|input| input.scan_rows()))
-            .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
-            .filter_ok(|row| !row.is_request() || row.version.revision.0 >= expiry);
+        let rows = Self::scan_union(inputs).filter_ok(|row| {
+            if row.is_request() {
+                row.timestamp().0 >= expiry
+            } else {
+                log.get_stored_form(row) != StoredForm::Removed
+            }
+        });
         let page_count: usize = inputs.iter().map(|input| input.pages.len()).sum();
         Self::write_rows(rows, page_count * PAGE_ROW_COUNT, &summary, writer)
     }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use recallstore_model::{Incarnation, LogLocation, LogPosition, Sequence};
+use recallstore_model::{Incarnation, LogPosition, Sequence};
 
 use super::{Row, RowKey, RowRun, RowTail};
-use crate::{LogRange, ReadMode, Run, StorageResult};
+use crate::{LogRange, LogSummary, ReadMode, Run, StorageResult};
 
 /// The rows of all entries before `end`. The runs and then the tails cover the log in order.
 #[derive(Clone, Copy)]
@@ -41,15 +41,11 @@ impl<'a> RowTable<'a> {
                 || self.tails.iter().any(|tail| tail.has_row_since(key, position)))
     }
 
-    /// Locates, in log order, the greatest version within the flushed `range` of each of the
+    /// Lists, in log order, the greatest version within the flushed `range` of each of the
     /// assistant's memories and of its erase.
-    pub fn locate_entries(
-        self,
-        assistant: &str,
-        range: LogRange,
-    ) -> StorageResult<Vec<LogLocation>> {
-        let start = RowKey::new(assistant, [0; 16]);
-        let mut locations = Vec::new();
+    pub fn list_assistant_rows(self, assistant: &str, range: LogRange) -> StorageResult<Vec<Row>> {
+        let start = RowKey::for_first_row(assistant);
+        let mut rows = Vec::new();
         for run in self.iter_overlapping_runs(range) {
             let mut previous_key = None;
             for row in run.scan_from(start, ReadMode::Blocking) {
@@ -59,12 +55,12 @@ impl<'a> RowTable<'a> {
                 }
                 let is_candidate = !row.is_request() && range.contains(row.position);
                 if is_candidate && previous_key.replace(row.key) != Some(row.key) {
-                    locations.push(row.location());
+                    rows.push(row);
                 }
             }
         }
-        locations.sort_unstable();
-        Ok(locations)
+        rows.sort_unstable_by_key(|row| row.position);
+        Ok(rows)
     }
 
     /// Yields the rows of the entries that start in `range`, in no order. It reads whole runs.
@@ -76,14 +72,24 @@ impl<'a> RowTable<'a> {
             .chain(in_tails.map(Ok))
     }
 
-    /// Returns a short range of frames that holds the entry, if the snapshot has the entry.
-    pub fn locate_sequence(self, incarnation: Incarnation, sequence: Sequence) -> Option<LogRange> {
+    /// Returns a short range of frames that held the entry, and the last sequence that it held.
+    /// If the entry was removed, the skip that stands for it is in this range or a later one.
+    pub fn locate_sequence(
+        self,
+        incarnation: Incarnation,
+        sequence: Sequence,
+    ) -> Option<(LogRange, Sequence)> {
         let in_runs =
             self.runs.iter().map(|run| run.summary().locate_sequence(incarnation, sequence));
         let in_tails =
             self.tails.iter().map(|tail| tail.summary().locate_sequence(incarnation, sequence));
-        let range = in_runs.chain(in_tails).flatten().next()?;
-        (range.start < self.end).then(|| LogRange { end: range.end.min(self.end), ..range })
+        let (range, last) = in_runs.chain(in_tails).flatten().next()?;
+        (range.start < self.end).then(|| (LogRange { end: range.end.min(self.end), ..range }, last))
+    }
+
+    pub fn visit_summaries(self, mut visit: impl FnMut(&LogSummary)) {
+        self.runs.iter().for_each(|run| visit(run.summary()));
+        self.tails.iter().for_each(|tail| visit(&tail.summary()));
     }
 
     fn iter_overlapping_runs(self, range: LogRange) -> impl Iterator<Item = &'a Arc<RowRun>> {

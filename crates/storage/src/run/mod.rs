@@ -10,13 +10,13 @@ mod writer;
 use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{Incarnation, LogPosition};
+use recallstore_model::{Incarnation, LogLocation, LogPosition};
 
 pub use file::{BlockHandle, RunFile};
 pub use set::{RunSet, remove_run_file};
 pub use writer::RunWriter;
 
-use crate::StorageResult;
+use crate::{LogReader, StorageResult};
 
 /// The half-open range `start..end` of the log. Both ends are frame boundaries.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
@@ -44,8 +44,14 @@ impl LogRange {
     }
 
     fn from_file_name(name: &str) -> Option<Self> {
-        let (start, end) = crate::volume::parse_file_name(name, ".run")?;
+        let [start, end] = crate::volume::parse_file_name(name, ".run")?;
         (start < end).then_some(Self { start: LogPosition(start), end: LogPosition(end) })
+    }
+}
+
+impl From<LogLocation> for LogRange {
+    fn from(location: LogLocation) -> Self {
+        Self { start: location.position, end: location.position + location.byte_count as usize }
     }
 }
 
@@ -73,7 +79,11 @@ pub trait Run: Sized + Send + Sync {
     fn file(&self) -> &RunFile;
 
     /// Writes the union of `inputs`, which cover adjacent ranges in log order, in bounded memory.
-    fn merge_runs(inputs: &[std::sync::Arc<Self>], writer: RunWriter) -> StorageResult<Self>;
+    fn merge_runs(
+        inputs: &[std::sync::Arc<Self>],
+        writer: RunWriter,
+        log: &LogReader,
+    ) -> StorageResult<Self>;
 
     /// Returns the block at `index` in file order, or `None` past the last. The scrub uses it.
     fn get_block(&self, index: usize) -> Option<BlockHandle>;

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 
+use recallstore_model::LogPosition;
+
 use super::{LogRange, Run, RunFile};
 use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
 
@@ -51,7 +53,7 @@ impl<R: Run> RunSet<R> {
                     runs.push(Arc::new(run));
                     continue;
                 }
-            } else if !name.ends_with(".tmp") {
+            } else if !name.ends_with(crate::staged_file::TEMPORARY_SUFFIX) {
                 continue;
             }
             tracing::info!(directory = directory.as_str(), name, "removing an unusable run");
@@ -81,25 +83,47 @@ impl<R: Run> RunSet<R> {
         gaps.filter(|gap| gap.start < gap.end).collect()
     }
 
+    /// Selects all runs that start before `end`, if they are several and can be merged.
+    pub fn plan_prefix_merge(
+        &self,
+        end: LogPosition,
+        busy_ranges: &[LogRange],
+    ) -> Option<(LogRange, &[Arc<R>])> {
+        let inputs = &self[..self.partition_point(|run| run.file().range().start < end)];
+        let range = get_mergeable_range(inputs, busy_ranges)?;
+        (inputs.len() > 1 && range.start == LogPosition(0) && range.end >= end)
+            .then_some((range, inputs))
+    }
+
     /// Chooses the adjacent runs that are cheapest to merge per run removed. The output must be
     /// 2.5 times the largest input, which bounds the rewrites of a byte by a logarithm.
+    /// A merge of all runs needs only 1.4 times, because only it frees the oldest run's dead data.
     pub fn plan_merge(&self, busy_ranges: &[LogRange]) -> Option<(LogRange, &[Arc<R>])> {
         let is_forced = self.len() > FORCED_MERGE_RUN_COUNT;
         let windows = (MIN_MERGE_INPUTS..=MAX_MERGE_INPUTS).flat_map(|count| self.windows(count));
         let candidates = windows.filter_map(|inputs| {
             let files = inputs.iter().map(|run| run.file());
-            let start = inputs.first()?.file().range().start;
-            let range = LogRange { start, end: inputs.last()?.file().range().end };
-            let covered_bytes: u64 = files.clone().map(|file| file.range().byte_count()).sum();
+            let range = get_mergeable_range(inputs, busy_ranges)?;
             let total_bytes: u64 = files.clone().map(RunFile::byte_count).sum();
             let largest_bytes = files.map(RunFile::byte_count).max()?;
-            let is_eligible = covered_bytes == range.byte_count()
-                && !busy_ranges.iter().any(|busy| busy.overlaps(range))
-                && (is_forced && busy_ranges.is_empty() || 2 * total_bytes >= 5 * largest_bytes);
+            let growth_percent = if inputs.len() == self.len() { 140 } else { 250 };
+            let is_eligible = is_forced && busy_ranges.is_empty()
+                || 100 * total_bytes >= growth_percent * largest_bytes;
             is_eligible.then_some((total_bytes / (inputs.len() as u64 - 1), range, inputs))
         });
         candidates.min_by_key(|(cost, ..)| *cost).map(|(_, range, inputs)| (range, inputs))
     }
+}
+
+/// Returns the range of `inputs`, unless it has a gap or overlaps a busy range.
+fn get_mergeable_range<R: Run>(inputs: &[Arc<R>], busy_ranges: &[LogRange]) -> Option<LogRange> {
+    let range = LogRange {
+        start: inputs.first()?.file().range().start,
+        end: inputs.last()?.file().range().end,
+    };
+    let covered_bytes: u64 = inputs.iter().map(|run| run.file().range().byte_count()).sum();
+    (covered_bytes == range.byte_count() && !busy_ranges.iter().any(|busy| busy.overlaps(range)))
+        .then_some(range)
 }
 
 fn open_run<R: Run>(

@@ -1,0 +1,114 @@
+//! The two forms that log compaction gives to dead entries.
+//!
+//! A *bare* entry is a header without content, and is applied like any entry. A *skip* replaces
+//! entries altogether, once every member has held what superseded them.
+
+use std::collections::BTreeMap;
+
+use bytemuck::Zeroable;
+use serde::{Deserialize, Serialize};
+
+use super::header::{FLAG_BARE, FLAG_ENDS_FRAME, Field, Header, write_checksum};
+use super::{EmbeddingKind, Entry, OperationKind, OwnedEntry};
+use crate::{ClusterId, Incarnation, Origin, Sequence, Timestamp, VersionVector};
+
+/// Entries that superseded removed ones. A replica that lacks one of them could show a version
+/// that a removed entry had replaced, so it must not answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dependencies(BTreeMap<Incarnation, Sequence>);
+
+impl Dependencies {
+    pub fn add_entry(&mut self, origin: Incarnation, sequence: Sequence) {
+        let required = self.0.entry(origin).or_default();
+        *required = sequence.max(*required);
+    }
+
+    pub fn add_all(&mut self, other: &Self) {
+        other.0.iter().for_each(|(origin, sequence)| self.add_entry(*origin, *sequence));
+    }
+
+    pub fn remove_satisfied(&mut self, held: &VersionVector) {
+        self.0.retain(|origin, sequence| !held.contains(*origin, *sequence));
+    }
+
+    pub fn origin_count(&self) -> usize {
+        self.0.len()
+    }
+}
+
+/// Stands for the entries `first..=last` of `origin`: whole frames, or a part of one frame.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Skip {
+    pub cluster_id: ClusterId,
+    pub origin: Origin,
+    pub first: Sequence,
+    pub last: Sequence,
+    pub ends_frame: bool,
+    pub dependencies: Dependencies,
+}
+
+impl Skip {
+    #[inline]
+    pub fn from_entry(entry: Entry<'_>) -> Option<Self> {
+        entry.is_skip().then(|| {
+            let pairs = entry.embedding_bytes().as_chunks::<16>().0.iter().map(|pair| {
+                let [incarnation, sequence]: [u64; 2] = bytemuck::cast(*pair);
+                (Incarnation(incarnation), Sequence(sequence))
+            });
+            Self::replace_entry(entry, Dependencies(pairs.collect()))
+        })
+    }
+
+    pub fn replace_entry(entry: Entry<'_>, dependencies: Dependencies) -> Self {
+        Self {
+            cluster_id: entry.cluster_id(),
+            origin: entry.origin(),
+            first: entry.first_sequence(),
+            last: entry.sequence(),
+            ends_frame: entry.ends_frame(),
+            dependencies,
+        }
+    }
+
+    /// `first` is stored in the generation field, and the dependencies in the embedding field.
+    pub fn encode(&self) -> OwnedEntry {
+        let pairs: Vec<_> =
+            self.dependencies.0.iter().map(|(origin, sequence)| [origin.0, sequence.0]).collect();
+        let (pair_bytes, replica) = (bytemuck::cast_slice(&pairs), self.origin.replica.as_str());
+        let header = Header {
+            cluster_id: self.cluster_id,
+            operation: OperationKind::Skip as u8,
+            flags: if self.ends_frame { FLAG_ENDS_FRAME } else { 0 },
+            replica_bytes: replica.len() as u8,
+            embedding_bytes: pair_bytes.len() as u32,
+            incarnation: self.origin.incarnation,
+            sequence: self.last,
+            generation: Timestamp(self.first.0),
+            ..Header::zeroed()
+        };
+        encode_entry(header, [pair_bytes, replica.as_bytes()])
+    }
+}
+
+impl Entry<'_> {
+    /// Returns an add, put or update without its text, metadata and embedding.
+    pub fn to_bare_entry(self) -> OwnedEntry {
+        let whole = self.header();
+        let names = whole.locate_field(Field::Replica).start..whole.locate_field(Field::Id).end;
+        let header = Header {
+            flags: whole.flags | FLAG_BARE,
+            embedding_kind: EmbeddingKind::None as u8,
+            embedding_bytes: 0,
+            text_bytes: 0,
+            metadata_bytes: 0,
+            ..*whole
+        };
+        encode_entry(header, [&[], &self.as_bytes()[names]])
+    }
+}
+
+fn encode_entry(header: Header, [embedding, names]: [&[u8]; 2]) -> OwnedEntry {
+    let mut bytes = [bytemuck::bytes_of(&header), embedding, names].concat();
+    write_checksum(&mut bytes);
+    OwnedEntry(bytes.into())
+}

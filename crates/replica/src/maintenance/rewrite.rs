@@ -1,0 +1,80 @@
+//! Rewrites log segments without their dead data, and replaces them in the log.
+
+use std::sync::Arc;
+
+use recallstore_model::{Dependencies, Skip};
+use recallstore_storage::{ReadMode, SegmentRewriter, StorageError, StorageResult, StoredForm};
+
+use super::garbage::RewriteJob;
+use crate::snapshot::Snapshot;
+use crate::{Replica, Worker};
+
+impl Replica {
+    pub(super) fn copy_live_entries(&self, mut job: RewriteJob) -> StorageResult<SegmentRewriter> {
+        let snapshot = self.snapshot.load_full();
+        let mut rewriter = SegmentRewriter::create(&self.volume, &snapshot.log, job.range)?;
+        job.dead_entries.sort_unstable_by_key(|dead| dead.position);
+        let mut dead_entries = job.dead_entries.into_iter().peekable();
+        for result in snapshot.log.scan_frames(job.range) {
+            let (start, frames) = result?;
+            for (position, entry) in
+                frames.iter_with_offsets().map(|(offset, entry)| (start + offset, entry))
+            {
+                let mut dead = dead_entries.next_if(|dead| dead.position == position);
+                if dead.as_ref().is_some_and(|dead| dead.is_erased_winner) {
+                    dead = snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.and(dead);
+                }
+                let Some(dead) = dead else {
+                    rewriter.push_entry(position, entry)?;
+                    continue;
+                };
+                let mut dependencies = Dependencies::default();
+                dependencies.add_entry(dead.superseder.0, dead.superseder.1);
+                if dead.target_form == StoredForm::Skip {
+                    rewriter.push_skip(position, Skip::replace_entry(entry, dependencies));
+                } else {
+                    rewriter.add_dependencies(&dependencies);
+                    rewriter.push_entry(position, entry.to_bare_entry().as_entry())?;
+                }
+            }
+        }
+        Ok(rewriter)
+    }
+
+    /// Finishes and publishes a rewritten segment, and returns whether it did. Any failure before
+    /// the rename is harmless. One that may follow it is fatal, because a later attempt could
+    /// write a file that overlaps this one only in part.
+    pub(super) fn install_segment(
+        &self,
+        rewriter: StorageResult<SegmentRewriter>,
+    ) -> StorageResult<bool> {
+        let segment = match rewriter.map(SegmentRewriter::finish_segment) {
+            Err(error) | Ok(Err(error @ StorageError::DiskFull)) => {
+                return Ok(self.tolerate_failure(Worker::Compact, Err(error)));
+            }
+            Ok(result) => result?,
+        };
+        let mut writer = self.log_writer.lock();
+        self.maintenance.retired_logs.lock().push(writer.reader().clone());
+        writer.replace_segments(&segment);
+        self.publish_snapshot(|next| next.log = writer.reader().clone());
+        drop(writer);
+        segment.remove_replaced_files(&self.volume)?;
+        self.host.wake_worker(Worker::Scrub);
+        tracing::debug!("replaced log segments");
+        Ok(true)
+    }
+
+    /// Ends the current segment and tail, so that everything written so far can be rewritten.
+    pub(super) fn seal_log(&self) -> Arc<Snapshot> {
+        let writer = &mut *self.log_writer.lock();
+        writer.close_segment();
+        self.publish_snapshot(|next| {
+            if next.layout.growing_tail_start() < next.log.end() {
+                Arc::make_mut(&mut next.layout).start_tail(next.log.end(), &self.config);
+            }
+        });
+        self.host.wake_worker(Worker::Flush);
+        self.snapshot.load_full()
+    }
+}

@@ -1,0 +1,88 @@
+//! Writes a new file under a temporary name, and publishes it with one rename.
+
+use std::sync::Arc;
+
+use crate::volume::FILE_HEADER_BYTES;
+use crate::{Directory, File, LogRange, StorageError, StorageResult, Volume};
+
+pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
+const BUFFER_BYTES: usize = 512 << 10;
+/// Bounds the dirty pages of one file, because a log sync can wait for their write-back.
+const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+
+/// Dropping it before `publish_file` removes the temporary file.
+pub(crate) struct StagedFile {
+    volume: Volume,
+    directory: Directory,
+    temporary_name: Option<String>,
+    file: Arc<dyn File>,
+    buffer: Vec<u8>,
+    written_bytes: u64,
+    synced_bytes: u64,
+}
+
+impl StagedFile {
+    pub fn create(volume: &Volume, directory: Directory, range: LogRange) -> StorageResult<Self> {
+        let temporary_name = format!("{range}{TEMPORARY_SUFFIX}");
+        let staged = Self {
+            volume: volume.clone(),
+            directory,
+            file: volume.disk.create_file(directory, &temporary_name)?,
+            temporary_name: Some(temporary_name),
+            buffer: Vec::new(),
+            written_bytes: FILE_HEADER_BYTES,
+            synced_bytes: 0,
+        };
+        volume.write_header(&*staged.file)?;
+        Ok(staged)
+    }
+
+    pub fn byte_count(&self) -> u64 {
+        self.written_bytes + self.buffer.len() as u64
+    }
+
+    /// Appends `parts`, and returns their concatenation.
+    #[inline]
+    pub fn append_parts(&mut self, parts: &[&[u8]]) -> StorageResult<&[u8]> {
+        if self.buffer.len() >= BUFFER_BYTES {
+            self.write_buffer()?;
+        }
+        let start = self.buffer.len();
+        for part in parts {
+            self.buffer.extend_from_slice(part);
+        }
+        Ok(&self.buffer[start..])
+    }
+
+    /// Makes the file durable under `name`.
+    pub fn publish_file(mut self, name: &str) -> StorageResult<Arc<dyn File>> {
+        self.write_buffer()?;
+        self.file.sync_data()?;
+        let temporary_name = self.temporary_name.as_ref().expect("set until the rename");
+        self.volume.disk.rename_file(self.directory, temporary_name, name)?;
+        self.temporary_name = None;
+        // Never `DiskFull`, which tells callers that nothing was published.
+        self.volume.disk.sync_directory(self.directory).map_err(StorageError::Io)?;
+        Ok(self.file.clone())
+    }
+
+    fn write_buffer(&mut self) -> StorageResult<()> {
+        if self.written_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
+            self.file.sync_data()?;
+            self.synced_bytes = self.written_bytes;
+        }
+        self.file.write_all_at(&[&self.buffer], self.written_bytes)?;
+        self.written_bytes = self.byte_count();
+        self.buffer.clear();
+        Ok(())
+    }
+}
+
+impl Drop for StagedFile {
+    fn drop(&mut self) {
+        if let Some(name) = &self.temporary_name {
+            // If this fails, the next start removes the file.
+            let _ = self.volume.disk.remove_file(self.directory, name);
+        }
+    }
+}
