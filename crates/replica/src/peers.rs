@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use recallstore_model::{EmbeddingKind, Entries, Entry, Incarnation, Sequence};
 use recallstore_replication::{Channel, FrameSpan, Link, LogRead, Message, Stream};
-use recallstore_storage::{ReadMode, RowKey, StorageResult};
+use recallstore_storage::{RowKey, StorageResult};
 
 use crate::snapshot::DerivedBatch;
 use crate::{Replica, Worker};
@@ -108,13 +108,7 @@ impl Replica {
         key: RowKey,
         entry: (Incarnation, Sequence),
     ) -> StorageResult<()> {
-        let snapshot = self.snapshot.load_full();
-        let rows = snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking)?;
-        if let Some(row) =
-            rows.iter().find(|row| (row.version.incarnation, row.version.sequence) == entry)
-            && snapshot.has_entry(row)
-        {
-            let copy = snapshot.read_row_entry(row, ReadMode::Blocking)?;
+        if let Some(copy) = self.read_repair_copy(key, entry)? {
             let payload = Bytes::copy_from_slice(copy.as_entry().as_bytes());
             self.host.send_message(link, Channel::Bulk, Message::RepairResponse { payload });
         }

@@ -9,12 +9,13 @@ use recallstore_index::IndexRun;
 use recallstore_model::{LogPosition, Timestamp, VersionVector};
 use recallstore_storage::{
     Damage, Directory, LogRange, LogReader, RowRun, RowTable, Run, RunSet, StorageError,
-    StorageResult, Volume, open_log, truncate_log,
+    StorageResult, Volume, open_log, remove_run_file, truncate_log,
 };
 
 use crate::ReplicaConfig;
 use crate::maintenance::derive_row_run;
 use crate::snapshot::{DerivedBatch, Layout, Snapshot};
+use crate::write::IndexBacklog;
 
 pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Snapshot> {
     let mut log = open_log(volume)?;
@@ -45,17 +46,28 @@ fn recover_layout(
     log: &LogReader,
 ) -> StorageResult<Layout> {
     let mut row_runs = RunSet::<RowRun>::open(volume, Directory::Rows, log)?;
-    let index_runs = RunSet::<IndexRun>::open(volume, Directory::Index, log)?;
+    let mut index_runs = RunSet::<IndexRun>::open(volume, Directory::Index, log)?;
     let mut tail_start = get_end(&row_runs).max(get_end(&index_runs));
     if log.end() - tail_start > 2 * config.settings.tail_bytes {
         // Too much for memory: write its rows now, and leave its index to the rebuild.
         tail_start = log.end();
     }
-    for gap in row_runs.list_gaps(LogRange { start: LogPosition(0), end: tail_start }) {
+    'gaps: for gap in row_runs.list_gaps(LogRange { start: LogPosition(0), end: tail_start }) {
         tracing::info!(%gap, "deriving missing rows from the log");
         for range in log.split_by_segment(gap) {
-            let run = derive_row_run(volume, config, log, range)?;
-            row_runs = row_runs.replace_range(range, Some(Arc::new(run)));
+            let suffix = LogRange { start: range.start, end: log.end() };
+            match derive_row_run(volume, config, log, range) {
+                Err(StorageError::DiskFull)
+                    if IndexBacklog::can_hold(suffix.byte_count(), &config.settings) =>
+                {
+                    tracing::warn!(%suffix, "keeping rows in memory because the disk is full");
+                    row_runs = remove_runs(volume, Directory::Rows, &row_runs, suffix);
+                    index_runs = remove_runs(volume, Directory::Index, &index_runs, suffix);
+                    tail_start = suffix.start;
+                    break 'gaps;
+                }
+                run => row_runs = row_runs.replace_range(range, Some(Arc::new(run?))),
+            }
         }
     }
     let mut layout =
@@ -65,9 +77,25 @@ fn recover_layout(
         let (position, frames) = result?;
         layout.append_batch(DerivedBatch::new(&frames, config.dimension), &frames, position);
     }
+    // The backlog may be too high for the commit that would otherwise end this tail.
+    if log.end() - tail_start >= config.settings.tail_bytes {
+        layout.start_tail(log.end(), config);
+    }
     Ok(layout)
 }
 
 fn get_end<R: Run>(runs: &RunSet<R>) -> LogPosition {
     runs.last().map_or(LogPosition(0), |run| run.file().range().end)
+}
+
+fn remove_runs<R: Run>(
+    volume: &Volume,
+    directory: Directory,
+    runs: &RunSet<R>,
+    range: LogRange,
+) -> RunSet<R> {
+    for removed in runs.iter().map(|run| run.file().range()).filter(|run| run.overlaps(range)) {
+        remove_run_file(volume, directory, removed);
+    }
+    runs.replace_range(range, None)
 }

@@ -38,6 +38,7 @@ pub struct Replica {
     pub(crate) snapshot: ArcSwap<Snapshot>,
     publish_lock: Mutex<()>,
     core: Mutex<Core>,
+    /// Used by the commit worker alone, also during I/O.
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) views: ViewCache,
     pub(crate) clock: LogicalClock,
@@ -81,9 +82,9 @@ impl Replica {
             counters: Counters::default(),
             next_maintenance_at: now,
         };
-        let log = snapshot.log.clone();
+        let end = snapshot.log.end();
         let writer =
-            LogWriter::new(volume.clone(), log, origin.incarnation, settings.segment_bytes);
+            LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
         Ok(Self {
             views: ViewCache::new(settings.cache_bytes, config.hash_seed()),
             clock: LogicalClock::new(snapshot.max_timestamp),
@@ -109,6 +110,7 @@ impl Replica {
             if self.was_paused(now) {
                 core.replicator.restart_catch_up(now);
             }
+            core.replicator.set_complete(self.snapshot.load().is_complete());
             core.replicator.handle_tick(now, self.host.get_wall_time());
             core.queue.refuse_expired_writes(now);
             core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);
@@ -161,9 +163,7 @@ impl Replica {
     pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
         let was_paused = self.was_paused(self.host.get_monotonic_time());
         let snapshot = self.snapshot.load_full();
-
-        let is_complete = snapshot.missing_dependencies.origin_count() == 0;
-        if snapshot.cluster.state == ReplicaState::Ready && is_complete && !was_paused {
+        if snapshot.cluster.state == ReplicaState::Ready && snapshot.is_complete() && !was_paused {
             return Ok(snapshot);
         }
         let message =

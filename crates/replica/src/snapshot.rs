@@ -93,6 +93,17 @@ impl Snapshot {
         IndexSnapshot { runs: index_runs, tails: index_tails, end: self.log.end(), source: self }
     }
 
+    pub fn is_complete(&self) -> bool {
+        self.missing_dependencies.origin_count() == 0
+    }
+
+    /// A superset of what the skips in `range` depend on. Every member has held it.
+    pub fn collect_skip_dependencies(&self, range: LogRange) -> Dependencies {
+        let mut dependencies = self.log.collect_skip_dependencies(range);
+        self.rows().visit_summaries(|summary| dependencies.add_all(summary.dependencies()));
+        dependencies
+    }
+
     /// Whether the entry of `row` can still be read, whole or bare.
     pub fn has_entry(&self, row: &Row) -> bool {
         self.log.get_stored_form(row) <= StoredForm::Bare

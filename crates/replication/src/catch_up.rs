@@ -21,8 +21,13 @@ impl Replicator {
         self.is_view_stale = true;
     }
 
+    /// Says whether the log holds what superseded its removed entries. Readiness waits for that.
+    pub fn set_complete(&mut self, is_complete: bool) {
+        self.is_complete = is_complete;
+    }
+
     pub(crate) fn update_readiness(&mut self, now: Duration) {
-        let mut is_caught_up = true;
+        let mut is_caught_up = self.is_complete;
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let target = &mut connection.catch_up_target;
             while target.pop_if(|last| self.durable.contains(last.0.incarnation, last.1)).is_some()

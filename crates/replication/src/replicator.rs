@@ -51,6 +51,7 @@ pub struct Replicator {
     pub(crate) catch_up_started_at: Duration,
     /// Whether the disk was empty at the start, and the replica has not been ready since.
     pub(crate) is_filling: bool,
+    pub(crate) is_complete: bool,
     pub(crate) durable: VersionVector,
     pub(crate) pruning: Pruning,
     /// Origins that may still grow or that some reachable member disagrees on. Periodic work
@@ -94,6 +95,7 @@ impl Replicator {
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
             is_filling: durable.is_empty(),
+            is_complete: true,
             active_origins: durable.iter().map(|(origin, _)| origin).chain([origin]).collect(),
             durable,
             pruning: Pruning::default(),

@@ -12,6 +12,10 @@ use crate::disk::ProcessDisk;
 
 const START_WALL_TIME: Duration = Duration::from_secs(1_800_000_000);
 
+pub fn compute_wall_time(now: Duration, offset_nanoseconds: i64) -> Timestamp {
+    Timestamp(((START_WALL_TIME + now).as_nanos() as i64 + offset_nanoseconds) as u64)
+}
+
 pub enum Output {
     Send(Link, Channel, Message),
     CloseLink(Link),
@@ -36,9 +40,9 @@ impl SimulatedHost {
 
     pub fn set_clocks(&self, now: Duration, offset_nanoseconds: i64) {
         let monotonic = (now - self.started_at).as_nanos() as u64;
-        let wall = (START_WALL_TIME + now).as_nanos() as i64 + offset_nanoseconds;
+        let wall = compute_wall_time(now, offset_nanoseconds);
         self.monotonic_nanoseconds.store(monotonic, Ordering::Relaxed);
-        self.wall_nanoseconds.store(wall as u64, Ordering::Relaxed);
+        self.wall_nanoseconds.store(wall.0, Ordering::Relaxed);
     }
 
     pub fn push_output(&self, output: Output) {

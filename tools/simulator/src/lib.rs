@@ -6,6 +6,7 @@
 
 mod checkers;
 mod clients;
+mod compaction;
 mod counters;
 mod disk;
 mod faults;

@@ -12,6 +12,12 @@ pub fn get_entry_id(entry: Entry<'_>) -> EntryId {
     (entry.incarnation(), entry.sequence())
 }
 
+/// Yields the id of `entry`, or all ids that a skip stands for.
+pub fn list_entry_ids(entry: Entry<'_>) -> impl Iterator<Item = EntryId> {
+    (entry.first_sequence().0..=entry.sequence().0)
+        .map(move |sequence| (entry.incarnation(), Sequence(sequence)))
+}
+
 pub fn get_last_entry(frame: &Entries) -> Entry<'_> {
     frame.iter().last().expect("a frame has an entry")
 }
@@ -98,6 +104,31 @@ impl Model {
             .into_iter()
             .flatten()
             .filter(|record| holds_entry(watermark, record.entry.as_entry()))
+    }
+
+    pub fn iter_records(&self) -> impl Iterator<Item = &Record> {
+        self.records.values()
+    }
+
+    pub fn iter_greater_versions<'a>(
+        &'a self,
+        record: &'a Record,
+        watermark: &'a VersionVector,
+    ) -> impl Iterator<Item = &'a Record> {
+        let entry = record.entry.as_entry();
+        self.iter_versions(entry.assistant(), entry.id(), watermark)
+            .take_while(|other| other.get_rank() > record.get_rank())
+    }
+
+    /// Yields the greater versions and the erases that make the content of `record` dead.
+    pub fn iter_superseders<'a>(
+        &'a self,
+        record: &'a Record,
+        watermark: &'a VersionVector,
+    ) -> impl Iterator<Item = &'a Record> {
+        let erases = self.iter_versions(record.entry.as_entry().assistant(), "", watermark);
+        self.iter_greater_versions(record, watermark)
+            .chain(erases.filter(|erase| record.creation < erase.revision))
     }
 
     /// Returns the memory's winning version, or the erase that hides it.

@@ -26,6 +26,8 @@ pub struct Parameters {
     pub(crate) faults: Vec<Fault>,
     pub(crate) max_fault_gap_millis: u64,
     pub(crate) fault_phase_duration: Duration,
+    /// `None` if no compaction is requested during the faults.
+    pub(crate) max_compaction_gap_millis: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -90,6 +92,7 @@ impl Parameters {
             faults,
             max_fault_gap_millis: rng.draw_item(&[500, 2000, 5000]),
             fault_phase_duration: rng.draw_millis(4000, 12_000),
+            max_compaction_gap_millis: rng.draw_item(&[None, Some(1000), Some(5000)]),
         }
     }
 
@@ -139,6 +142,8 @@ fn draw_settings(rng: &mut Rng) -> Settings {
         backlog_commit_bytes: rng.draw_item(&[256, 8192]),
         reserved_disk_bytes: rng.draw_item(&[0, 4096]),
         scrub_bytes_per_second: rng.draw_item(&[8 << 20, 32 << 20]),
+        history_retention: Duration::from_millis(rng.draw_item(&[0, 300, 2000, 3_600_000])),
+        erasure_deadline: Duration::from_secs(rng.draw_item(&[3, 12, 600_000, 600_000])),
         ..Settings::for_memory_budget(0)
     }
 }

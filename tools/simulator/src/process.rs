@@ -36,6 +36,8 @@ pub struct Node {
     /// The entries that a ready process on this node has held.
     pub held_while_ready: VersionVector,
     pub logged_at_exit: VersionVector,
+    /// The entries that any process on this node has published.
+    pub ever_held: VersionVector,
 }
 
 impl Node {
@@ -49,6 +51,7 @@ impl Node {
             destroyed_frames: BTreeSet::new(),
             held_while_ready: VersionVector::default(),
             logged_at_exit: VersionVector::default(),
+            ever_held: VersionVector::default(),
         }
     }
 }
@@ -61,12 +64,18 @@ pub struct Process {
     pub links: BTreeSet<Link>,
     pub pause: Option<Pause>,
     pub pause_ends_at: Duration,
+    pub has_paused_since_ready: bool,
     pub last_tick_at: Duration,
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
     pub watermark: VersionVector,
     /// `None` once the replica has become ready.
     pub catching_up_since: Option<Duration>,
+    /// The watermark at the latest request for a compaction, until that has finished.
+    pub compaction_request: Option<VersionVector>,
+    pub has_had_compaction_request: bool,
+    /// The last bare or removed entry of the commit that is in progress.
+    pub compacted_append: Option<EntryId>,
 }
 
 /// The events that fell due during a pause.
@@ -109,10 +118,14 @@ impl Simulation {
                     links: BTreeSet::new(),
                     pause: None,
                     pause_ends_at: Duration::ZERO,
+                    has_paused_since_ready: false,
                     last_tick_at: self.now,
                     logged: watermark.clone(),
                     watermark,
                     catching_up_since: Some(self.now),
+                    compaction_request: None,
+                    has_had_compaction_request: false,
+                    compacted_append: None,
                 });
                 checkers::observe_start(self, node);
                 self.schedule_on_process(node, Duration::ZERO, move |this| this.run_tick(node));
@@ -140,6 +153,7 @@ impl Simulation {
         let ends_at = self.now + duration;
         let process = self.get_process_mut(node);
         (process.pause, process.pause_ends_at) = (Some(Pause::new()), ends_at);
+        process.has_paused_since_ready = true;
         let incarnation = process.incarnation;
         self.schedule_event(duration, move |this| {
             let pause =
@@ -220,7 +234,10 @@ impl Simulation {
                 }
                 Output::CloseLink(link) => self.close_link(node, link),
                 Output::WakeWorker(worker) => self.wake_worker(node, worker),
-                Output::WatermarkChanged => checkers::observe_commit(self, node),
+                Output::WatermarkChanged => {
+                    checkers::observe_commit(self, node);
+                    self.probe_compacted_entry(node);
+                }
                 Output::WriteResult(attempt, result) => self.finish_attempt(attempt, node, *result),
             }
         }

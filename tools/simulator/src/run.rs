@@ -38,6 +38,7 @@ fn simulate_seed(seed: u64) -> Report {
     let simulation = &mut Simulation::new(Parameters::from_seed(seed));
     tracing::trace!("{:#?}", simulation.parameters);
     simulation.is_fault_phase = true;
+    simulation.clients.probe_session = Some(simulation.create_session());
     for _ in 0..simulation.parameters.workload.session_count {
         let session = simulation.create_session();
         simulation.run_session(session);
@@ -45,8 +46,12 @@ fn simulate_seed(seed: u64) -> Report {
     let fault_free_duration = simulation.rng.draw_millis(100, 2000);
     simulation.run_for(fault_free_duration);
     simulation.schedule_next_fault();
+    simulation.schedule_next_compaction();
     simulation.run_for(simulation.parameters.fault_phase_duration);
     simulation.check_recovery();
+    if simulation.rng.draw_percent(30) {
+        simulation.check_full_compaction();
+    }
     // These checks need many idle seconds, so only some seeds pay for them.
     if simulation.rng.draw_percent(10) {
         checkers::check_steady_state(simulation);

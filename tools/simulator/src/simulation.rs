@@ -33,6 +33,8 @@ pub struct Simulation {
     /// Random faults and requests start only while this is set.
     pub(crate) is_fault_phase: bool,
     pub(crate) event_count: u64,
+    /// The greatest offset that any clock has had.
+    pub(crate) max_clock_offset_nanoseconds: i64,
     events: BTreeMap<(Duration, u64), Event>,
 }
 
@@ -60,6 +62,7 @@ impl Simulation {
             observations: Observations::default(),
             is_fault_phase: false,
             event_count: 0,
+            max_clock_offset_nanoseconds: 0,
             events: BTreeMap::new(),
         };
         simulation.list_nodes().for_each(|node| simulation.start_process(node));

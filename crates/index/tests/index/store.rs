@@ -10,7 +10,7 @@ use recallstore_model::{
     OwnedEntry, Sequence, Stamp, Timestamp,
 };
 use recallstore_storage::{
-    Coverage, Damage, Directory, Disk, LogRange, ReadMode, Run, RunWriter, StorageError,
+    Coverage, Damage, Directory, Disk, LogRange, LogReader, ReadMode, Run, RunWriter, StorageError,
     StorageResult, Volume,
 };
 
@@ -88,14 +88,18 @@ impl Store {
         let ranges: Vec<_> = inputs.iter().map(|run| run.file().range()).collect();
         if ranges.windows(2).all(|pair| pair[0].end == pair[1].start) {
             let writer = self.create_writer(ranges[0].start, ranges[ranges.len() - 1].end);
-            let merged = IndexRun::merge_runs(inputs, writer)?;
+            let merged = IndexRun::merge_runs(inputs, writer, &LogReader::default())?;
             self.runs.splice(indexes, [Arc::new(merged)]);
         }
         Ok(())
     }
 
     fn create_writer(&self, start: LogPosition, end: LogPosition) -> RunWriter {
-        let coverage = Coverage { range: LogRange { start, end }, log_writer: Incarnation(1) };
+        let coverage = Coverage {
+            range: LogRange { start, end },
+            log_writer: Incarnation(1),
+            rewrite_count: 0,
+        };
         RunWriter::create(&self.volume, Directory::Index, coverage).unwrap()
     }
 }

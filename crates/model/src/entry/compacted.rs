@@ -18,6 +18,14 @@ use crate::{ClusterId, Incarnation, Origin, Sequence, Timestamp, VersionVector};
 pub struct Dependencies(BTreeMap<Incarnation, Sequence>);
 
 impl Dependencies {
+    pub fn for_entry(origin: Incarnation, sequence: Sequence) -> Self {
+        Self([(origin, sequence)].into())
+    }
+
+    pub fn contains(&self, origin: Incarnation, sequence: Sequence) -> bool {
+        self.0.get(&origin) >= Some(&sequence)
+    }
+
     pub fn add_entry(&mut self, origin: Incarnation, sequence: Sequence) {
         let required = self.0.entry(origin).or_default();
         *required = sequence.max(*required);
@@ -33,6 +41,14 @@ impl Dependencies {
 
     pub fn origin_count(&self) -> usize {
         self.0.len()
+    }
+}
+
+impl<'a> FromIterator<&'a Self> for Dependencies {
+    fn from_iter<I: IntoIterator<Item = &'a Self>>(parts: I) -> Self {
+        let mut union = Self::default();
+        parts.into_iter().for_each(|part| union.add_all(part));
+        union
     }
 }
 

@@ -10,6 +10,7 @@ use recallstore_storage::{
 };
 
 use super::garbage::{GarbagePolicy, RewriteJob, find_garbage, select_jobs};
+use crate::snapshot::Snapshot;
 use crate::{Progress, Replica, Worker};
 
 /// A normal pass starts when the log has grown by this fraction, which bounds its cost per write.
@@ -52,7 +53,7 @@ struct Erasure {
     started_at: Timestamp,
     /// Whatever these entries superseded is erased.
     watermark: VersionVector,
-    ignores_retention: bool,
+    content_cutoff: Timestamp,
 }
 
 impl Compaction {
@@ -124,39 +125,30 @@ impl Replica {
     fn start_pass(&self, state: &mut CompactionState) -> bool {
         let settings = &self.config.settings;
         let (now, started_at) = (self.host.get_monotonic_time(), self.get_physical_time());
-        let snapshot = self.snapshot.load_full();
-        let log = &snapshot.log;
+        // In this order, so that the snapshot has every write that preceded the request.
         let is_requested =
             std::mem::take(&mut self.maintenance.compaction.report.lock().is_requested);
+        let snapshot = self.snapshot.load_full();
+        let log = &snapshot.log;
         let erasure_age = Duration::from_nanos(started_at.0.abs_diff(state.last_erasure_time.0));
         let grown_bytes = log.end() - state.last_pass_log_end;
         let interval = MIN_PASS_INTERVAL.max(settings.history_retention / PASSES_PER_RETENTION);
-        let (end, erasure) =
-            if is_requested || erasure_age >= settings.erasure_deadline / ERASURES_PER_DEADLINE {
-                let sealed = self.seal_log();
-                let watermark = sealed.watermark.clone();
-                (
-                    sealed.log.end(),
-                    Some(Erasure { started_at, watermark, ignores_retention: is_requested }),
-                )
-            } else if now >= state.last_pass_at + interval
-                || grown_bytes >= settings.segment_bytes
-                    && grown_bytes * GROWTH_DIVISOR >= log.count_stored_bytes(log.range())
-            {
-                let writer = self.log_writer.lock();
-                let (closed_end, flushed_end) =
-                    (writer.closed_end(), snapshot.layout.flushed_range().end);
-                (
-                    if flushed_end < closed_end {
-                        writer.reader().get_segment_range(flushed_end).start
-                    } else {
-                        closed_end
-                    },
-                    None,
-                )
-            } else {
-                return false;
-            };
+        let is_erasure =
+            is_requested || erasure_age >= settings.erasure_deadline / ERASURES_PER_DEADLINE;
+        let has_grown = grown_bytes >= settings.segment_bytes
+            && grown_bytes * GROWTH_DIVISOR >= log.count_stored_bytes(log.range());
+        let (end, erasure) = if is_erasure {
+            self.request_seal(log.end());
+            let watermark = snapshot.watermark.clone();
+            // The deadline takes precedence over a longer history retention.
+            let max_age = (settings.erasure_deadline / ERASURES_PER_DEADLINE).as_nanos() as u64;
+            let cutoff = if is_requested { u64::MAX } else { started_at.0.saturating_sub(max_age) };
+            (log.end(), Some(Erasure { started_at, watermark, content_cutoff: Timestamp(cutoff) }))
+        } else if has_grown || now >= state.last_pass_at + interval {
+            (find_rewritable_end(&snapshot), None)
+        } else {
+            return false;
+        };
         (state.last_pass_at, state.last_pass_log_end) = (now, log.end());
         state.pass = Some(Pass { end, erasure, jobs: None });
         true
@@ -172,15 +164,18 @@ impl Replica {
         let mut required = pass.erasure.iter().flat_map(|erasure| erasure.watermark.iter());
         let is_replicated = required
             .all(|(origin, sequence)| held_by_contacts.contains(origin.incarnation, sequence));
-        if !is_replicated || snapshot.layout.flushed_range().end < pass.end {
+        if !is_replicated || find_rewritable_end(&snapshot) < pass.end {
             return Ok(false);
         }
+        // Commits may have extended the last segment before it was closed.
+        if let Some(last) = pass.end.0.checked_sub(1) {
+            pass.end = snapshot.log.get_segment_range(LogPosition(last)).end;
+        }
         let header_cutoff = self.compute_retention_start();
-        let ignores_retention =
-            pass.erasure.as_ref().is_some_and(|erasure| erasure.ignores_retention);
+        let erasure_cutoff = pass.erasure.as_ref().map(|erasure| erasure.content_cutoff);
         let policy = GarbagePolicy {
             held_by_contacts,
-            content_cutoff: if ignores_retention { Timestamp(u64::MAX) } else { header_cutoff },
+            content_cutoff: erasure_cutoff.unwrap_or_default().max(header_cutoff),
             held_by_all: snapshot.cluster.held_by_all.clone(),
             header_cutoff,
         };
@@ -206,20 +201,48 @@ impl Replica {
             // A run holds no dead content of its own range, so one run must cover everything.
             let first_run =
                 self.snapshot.load().layout.index_runs.first().map(|run| run.file().range());
-            if first_run.filter(|range| range.start == LogPosition(0)).unwrap_or_default().end
-                < *end
-            {
+            let covered =
+                first_run.filter(|range| range.start == LogPosition(0)).unwrap_or_default();
+            if covered.end < *end {
                 return self.merge_index_runs(Some(*end));
             }
-            self.remove_dropped_index_files();
-            write_erasure_time(&self.volume, erasure.started_at)?;
+            let names = self.volume.disk.list_files(Directory::Index)?;
+            // A failed merge can leave a file that is in no layout. The claim keeps a rebuild away.
+            let Some(_claim) =
+                self.claim_range(&self.maintenance.busy_index_ranges, |snapshot, busy| {
+                    let is_idle = !busy.iter().any(|range| range.overlaps(covered));
+                    let is_current =
+                        covered.byte_count() == 0 || snapshot.layout.index_runs.has_run(covered);
+                    (is_idle && is_current).then_some((covered, ()))
+                })
+            else {
+                return Ok(false);
+            };
+            for name in names {
+                let range = LogRange::from_file_name(&name);
+                if range.is_some_and(|range| range != covered && range.overlaps(covered)) {
+                    tracing::debug!("erasing an orphaned index run");
+                    self.volume.disk.remove_file(Directory::Index, &name)?;
+                }
+            }
             for directory in [Directory::Log, Directory::Index] {
                 self.volume.disk.sync_directory(directory)?;
             }
+            write_erasure_time(&self.volume, erasure.started_at)?;
             state.last_erasure_time = erasure.started_at;
             tracing::info!("finished an erasure pass");
         }
         state.pass = None;
         Ok(true)
+    }
+}
+
+/// The end of the segments that are closed and whose rows are flushed.
+fn find_rewritable_end(snapshot: &Snapshot) -> LogPosition {
+    let (log, flushed_end) = (&snapshot.log, snapshot.layout.flushed_range().end);
+    if flushed_end < log.closed_end() {
+        log.get_segment_range(flushed_end).start
+    } else {
+        log.closed_end()
     }
 }

@@ -1,19 +1,18 @@
 //! Records damage that a read, a job or the scrub found, and starts its repair.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use recallstore_model::LogPosition;
+use recallstore_model::{Incarnation, LogPosition, OwnedEntry, Sequence};
 use recallstore_storage::{Damage, Directory, LogRange, Run, StorageError, remove_run_file};
 
-use super::repair::SegmentRepair;
 use crate::{Replica, Worker};
 
 #[derive(Default)]
 pub(super) struct DamageRegistry {
     /// Damage in the log and the rows. A damaged index run becomes a gap at once instead.
     pub pending: BTreeSet<Damage>,
-    /// The log segments that wait for peers' copies.
-    pub repairs: Vec<SegmentRepair>,
+    /// The entries that peers were asked for, each with an answer that is not checked yet.
+    pub requested_copies: BTreeMap<(Incarnation, Sequence), Option<OwnedEntry>>,
     pub salvage_file_count: usize,
     /// Index runs that left the layout and whose files still exist.
     dropped_index_runs: Vec<LogRange>,
@@ -55,7 +54,7 @@ impl Replica {
             tracing::error!(%error, "found damaged data");
             self.update_core(|core, _| core.counters.damage_found_count += 1);
             self.host.wake_worker(Worker::Rebuild);
-            self.host.wake_worker(Worker::Scrub);
+            self.host.wake_worker(Worker::Compact);
         }
     }
 

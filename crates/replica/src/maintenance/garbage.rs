@@ -33,7 +33,7 @@ pub(super) struct DeadEntry {
     /// `Bare` or `Skip`.
     pub target_form: StoredForm,
     /// Rows name an assistant only by a hash, so the rewrite checks the erase against the entry.
-    pub is_erased_winner: bool,
+    pub is_erased: bool,
 }
 
 /// Adjacent segments to rewrite as one.
@@ -81,57 +81,52 @@ pub(super) fn find_garbage(
         segment_count: 1,
     };
     let mut jobs: Vec<_> = snapshot.log.split_by_segment(range).map(create_job).collect();
-    let mut add_dead_entry =
-        |row: &Row, superseder: &Row, allowed: StoredForm, is_erased_winner| {
-            let target_form = allowed.min(policy.get_aged_form(row));
-            let can_shrink = target_form == StoredForm::Skip
-                || target_form == StoredForm::Bare && row.has_content();
-            if can_shrink
-                && range.contains(row.position)
-                && let form = snapshot.log.get_stored_form(row)
-                && form < target_form
-            {
-                let index = jobs.partition_point(|job| job.range.end <= row.position);
-                let superseder = (superseder.version.incarnation, superseder.version.sequence);
-                jobs[index].garbage_bytes +=
-                    estimate_bytes(row, form) - estimate_bytes(row, target_form);
-                jobs[index].dead_entries.push(DeadEntry {
-                    position: row.position,
-                    superseder,
-                    target_form,
-                    is_erased_winner,
-                });
-            }
-        };
-    let (mut previous, mut erase): (Option<Row>, Option<Row>) = (None, None);
+    let mut add_dead_entry = |row: &Row, superseder: &Row, allowed: StoredForm, is_erased| {
+        let target_form = allowed.min(policy.get_aged_form(row));
+        let can_shrink =
+            target_form == StoredForm::Skip || target_form == StoredForm::Bare && row.has_content();
+        if can_shrink
+            && range.contains(row.position)
+            && let form = snapshot.log.get_stored_form(row)
+            && form < target_form
+        {
+            let index = jobs.partition_point(|job| job.range.end <= row.position);
+            let superseder = (superseder.version.incarnation, superseder.version.sequence);
+            jobs[index].garbage_bytes +=
+                estimate_bytes(row, form) - estimate_bytes(row, target_form);
+            jobs[index].dead_entries.push(DeadEntry {
+                position: row.position,
+                superseder,
+                target_form,
+                is_erased,
+            });
+        }
+    };
+    let mut previous: Option<Row> = None;
     // Of the greater versions of the current key, the one that allows the smallest form. The
     // winner alone would not do: that of a busy memory is never old enough.
     let mut best: Option<(StoredForm, Row)> = None;
+    // Likewise, the assistant's latest erase that allows content to go.
+    let mut erase: Option<Row> = None;
     for row in RowRun::scan_union(&snapshot.layout.row_runs) {
         let row = row?;
         let Some(operation) = row.operation().filter(|kind| *kind != OperationKind::Skip) else {
             continue;
         };
-        if let Some(greater) = previous.replace(row).filter(|greater| greater.key == row.key) {
+        best = previous.replace(row).filter(|greater| greater.key == row.key).map(|greater| {
             let form = policy.get_allowed_form(&greater);
-            let (allowed, superseder) =
-                *best.insert(best.filter(|best| best.0 >= form).unwrap_or((form, greater)));
-            add_dead_entry(&row, &superseder, allowed, false);
-            continue;
-        }
-        best = None;
+            best.filter(|best| best.0 >= form).unwrap_or((form, greater))
+        });
         erase = erase.filter(|erase| erase.key.assistant_hash == row.key.assistant_hash);
-        if operation == OperationKind::Erase {
+        if operation == OperationKind::Erase && policy.get_allowed_form(&row) >= StoredForm::Bare {
             erase = erase.filter(|other| other.timestamp() > row.timestamp()).or(Some(row));
+        }
+        if let Some((allowed, superseder)) = best.filter(|best| best.0 >= StoredForm::Bare) {
+            add_dead_entry(&row, &superseder, allowed, false);
         } else if let Some(erase) = erase.filter(|erase| is_erased(row.creation, erase.timestamp()))
         {
             // The header stays as a tombstone, to defeat lower versions that the erase does not hide.
-            add_dead_entry(
-                &row,
-                &erase,
-                policy.get_allowed_form(&erase).min(StoredForm::Bare),
-                true,
-            );
+            add_dead_entry(&row, &erase, StoredForm::Bare, true);
         }
     }
     Ok(jobs)

@@ -7,12 +7,14 @@ mod garbage;
 mod merge;
 mod rebuild;
 mod repair;
+mod replacement;
 mod rewrite;
 mod salvage;
 mod scrub;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
 use recallstore_storage::{LogRange, LogReader, StorageError, StorageResult, Volume};
@@ -30,7 +32,11 @@ pub(crate) struct Maintenance {
     /// when it starts, so jobs that keep failing would otherwise repeat without a pause.
     pub failed_workers: Mutex<BTreeSet<Worker>>,
     damage: Mutex<damage::DamageRegistry>,
+    /// The log segments that wait for peers' copies. Used by one worker alone, also during I/O.
+    repairs: Mutex<Vec<repair::SegmentRepair>>,
     compaction: compaction::Compaction,
+    /// The log position up to which the commit worker is asked to close segments and tails.
+    seal_target: AtomicU64,
     scrub: Mutex<scrub::ScrubState>,
     salvage: Mutex<salvage::SalvageState>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
@@ -50,6 +56,8 @@ impl Maintenance {
             salvage: Mutex::new(salvage),
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
+            repairs: Mutex::default(),
+            seal_target: AtomicU64::default(),
             compaction: compaction::Compaction::open(volume)?,
         })
     }

@@ -1,19 +1,18 @@
 //! Repairs a damaged log segment by rewriting it. The rows say which entry belongs at which
-//! position. A peer supplies a copy, or a dead entry is replaced by a skip.
+//! position, and a peer supplies it in the form in which it holds it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use recallstore_model::{
-    Dependencies, Incarnation, LogPosition, OwnedEntry, Sequence, Skip, Version,
-};
+use recallstore_model::{Incarnation, LogPosition, OwnedEntry, Sequence, Version};
 use recallstore_replication::{Channel, Message};
 use recallstore_storage::{
-    Damage, Directory, LogRange, ReadMode, Row, Run, SegmentRewriter, StorageResult, StoredForm,
+    Damage, Directory, LogRange, Row, Run, SegmentRewriter, StorageResult, StoredForm,
     remove_run_file,
 };
 
+use super::replacement::Replacement;
 use crate::snapshot::Snapshot;
 use crate::{Replica, Worker};
 
@@ -22,27 +21,22 @@ const MAX_REQUESTS_PER_ROUND: usize = 1024;
 
 pub(super) struct SegmentRepair {
     range: LogRange,
-    entries: BTreeMap<Version, DamagedEntry>,
+    entries: BTreeMap<(Incarnation, Sequence), DamagedEntry>,
     next_request_at: Duration,
 }
 
 struct DamagedEntry {
     row: Row,
     request_count: usize,
-    /// A peer's answer, which is not checked yet.
-    copy: Option<OwnedEntry>,
-    replacement: Option<OwnedEntry>,
+    replacement: Option<Replacement>,
 }
 
 impl Replica {
     pub(crate) fn accept_repair_copy(&self, payload: Bytes) {
         let Ok(copy) = OwnedEntry::parse(payload) else { return };
-        let repairs = &mut self.maintenance.damage.lock().repairs;
-        let version = copy.as_entry().version();
-        if let Some(damaged) =
-            repairs.iter_mut().find_map(|repair| repair.entries.get_mut(&version))
-        {
-            damaged.copy = Some(copy);
+        let id = (copy.as_entry().incarnation(), copy.as_entry().sequence());
+        if let Some(slot) = self.maintenance.damage.lock().requested_copies.get_mut(&id) {
+            *slot = Some(copy);
             self.host.wake_worker(Worker::Compact);
         }
     }
@@ -51,25 +45,25 @@ impl Replica {
     pub(crate) fn repair_log(&self) -> StorageResult<bool> {
         let registry = &self.maintenance.damage;
         let positions = registry.lock().list_damaged_positions();
-        // Taken out during I/O. A copy that arrives meanwhile is dropped and requested again.
-        let mut repairs = std::mem::take(&mut registry.lock().repairs);
+        let repairs = &mut *self.maintenance.repairs.lock();
         for position in positions {
-            if !repairs.iter().any(|repair| repair.range.contains(position)) {
+            if position >= self.snapshot.load().log.closed_end() {
+                self.request_seal(position + 1);
+            } else if !repairs.iter().any(|repair| repair.range.contains(position)) {
                 repairs.push(self.inspect_segment(position)?);
             }
         }
-        let (mut waiting, mut did_work) = (Vec::new(), false);
-        for mut repair in repairs {
+        let mut did_work = false;
+        for mut repair in std::mem::take(repairs) {
             if !self.collect_replacements(&mut repair) {
-                waiting.push(repair);
+                repairs.push(repair);
             } else if self.finish_repair(&repair)? {
                 let is_repaired = |damage: &Damage| matches!(damage, Damage::LogEntry(at) if repair.range.contains(*at));
                 registry.lock().pending.retain(|damage| !is_repaired(damage));
                 did_work = true;
             }
         }
-        registry.lock().repairs = waiting;
-        match self.request_repair_copies() {
+        match self.request_repair_copies(repairs) {
             Some(position) => self.discard_log_suffix(&self.snapshot.load(), position),
             None => Ok(did_work),
         }
@@ -77,8 +71,7 @@ impl Replica {
 
     /// Finds the unreadable entries of the segment at `position`.
     fn inspect_segment(&self, position: LogPosition) -> StorageResult<SegmentRepair> {
-        let is_growing = position >= self.log_writer.lock().closed_end();
-        let snapshot = if is_growing { self.seal_log() } else { self.snapshot.load_full() };
+        let snapshot = self.snapshot.load_full();
         let (log, range) = (&snapshot.log, snapshot.log.get_segment_range(position));
         let rows: BTreeMap<_, _> = snapshot
             .rows()
@@ -100,16 +93,18 @@ impl Replica {
                             .copied()
                             .or(log.find_first_sequence(position, origin));
                         // A skip that arrived from a peer has its first sequence in its row.
+                        let first = first.unwrap_or(Sequence(row.version.generation.0));
+                        tracing::debug!("replacing a damaged skip");
                         self.build_skip(
                             &snapshot,
                             &row,
-                            first.unwrap_or(Sequence(row.version.generation.0)),
-                            None,
+                            first,
+                            snapshot.collect_skip_dependencies(range),
                         )
                     });
                     entries.insert(
-                        row.version,
-                        DamagedEntry { row, request_count: 0, copy: None, replacement },
+                        (origin, row.version.sequence),
+                        DamagedEntry { row, request_count: 0, replacement },
                     );
                     (row.version, row.location().byte_count as usize)
                 }
@@ -125,10 +120,19 @@ impl Replica {
     /// Returns whether each damaged entry has a replacement.
     fn collect_replacements(&self, repair: &mut SegmentRepair) -> bool {
         let snapshot = self.snapshot.load_full();
-        for damaged in repair.entries.values_mut().filter(|damaged| damaged.replacement.is_none()) {
-            let replacement = self.choose_replacement(&snapshot, damaged);
-            damaged.replacement =
-                replacement.inspect_err(|error| self.report_storage_error(error)).unwrap_or(None);
+        let registry = &self.maintenance.damage;
+        for (id, damaged) in &mut repair.entries {
+            let copy = registry.lock().requested_copies.get_mut(id).and_then(Option::take);
+            match copy
+                .map_or(Ok(None), |copy| self.choose_replacement(&snapshot, &damaged.row, copy))
+            {
+                Ok(None) => {}
+                Ok(replacement) => {
+                    damaged.replacement = replacement;
+                    registry.lock().requested_copies.remove(id);
+                }
+                Err(error) => self.report_storage_error(&error),
+            }
         }
         repair.entries.values().all(|damaged| damaged.replacement.is_some())
     }
@@ -149,78 +153,6 @@ impl Replica {
         Ok(is_installed)
     }
 
-    fn choose_replacement(
-        &self,
-        snapshot: &Snapshot,
-        damaged: &mut DamagedEntry,
-    ) -> StorageResult<Option<OwnedEntry>> {
-        let row = &damaged.row;
-        let find_superseder = || {
-            StorageResult::Ok(
-                snapshot
-                    .rows()
-                    .find_winner(row.key, ReadMode::Blocking)?
-                    .filter(|winner| winner.version > row.version),
-            )
-        };
-        let Some(copy) = damaged.copy.take() else {
-            // No peer answers for an entry that all of them have removed.
-            let superseder = if damaged.request_count > self.config.members.len() {
-                find_superseder()?
-            } else {
-                None
-            };
-            let is_replicated = |winner: &Row| {
-                let Version { incarnation, sequence, .. } = winner.version;
-                self.update_core(|core, _| {
-                    !core.replicator.list_holders(incarnation, sequence).is_empty()
-                })
-            };
-            return Ok(superseder
-                .filter(is_replicated)
-                .map(|winner| self.build_skip(snapshot, row, row.version.sequence, Some(winner))));
-        };
-        let entry = copy.as_entry();
-        if snapshot.log.get_stored_form(row) == StoredForm::Bare {
-            // Erased content must not return from a peer that has not erased it yet.
-            return Ok(Some(entry.to_bare_entry()));
-        }
-        let is_usable = if entry.is_bare() {
-            find_superseder()?.is_some()
-                || snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.is_some()
-        } else {
-            entry.byte_count() == row.location().byte_count as usize
-        };
-        Ok(is_usable.then_some(copy))
-    }
-
-    /// Without `superseder`, the skip replaces a damaged skip, whose own dependencies are lost.
-    /// It then depends on all that any skip of this log depends on.
-    fn build_skip(
-        &self,
-        snapshot: &Snapshot,
-        row: &Row,
-        first: Sequence,
-        superseder: Option<Row>,
-    ) -> OwnedEntry {
-        tracing::debug!("replacing a damaged entry by a skip");
-        let mut dependencies = Dependencies::default();
-        if let Some(Row { version, .. }) = superseder {
-            dependencies.add_entry(version.incarnation, version.sequence);
-        } else {
-            dependencies =
-                snapshot.log.collect_dependencies(snapshot.log.get_segment_range(row.position));
-            snapshot.rows().visit_summaries(|summary| dependencies.add_all(summary.dependencies()));
-        }
-        let origin = snapshot
-            .watermark
-            .find_origin(row.version.incarnation)
-            .expect("the log has an entry of the origin");
-        let (cluster_id, last, ends_frame) =
-            (self.config.cluster_id, row.version.sequence, row.ends_frame());
-        Skip { cluster_id, origin, first, last, ends_frame, dependencies }.encode()
-    }
-
     fn copy_segment(
         &self,
         snapshot: &Snapshot,
@@ -233,8 +165,9 @@ impl Replica {
         let mut position = log.find_first_position(range.start);
         while position < range.end {
             let (byte_count, entry) = match damaged.get(&position) {
-                Some(DamagedEntry { row, replacement: Some(entry), .. }) => {
-                    (row.location().byte_count as usize, entry.clone())
+                Some(DamagedEntry { row, replacement: Some(replacement), .. }) => {
+                    rewriter.add_dependencies(&replacement.dependencies);
+                    (row.location().byte_count as usize, replacement.entry.clone())
                 }
                 _ => log
                     .read_entry_at(position)
@@ -248,8 +181,8 @@ impl Replica {
 
     /// Asks the holders of each damaged entry in turn. Returns the position of an entry that
     /// certainly has no other copy.
-    fn request_repair_copies(&self) -> Option<LogPosition> {
-        let repairs = &mut self.maintenance.damage.lock().repairs;
+    fn request_repair_copies(&self, repairs: &mut [SegmentRepair]) -> Option<LogPosition> {
+        let requested = &mut self.maintenance.damage.lock().requested_copies;
         self.update_core(|core, now| {
             for repair in repairs.iter_mut().filter(|repair| now >= repair.next_request_at) {
                 repair.next_request_at = now + REQUEST_INTERVAL;
@@ -267,6 +200,7 @@ impl Replica {
                         let row_key = bytemuck::cast(damaged.row.key);
                         let request = Message::RepairRequest { row_key, incarnation, sequence };
                         self.host.send_message(link, Channel::Control, request);
+                        requested.entry((incarnation, sequence)).or_default();
                         damaged.request_count += 1;
                     }
                 }

@@ -1,12 +1,14 @@
 //! Rewrites log segments without their dead data, and replaces them in the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
-use recallstore_model::{Dependencies, Skip};
-use recallstore_storage::{ReadMode, SegmentRewriter, StorageError, StorageResult, StoredForm};
+use recallstore_model::{Dependencies, LogPosition, Skip};
+use recallstore_storage::{
+    LogWriter, ReadMode, SegmentRewriter, StorageError, StorageResult, StoredForm,
+};
 
 use super::garbage::RewriteJob;
-use crate::snapshot::Snapshot;
 use crate::{Replica, Worker};
 
 impl Replica {
@@ -21,15 +23,14 @@ impl Replica {
                 frames.iter_with_offsets().map(|(offset, entry)| (start + offset, entry))
             {
                 let mut dead = dead_entries.next_if(|dead| dead.position == position);
-                if dead.as_ref().is_some_and(|dead| dead.is_erased_winner) {
+                if dead.as_ref().is_some_and(|dead| dead.is_erased) {
                     dead = snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.and(dead);
                 }
                 let Some(dead) = dead else {
                     rewriter.push_entry(position, entry)?;
                     continue;
                 };
-                let mut dependencies = Dependencies::default();
-                dependencies.add_entry(dead.superseder.0, dead.superseder.1);
+                let dependencies = Dependencies::for_entry(dead.superseder.0, dead.superseder.1);
                 if dead.target_form == StoredForm::Skip {
                     rewriter.push_skip(position, Skip::replace_entry(entry, dependencies));
                 } else {
@@ -54,27 +55,38 @@ impl Replica {
             }
             Ok(result) => result?,
         };
-        let mut writer = self.log_writer.lock();
-        self.maintenance.retired_logs.lock().push(writer.reader().clone());
-        writer.replace_segments(&segment);
-        self.publish_snapshot(|next| next.log = writer.reader().clone());
-        drop(writer);
+        self.publish_snapshot(|next| {
+            self.maintenance.retired_logs.lock().push(next.log.clone());
+            next.log.replace_segments(&segment);
+        });
         segment.remove_replaced_files(&self.volume)?;
         self.host.wake_worker(Worker::Scrub);
         tracing::debug!("replaced log segments");
         Ok(true)
     }
 
-    /// Ends the current segment and tail, so that everything written so far can be rewritten.
-    pub(super) fn seal_log(&self) -> Arc<Snapshot> {
-        let writer = &mut *self.log_writer.lock();
-        writer.close_segment();
+    /// Asks the commit worker to end the segment and the tail that hold entries before `end`.
+    pub(super) fn request_seal(&self, end: LogPosition) {
+        self.maintenance.seal_target.fetch_max(end.0, Ordering::SeqCst);
+        self.host.wake_worker(Worker::Commit);
+    }
+
+    /// Call between commits.
+    pub(crate) fn seal_log_on_request(&self, writer: &mut LogWriter) {
+        let target = LogPosition(self.maintenance.seal_target.swap(0, Ordering::SeqCst));
+        if target == LogPosition(0) {
+            return;
+        }
         self.publish_snapshot(|next| {
-            if next.layout.growing_tail_start() < next.log.end() {
+            if next.log.closed_end() < target {
+                writer.close_segment();
+                writer.extend_reader(&mut next.log);
+            }
+            if next.layout.growing_tail_start() < next.log.closed_end() {
                 Arc::make_mut(&mut next.layout).start_tail(next.log.end(), &self.config);
             }
         });
         self.host.wake_worker(Worker::Flush);
-        self.snapshot.load_full()
+        self.host.wake_worker(Worker::Compact);
     }
 }

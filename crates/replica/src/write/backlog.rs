@@ -28,6 +28,14 @@ impl IndexBacklog {
         Self(flush_backlog.max(run_count as f64 / MAX_RUN_COUNT as f64))
     }
 
+    /// Whether a running replica can have `unflushed_bytes` in its tails. The last commit before
+    /// the limit exceeds it.
+    pub fn can_hold(unflushed_bytes: u64, settings: &Settings) -> bool {
+        let commit_bytes = 2 * (settings.write_queue_bytes + settings.backlog_commit_bytes) as u64
+            + 2 * settings.protocol.stream_window_bytes;
+        unflushed_bytes <= MAX_UNFLUSHED_TAIL_COUNT * settings.tail_bytes + commit_bytes
+    }
+
     pub fn allows_background_work(self) -> bool {
         self.0 < BACKGROUND_LIMIT
     }

@@ -44,6 +44,7 @@ impl Replica {
     /// Commits the waiting local writes and some foreign frames with one write and one sync.
     pub(crate) fn commit_group(&self) -> StorageResult<bool> {
         let writer = &mut *self.log_writer.lock();
+        self.seal_log_on_request(writer);
         let snapshot = self.snapshot.load_full();
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         let (local, foreign) = self.update_core(|core, now| {
@@ -197,8 +198,8 @@ impl Replica {
         let is_tail_full =
             position - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
         self.publish_snapshot(|next| {
-            (next.log, next.watermark, next.max_timestamp) =
-                (writer.reader().clone(), watermark, max_timestamp);
+            writer.extend_reader(&mut next.log);
+            (next.watermark, next.max_timestamp) = (watermark, max_timestamp);
             next.missing_dependencies = missing;
             if is_tail_full {
                 Arc::make_mut(&mut next.layout).start_tail(position, &self.config);

@@ -56,6 +56,10 @@ pub(super) struct SegmentMap {
     pub writers: Vec<(LogPosition, Incarnation)>,
     /// What superseded the entries that are not whole.
     pub dependencies: Dependencies,
+    /// The part of `dependencies` that the skips carry, to replace a damaged skip.
+    pub skip_dependencies: Dependencies,
+    /// One more than the sum for the replaced segments, so it orders the states of a range.
+    pub rewrite_count: u64,
     /// Lets a repair tell which range a damaged skip stood for.
     pub first_sequences: BTreeMap<Incarnation, Sequence>,
 }

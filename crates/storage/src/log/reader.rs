@@ -7,9 +7,11 @@ use recallstore_model::{
     Dependencies, Entries, EntryError, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence,
 };
 
+use super::map::SegmentMap;
 use super::segment::Segment;
 use crate::{
-    Coverage, Damage, LogRange, ReadMode, Row, StorageError, StorageResult, StoredForm, Volume,
+    Coverage, Damage, LogRange, ReadMode, RewrittenSegment, Row, StorageError, StorageResult,
+    StoredForm, Volume,
 };
 
 /// Size of a sequential read. It fits a core's cache, so parsing does not read memory again.
@@ -23,6 +25,7 @@ const ENTRY_PROBE_BYTES: u64 = 4 << 10;
 pub struct LogReader {
     pub(super) segments: Arc<[Segment]>,
     pub(super) end: LogPosition,
+    pub(super) closed_end: LogPosition,
 }
 
 impl LogReader {
@@ -34,6 +37,19 @@ impl LogReader {
         LogRange { start: LogPosition(0), end: self.end }
     }
 
+    /// The end of the segments that no longer grow.
+    pub fn closed_end(&self) -> LogPosition {
+        self.closed_end
+    }
+
+    pub fn replace_segments(&mut self, rewritten: &RewrittenSegment) {
+        let retained =
+            self.segments.iter().filter(|segment| !rewritten.range.contains(segment.start));
+        let mut segments: Vec<_> = retained.chain([&rewritten.segment]).cloned().collect();
+        segments.sort_by_key(|segment| segment.start);
+        self.segments = segments.into();
+    }
+
     /// Whether a clone exists, so that dropping this reader closes no file.
     pub fn is_shared(&self) -> bool {
         Arc::strong_count(&self.segments) > 1
@@ -43,7 +59,7 @@ impl LogReader {
     pub fn get_coverage(&self, range: LogRange) -> Coverage {
         let writers = self.find_segment(LogPosition(range.end.0 - 1)).0.list_writers();
         let (_, log_writer) = writers[writers.partition_point(|(start, _)| *start < range.end) - 1];
-        Coverage { range, log_writer }
+        Coverage { range, log_writer, rewrite_count: self.count_rewrites(range) }
     }
 
     pub fn get_segment_range(&self, position: LogPosition) -> LogRange {
@@ -70,17 +86,19 @@ impl LogReader {
     }
 
     pub fn get_stored_form(&self, row: &Row) -> StoredForm {
-        let map = self.find_segment(row.position).0.map();
+        let is_closed = row.position < self.closed_end;
+        let map = is_closed.then(|| self.find_segment(row.position).0.map()).flatten();
         map.map_or(row.original_form(), |map| map.get_form(row.position))
     }
 
-    /// What the compacted segments that overlap `range` depend on.
+    /// What superseded the bare and the removed entries of the compacted segments in `range`.
     pub fn collect_dependencies(&self, range: LogRange) -> Dependencies {
-        let mut dependencies = Dependencies::default();
-        let maps =
-            self.split_by_segment(range).filter_map(|part| self.find_segment(part.start).0.map());
-        maps.for_each(|map| dependencies.add_all(&map.dependencies));
-        dependencies
+        self.iter_maps(range).map(|map| &map.dependencies).collect()
+    }
+
+    /// The part of `collect_dependencies` that skips carry. Every member has held it.
+    pub fn collect_skip_dependencies(&self, range: LogRange) -> Dependencies {
+        self.iter_maps(range).map(|map| &map.skip_dependencies).collect()
     }
 
     /// The first sequence of `origin` in the segment at `position`, if that is compacted.
@@ -192,6 +210,14 @@ impl LogReader {
     /// Repairs the header and the map of the segment at `position`, and returns whether it had to.
     pub fn repair_metadata(&self, position: LogPosition, volume: &Volume) -> StorageResult<bool> {
         self.find_segment(position).0.repair_metadata(volume)
+    }
+
+    pub(super) fn count_rewrites(&self, range: LogRange) -> u64 {
+        self.iter_maps(range).map(|map| map.rewrite_count).sum()
+    }
+
+    fn iter_maps(&self, range: LogRange) -> impl Iterator<Item = &SegmentMap> {
+        self.split_by_segment(range).filter_map(|part| self.find_segment(part.start).0.map())
     }
 
     /// Reads up to `max_bytes` of the entries that start in `range`, within one segment.

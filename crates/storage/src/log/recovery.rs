@@ -15,7 +15,7 @@ use crate::{Directory, LogReader, ReadMode, StorageResult, Volume};
 /// Orders a compaction's output before its inputs that have the same start.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum SegmentName {
-    Compacted { end: Reverse<u64>, frame_bytes: u64 },
+    Compacted { end: Reverse<u64>, rewrite_count: Reverse<u64>, frame_bytes: u64 },
     Original { writer: u64 },
 }
 
@@ -23,8 +23,9 @@ fn parse_segment_name(name: &str) -> Option<(LogPosition, SegmentName)> {
     if let Some([start, writer]) = parse_file_name(name, SEGMENT_SUFFIX) {
         return Some((LogPosition(start), SegmentName::Original { writer }));
     }
-    let [start, end, frame_bytes] = parse_file_name(name, SEGMENT_SUFFIX)?;
-    Some((LogPosition(start), SegmentName::Compacted { end: Reverse(end), frame_bytes }))
+    let [start, end, rewrite_count, frame_bytes] = parse_file_name(name, SEGMENT_SUFFIX)?;
+    let (end, rewrite_count) = (Reverse(end), Reverse(rewrite_count));
+    Some((LogPosition(start), SegmentName::Compacted { end, rewrite_count, frame_bytes }))
 }
 
 /// Opens the gapless prefix of the segments and makes it durable. The frames in it are not
@@ -38,6 +39,7 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
     for name in &names {
         let Some((start, parsed)) = parse_segment_name(name) else {
             if name.ends_with(TEMPORARY_SUFFIX) {
+                tracing::debug!(name, "removing an unfinished rewrite");
                 volume.disk.remove_file(Directory::Log, name)?;
             }
             continue;
@@ -47,6 +49,7 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
             Some((_, segment_end))
                 if segment_end == start || follows_compacted && segment_end <= end =>
             {
+                tracing::debug!(name, "removing a replaced or empty segment");
                 volume.disk.remove_file(Directory::Log, name)?;
             }
             Some((segment, segment_end)) if start == end => {
@@ -64,7 +67,7 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
         last.file.evict_range(0, last.to_file_offset(end));
     }
     volume.disk.sync_directory(Directory::Log)?;
-    Ok(LogReader { segments: segments.into(), end })
+    Ok(LogReader { segments: segments.into(), end, closed_end: end })
 }
 
 /// Returns the segment and its end, or `None` if both copies of its map are damaged.

@@ -56,11 +56,18 @@ impl SegmentRewriter {
         let iter_inputs = || log.split_by_segment(range).map(|part| log.find_segment(part.start).0);
         let mut writers: Vec<_> = iter_inputs().flat_map(Segment::list_writers).collect();
         writers.dedup_by_key(|(_, writer)| *writer);
-        let dependencies = log.collect_dependencies(range);
+        let map = SegmentMap {
+            end: range.end,
+            writers,
+            dependencies: log.collect_dependencies(range),
+            skip_dependencies: log.collect_skip_dependencies(range),
+            rewrite_count: log.count_rewrites(range) + 1,
+            ..SegmentMap::default()
+        };
         Ok(Self {
             start: range.start,
             staged: StagedFile::create(volume, Directory::Log, range)?,
-            map: SegmentMap { end: range.end, writers, dependencies, ..SegmentMap::default() },
+            map,
             replaced_names: iter_inputs().map(Segment::format_file_name).collect(),
             window: BTreeMap::new(),
             window_bytes: 0,
@@ -94,6 +101,7 @@ impl SegmentRewriter {
     /// Joins `skip` with the previous skip of its frame, and then with preceding whole frames.
     pub fn push_skip(&mut self, position: LogPosition, mut skip: Skip) {
         self.add_dependencies(&skip.dependencies);
+        self.map.skip_dependencies.add_all(&skip.dependencies);
         let previous = self.window.keys().next_back().copied().filter(|_| self.is_inside_frame);
         let starts_frame = self.join_skip(previous, &mut skip).unwrap_or(!self.is_inside_frame);
         self.is_inside_frame = !skip.ends_frame;
@@ -114,7 +122,6 @@ impl SegmentRewriter {
         let kind = SegmentKind::Compacted(Arc::new(self.map));
         let name = kind.format_file_name(range.start);
         let segment = Segment { start: range.start, kind, file: self.staged.publish_file(&name)? };
-        self.replaced_names.retain(|replaced| *replaced != name);
         Ok(RewrittenSegment { segment, range, replaced_names: self.replaced_names })
     }
 

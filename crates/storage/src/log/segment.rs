@@ -8,7 +8,7 @@ use super::map::SegmentMap;
 use crate::volume::FILE_HEADER_BYTES;
 use crate::{Directory, File, ReadMode, StorageResult, Volume};
 
-/// Follows `START-WRITER`, or `START-END-FRAME_BYTES` for a compacted segment.
+/// Follows `START-WRITER`, or `START-END-REWRITE_COUNT-FRAME_BYTES` for a compacted segment.
 pub(super) const SEGMENT_SUFFIX: &str = ".log";
 
 #[derive(Clone)]
@@ -30,7 +30,8 @@ impl SegmentKind {
         match self {
             Self::Original(writer) => format!("{start}-{writer}{SEGMENT_SUFFIX}"),
             Self::Compacted(map) => {
-                format!("{start}-{}-{:x}{SEGMENT_SUFFIX}", map.end, map.frame_bytes)
+                let SegmentMap { end, rewrite_count, frame_bytes, .. } = **map;
+                format!("{start}-{end}-{rewrite_count:x}-{frame_bytes:x}{SEGMENT_SUFFIX}")
             }
         }
     }
@@ -73,7 +74,8 @@ impl Segment {
             return Ok(false);
         }
         let name = self.format_file_name();
-        tracing::warn!(name, "rewriting a damaged segment header");
+        let part = if damaged_map.is_some() { "map" } else { "header" };
+        tracing::warn!(name, "rewriting a damaged segment {part}");
         // Linux reports a failed write-back once per descriptor, so syncing `self.file` could hide
         // the loss of a concurrent commit's frames.
         let file = volume.disk.open_file(Directory::Log, &name)?;

@@ -3,7 +3,7 @@
 use recallstore_model::{Entries, Incarnation, LogPosition};
 
 use super::segment::{Segment, SegmentKind};
-use crate::{Directory, LogReader, RewrittenSegment, StorageError, StorageResult, Volume};
+use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
 
 /// Space is reserved in steps of this fraction of a segment, so most commits need no call.
 const RESERVATIONS_PER_SEGMENT: u64 = 32;
@@ -12,7 +12,7 @@ pub struct LogWriter {
     volume: Volume,
     incarnation: Incarnation,
     segment_bytes: u64,
-    reader: LogReader,
+    end: LogPosition,
     /// The segment that this process appends to, and the file length that is reserved in it.
     active: Option<(Segment, u64)>,
 }
@@ -21,26 +21,31 @@ impl LogWriter {
     /// Continues the recovered log in a new segment, which the first append creates.
     pub fn new(
         volume: Volume,
-        log: LogReader,
+        end: LogPosition,
         incarnation: Incarnation,
         segment_bytes: u64,
     ) -> Self {
-        Self { volume, incarnation, segment_bytes, reader: log, active: None }
+        Self { volume, incarnation, segment_bytes, end, active: None }
     }
 
-    pub fn reader(&self) -> &LogReader {
-        &self.reader
+    /// Adds the synced frames to `log`. The writer keeps no list of segments, so compaction can
+    /// replace closed ones without waiting for a commit.
+    pub fn extend_reader(&self, log: &mut LogReader) {
+        if let Some((active, _)) = &self.active
+            && (log.end..self.end).contains(&active.start)
+        {
+            log.segments = log.segments.iter().chain([active]).cloned().collect();
+        }
+        log.end = self.end;
+        log.closed_end = self.active.as_ref().map_or(self.end, |(active, _)| active.start);
     }
 
     /// Ensures that appending `byte_count` bytes cannot fail for lack of space. `DiskFull` leaves
     /// the log usable; after any other error the replica must stop.
     pub fn reserve_space(&mut self, byte_count: usize) -> StorageResult<()> {
-        let end = self.reader.end;
+        let end = self.end;
         if self.active.as_ref().is_none_or(|(active, _)| end - active.start >= self.segment_bytes) {
-            let segment = self.create_segment()?;
-            let segments = self.reader.segments.iter().cloned().chain([segment.clone()]);
-            self.reader.segments = segments.collect();
-            self.active = Some((segment, 0));
+            self.active = Some((self.create_segment()?, 0));
         }
         let (segment, reserved_length) = self.active.as_mut().expect("set above");
         let required_length = segment.to_file_offset(end + byte_count);
@@ -61,33 +66,20 @@ impl LogWriter {
     ) -> StorageResult<()> {
         let (segment, _) = self.active.as_ref().expect("reserve_space precedes append_frames");
         let parts: Vec<&[u8]> = groups.into_iter().map(|frames| &**frames.as_bytes()).collect();
-        let offset = segment.to_file_offset(self.reader.end);
+        let offset = segment.to_file_offset(self.end);
         segment.file.write_all_at(&parts, offset).map_err(StorageError::Io)?;
         segment.file.sync_data().map_err(StorageError::Io)?;
-        self.reader.end = self.reader.end + parts.iter().map(|part| part.len()).sum::<usize>();
+        self.end = self.end + parts.iter().map(|part| part.len()).sum::<usize>();
         Ok(())
     }
 
-    /// The end of the segments that no longer grow.
-    pub fn closed_end(&self) -> LogPosition {
-        self.active.as_ref().map_or(self.reader.end, |(active, _)| active.start)
-    }
-
-    /// Makes `closed_end` the end of the log.
+    /// Makes the next append start a new segment.
     pub fn close_segment(&mut self) {
-        self.active.take_if(|(active, _)| active.start < self.reader.end);
-    }
-
-    pub fn replace_segments(&mut self, rewritten: &RewrittenSegment) {
-        let retained =
-            self.reader.segments.iter().filter(|segment| !rewritten.range.contains(segment.start));
-        let mut segments: Vec<_> = retained.chain([&rewritten.segment]).cloned().collect();
-        segments.sort_by_key(|segment| segment.start);
-        self.reader.segments = segments.into();
+        self.active.take_if(|(active, _)| active.start < self.end);
     }
 
     fn create_segment(&self) -> StorageResult<Segment> {
-        let (start, kind) = (self.reader.end, SegmentKind::Original(self.incarnation));
+        let (start, kind) = (self.end, SegmentKind::Original(self.incarnation));
         let name = kind.format_file_name(start);
         let file = self.volume.disk.create_file(Directory::Log, &name)?;
         self.volume.write_header(&*file)?;

@@ -120,7 +120,8 @@ impl RunFile {
     fn read_trailer(&self) -> StorageResult<Trailer> {
         let (mut trailer, offset) = (Trailer::zeroed(), self.get_trailer_offset());
         self.read_unverified(bytemuck::bytes_of_mut(&mut trailer), offset, ReadMode::Blocking)?;
-        if trailer != Trailer::new(self.coverage, trailer.footer) {
+        let rewrite_count = trailer.coverage.rewrite_count.min(self.coverage.rewrite_count);
+        if trailer != Trailer::new(Coverage { rewrite_count, ..self.coverage }, trailer.footer) {
             return Err(self.to_damage().into());
         }
         Ok(trailer)

@@ -43,7 +43,7 @@ impl LogRange {
         format!("{self}.run")
     }
 
-    fn from_file_name(name: &str) -> Option<Self> {
+    pub fn from_file_name(name: &str) -> Option<Self> {
         let [start, end] = crate::volume::parse_file_name(name, ".run")?;
         (start < end).then_some(Self { start: LogPosition(start), end: LogPosition(end) })
     }
@@ -69,6 +69,9 @@ pub struct Coverage {
     /// The process that appended the last byte of `range`. A process appends to one log and
     /// never truncates it, so this identifies the whole log prefix, as a hash of it would.
     pub log_writer: Incarnation,
+    /// How often the segments of `range` had been rewritten. A run lacks the entries that were
+    /// removed by then, so it does not match an older copy of the log.
+    pub rewrite_count: u64,
 }
 
 /// What the maintenance jobs need from a run of either kind.

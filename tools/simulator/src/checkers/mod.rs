@@ -10,6 +10,10 @@ macro_rules! require {
 mod c1_conflict_order;
 mod c2_supersession;
 mod c3_delete_wins;
+mod e1_retention;
+mod e2_erasure;
+mod e3_service;
+mod e4_log_size;
 mod r1_sequences;
 mod r2_no_orphans;
 mod r3_convergence;
@@ -32,7 +36,7 @@ mod w5_backpressure;
 use std::collections::{BTreeMap, BTreeSet};
 
 use recallstore_model::{Entries, Incarnation, Origin, Sequence, VectorId, VersionVector};
-use recallstore_replica::{AuditReport, ReadResponse};
+use recallstore_replica::{AuditReport, ReadResponse, ReplicaState};
 
 pub use s1_exact_reads::check_log_page;
 pub use s6_damage::check_refusal_cause;
@@ -50,6 +54,9 @@ pub struct Observations {
     vector_ids: BTreeMap<(String, String), VectorId>,
     digests_by_watermark: BTreeMap<Vec<(Origin, Sequence)>, String>,
     max_frame_bytes: u64,
+    /// Every entry of the model.
+    written: VersionVector,
+    compacted: e1_retention::CompactedEntries,
     /// The processes that started with an empty disk and have not been ready since.
     empty_processes: BTreeSet<Incarnation>,
 }
@@ -78,15 +85,18 @@ pub fn observe_start(simulation: &mut Simulation, node: usize) {
     tracing::trace!(?watermark, "recovered");
     w3_atomic_batches::check_watermark(simulation, watermark);
     r2_no_orphans::check_recovered_entries(simulation, node);
+    let watermark = watermark.clone();
+    simulation.nodes[node].ever_held.extend(watermark.iter());
 }
 
 pub fn observe_tick(simulation: &mut Simulation, node: usize) {
+    e2_erasure::check_finished_request(simulation, node);
     if r4_catch_up::check_readiness_change(simulation, node) {
         w1_durability::record_ready_copy(simulation, node);
     }
 }
 
-/// Adds the frames that the node's disk was given to the model.
+/// Adds the frames that the node's disk was given to the model, and checks rewritten ones.
 pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
     let appends = std::mem::take(&mut simulation.nodes[node].disk.lock().log_appends);
     let mut frame_bytes = Vec::new();
@@ -100,9 +110,18 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
                 observe_new_frame(simulation, node, &frame);
             }
         }
-        simulation.get_process_mut(node).logged.advance_to(entry.origin(), entry.sequence());
+        let process = simulation.get_process_mut(node);
+        process.logged.advance_to(entry.origin(), entry.sequence());
+        if entry.is_bare() || entry.is_skip() {
+            process.compacted_append = Some(get_entry_id(entry));
+        }
     }
     require!("W3", frame_bytes.is_empty(), "node {node} appended part of a frame");
+    let rewrites = std::mem::take(&mut simulation.nodes[node].disk.lock().log_rewrites);
+    for entry in rewrites.iter().flat_map(|bytes| scan_entries(bytes)) {
+        tracing::trace!(first = %entry.first_sequence(), is_bare = entry.is_bare(), "rewrote {entry:?}");
+        e1_retention::check_rewritten_entry(simulation, node, entry);
+    }
 }
 
 fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
@@ -111,10 +130,14 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
     let held = simulation.get_process(node).logged.clone();
     let Simulation { model, clients, observations, .. } = simulation;
     let write = &mut clients.writes[index.0];
-    let stored = write.find_latest_frame(&held).cloned();
+    let stored =
+        t1_idempotency::find_repeated_attempt(write, frame, &held, &observations.compacted)
+            .cloned();
+    let unexpired =
+        t1_idempotency::find_unexpired_attempt(write, &held, &observations.compacted).cloned();
     write.frames.push(frame.clone());
     w2_refusals::check_frames(write);
-    t1_idempotency::check_new_frame(write, frame, stored.as_ref());
+    t1_idempotency::check_new_frame(write, frame, unexpired.as_ref());
     check_attempt_order(write);
     for (position, entry) in frame.iter().enumerate() {
         tracing::debug!("operation: {:?}", entry.operation());
@@ -131,6 +154,7 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
             c2_supersession::check_precondition(&write.input, position, base);
         }
         model.insert_record(record);
+        observations.written.advance_to(entry.origin(), entry.sequence());
     }
     model.insert_frame(frame);
     observations.max_frame_bytes = observations.max_frame_bytes.max(frame.byte_count() as u64);
@@ -143,7 +167,9 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     r2_no_orphans::check_watermark(simulation, node, &status.watermark);
     w3_atomic_batches::check_watermark(simulation, &status.watermark);
     w5_backpressure::check_memory_bounds(simulation, node, &status);
+    simulation.nodes[node].ever_held.extend(status.watermark.iter());
     simulation.get_process_mut(node).watermark = status.watermark;
+    e3_service::check_service(simulation, node, status.state == ReplicaState::Ready);
     if r4_catch_up::may_serve(simulation, node) {
         w1_durability::record_ready_copy(simulation, node);
     }
@@ -164,7 +190,12 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
         }
         Err(error) => {
             w2_refusals::check_frames(write);
-            t1_idempotency::check_failure(write, attempt, error);
+            t1_idempotency::check_failure(
+                write,
+                attempt,
+                error,
+                &simulation.observations.compacted,
+            );
             check_refusal_cause(simulation, node, error);
         }
     }
@@ -178,8 +209,8 @@ pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadRes
         s6_damage::check_served_entry(simulation, entry.as_entry());
         s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());
     }
-    let expected = s1_exact_reads::evaluate_query(simulation, &read.query, watermark);
-    c1_conflict_order::check_trace(read, answer, &expected);
+    let mut expected = s1_exact_reads::evaluate_query(simulation, &read.query, watermark);
+    c1_conflict_order::check_trace(read, answer, &mut expected, &simulation.observations.compacted);
     s4_rebuilds::check_answer(read, answer, &expected);
     s1_exact_reads::check_answer("S1", read, answer, &expected);
 }

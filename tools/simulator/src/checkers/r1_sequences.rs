@@ -2,11 +2,17 @@
 
 use recallstore_model::{Entry, VersionVector};
 
+use super::e1_retention::is_known_form;
 use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::get_entry_id;
 
 pub fn check_append(simulation: &Simulation, node: usize, entry: Entry<'_>) {
+    if entry.is_skip() {
+        tracing::debug!("compaction: a skip was replicated");
+    } else if entry.is_bare() {
+        tracing::debug!("compaction: a bare entry was replicated");
+    }
     check_next_entry(simulation, node, &simulation.get_process(node).logged, entry);
 }
 
@@ -33,7 +39,11 @@ fn check_next_entry(
     entry: Entry<'_>,
 ) {
     if let Some(known) = simulation.model.find_entry(get_entry_id(entry)) {
-        require!("R1", known == entry, "{entry:?} reuses the sequence of {known:?}");
+        require!(
+            "R1",
+            is_known_form(simulation, entry),
+            "{entry:?} reuses the sequence of {known:?}"
+        );
     } else {
         let is_own = entry.incarnation() == simulation.get_process(node).incarnation;
         require!("R1", is_own, "node {node} logged {entry:?} before its origin did");
@@ -41,7 +51,7 @@ fn check_next_entry(
     let previous = logged.get(entry.incarnation());
     require!(
         "R1",
-        entry.sequence() == previous.next(),
+        entry.first_sequence() == previous.next(),
         "node {node} logged {entry:?} after sequence {previous}"
     );
 }

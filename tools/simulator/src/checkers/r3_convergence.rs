@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use recallstore_replica::{AuditReport, ReadMode, Replica, ReplicaState};
+use recallstore_replica::{
+    AuditReport, ReadMode, ReadResponse, Replica, ReplicaState, RequestError,
+};
 
 use super::{Observations, Read, observe_read, r2_no_orphans, s6_damage, traffic};
 use crate::Simulation;
-use crate::clients::Session;
+use crate::clients::{Query, Session};
 
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// The index backlog at which a replica starts to delay writes.
@@ -46,6 +48,8 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
             ("S6", cause)
         } else if status.rebuild.is_some() {
             ("S4", "has not finished its rebuild".to_owned())
+        } else if simulation.get_process(node).compaction_request.is_some() {
+            ("E2", format!("has not finished its compaction: {:?}", status.compaction))
         } else if simulation.now < simulation.get_process(node).pause_ends_at + STALL_DRAIN_DURATION
         {
             ("R3", "has just resumed from a pause".to_owned())
@@ -79,8 +83,14 @@ pub fn check_answers(simulation: &mut Simulation) {
         r2_no_orphans::check_audit(simulation, node, &report);
         check_digest(&mut simulation.observations, node, &report);
     }
-    for _ in 0..FINAL_QUERY_COUNT {
-        let query = simulation.draw_query();
+    let live = simulation.model.list_live(|_| true, &simulation.get_process(0).watermark);
+    let traced =
+        live.iter().step_by(live.len() / FINAL_QUERY_COUNT + 1).map(|entry| entry.as_entry());
+    let mut queries: Vec<_> = traced
+        .map(|entry| Query::Trace { assistant: entry.assistant().into(), id: entry.id().into() })
+        .collect();
+    queries.extend((0..FINAL_QUERY_COUNT).map(|_| simulation.draw_query()));
+    for query in queries {
         let mut answers = Vec::new();
         for node in simulation.list_nodes() {
             let read = Read::new(simulation, node, Session::default(), query.clone());
@@ -88,7 +98,16 @@ pub fn check_answers(simulation: &mut Simulation) {
                 query.execute_on(replica, &read.session.token, ReadMode::Blocking)
             });
             result.iter().for_each(|response| observe_read(simulation, &read, response));
-            answers.push(result.map(|response| response.value));
+            let is_waiting =
+                matches!(&result, Err(RequestError::Failed(error)) if error.code.is_retryable());
+            require!("R3", !is_waiting, "node {node} has converged, but refused {query:?}");
+            answers.push(result.map(|ReadResponse { mut value, .. }| {
+                // Each replica compacts the history of a trace at its own time.
+                value
+                    .entries
+                    .retain(|entry| !simulation.observations.compacted.contains(entry.as_entry()));
+                value
+            }));
         }
         answers.dedup();
         require!("R3", answers.len() == 1, "{query:?} has the answers {answers:?}");

@@ -38,6 +38,8 @@ pub fn check_readiness_change(simulation: &mut Simulation, node: usize) -> bool 
     if now - previous_tick_at > MAX_PAUSE {
         process.catching_up_since = Some(previous_tick_at + MAX_PAUSE);
     }
+    process.has_paused_since_ready =
+        process.has_paused_since_ready && process.replica.check_ready().is_err();
     let started_at = process.catching_up_since.take_if(|_| process.replica.check_ready().is_ok());
     let Some(started_at) = started_at else { return false };
     let incarnation = process.incarnation;

@@ -1,12 +1,12 @@
 //! S1: every answer equals a brute-force evaluation at the watermark in its response.
 
 use std::cmp::Reverse;
-use std::ops::RangeInclusive;
 
 use recallstore_model::{DateTime, EmbeddingKind, OwnedEntry, Sequence, VersionVector};
 use recallstore_replica::{ListOrder, ListRequest, LogPage, QueryInput, Scope, SearchRequest};
 
 use super::Read;
+use super::e1_retention::is_known_form;
 use crate::Simulation;
 use crate::clients::{Answer, Condition, Query};
 use crate::model::EntryId;
@@ -22,21 +22,33 @@ pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &Answ
     );
 }
 
+/// The page must reach `limit` entries or the sequence `last`, and may omit only removed entries.
 pub fn check_log_page(
     simulation: &Simulation,
     first: EntryId,
-    counts: RangeInclusive<u64>,
+    last: Sequence,
+    limit: usize,
     page: &LogPage,
 ) {
-    let expected =
-        (first.1.0..).map(|sequence| simulation.model.find_entry((first.0, Sequence(sequence))));
-    let is_exact = counts.contains(&(page.entries.len() as u64))
-        && page
-            .entries
-            .iter()
-            .zip(expected)
-            .all(|(entry, expected)| Some(entry.as_entry()) == expected);
-    require!("S1", is_exact, "a read of {counts:?} entries from {first:?} gave {page:?}");
+    let is_removed = |sequence| {
+        simulation.observations.compacted.removed.contains(&(first.0, Sequence(sequence)))
+    };
+    let mut next = first.1.0;
+    let is_ordered = page.entries.iter().map(OwnedEntry::as_entry).all(|entry| {
+        let mut omitted = std::mem::replace(&mut next, entry.sequence().0 + 1)..entry.sequence().0;
+        entry.incarnation() == first.0
+            && !entry.is_skip()
+            && is_known_form(simulation, entry)
+            && omitted.start <= omitted.end
+            && omitted.all(is_removed)
+    });
+    let count = page.entries.len();
+    let is_complete = count == limit || count < limit && (next..=last.0).all(is_removed);
+    require!(
+        "S1",
+        is_ordered && is_complete,
+        "a read of {limit} entries from {first:?} to {last} gave {page:?}"
+    );
 }
 
 pub fn evaluate_query(simulation: &Simulation, query: &Query, watermark: &VersionVector) -> Answer {

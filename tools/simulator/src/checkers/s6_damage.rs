@@ -3,12 +3,15 @@
 use recallstore_model::{Entry, ErrorCode, StoreError};
 use recallstore_replica::{AuditReport, Status};
 
+use super::e1_retention::is_known_form;
 use crate::Simulation;
-use crate::model::get_entry_id;
 
 pub fn check_served_entry(simulation: &Simulation, entry: Entry<'_>) {
-    let written = simulation.model.find_entry(get_entry_id(entry));
-    require!("S6", written == Some(entry), "the served bytes of {entry:?} were never written");
+    require!(
+        "S6",
+        is_known_form(simulation, entry),
+        "the served bytes of {entry:?} were never written"
+    );
 }
 
 pub fn check_refusal_cause(simulation: &Simulation, node: usize, error: &StoreError) {

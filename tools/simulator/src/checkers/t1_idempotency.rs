@@ -1,10 +1,47 @@
 //! T1: a replica that holds an attempt answers a repeat with its receipt or with `unknown`.
 
-use recallstore_model::{Entries, Entry, ErrorCode, StoreError};
+use recallstore_model::{Entries, Entry, ErrorCode, StoreError, VersionVector};
 use recallstore_replica::{WriteAction, WriteResponse};
 
+use super::e1_retention::CompactedEntries;
 use crate::clients::{Attempt, Write};
-use crate::model::get_last_entry;
+use crate::model::{get_last_entry, holds_entry};
+
+/// Returns the latest attempt in `held`, unless E1 has allowed one of its entries to be removed.
+pub fn find_unexpired_attempt<'a>(
+    write: &'a Write,
+    held: &VersionVector,
+    compacted: &CompactedEntries,
+) -> Option<&'a Entries> {
+    write
+        .find_latest_frame(held)
+        .filter(|frame| !frame.iter().any(|entry| compacted.is_removed(entry)))
+}
+
+/// Returns the attempt that the new `frame` repeats: the latest in `held`. If that may have lost
+/// its content, the replica may also have executed the request again, so the entries decide.
+pub fn find_repeated_attempt<'a>(
+    write: &'a Write,
+    frame: &Entries,
+    held: &VersionVector,
+    compacted: &CompactedEntries,
+) -> Option<&'a Entries> {
+    let latest = write.find_latest_frame(held)?;
+    if !latest.iter().any(|entry| compacted.contains(entry)) {
+        return Some(latest);
+    }
+    tracing::debug!("check: an attempt follows a compacted one");
+    let get_ancestry = |entry: Entry<'_>| {
+        (entry.creation() != entry.timestamp())
+            .then(|| (entry.version().generation, entry.creation()))
+    };
+    write.frames.iter().filter(|stored| holds_entry(held, get_last_entry(stored))).find(|stored| {
+        stored.iter().zip(frame.iter()).all(|(old, new)| {
+            (old.id(), old.text(), old.metadata(), old.embedding_bytes(), get_ancestry(old))
+                == (new.id(), new.text(), new.metadata(), new.embedding_bytes(), get_ancestry(new))
+        })
+    })
+}
 
 /// `stored` is the latest attempt that the replica held when it appended `frame`.
 pub fn check_new_frame(write: &Write, frame: &Entries, stored: Option<&Entries>) {
@@ -36,8 +73,13 @@ pub fn check_receipts(write: &Write, response: &WriteResponse) {
     );
 }
 
-pub fn check_failure(write: &Write, attempt: &Attempt, error: &StoreError) {
-    if let Some(stored) = write.find_latest_frame(&attempt.watermark_at_arrival) {
+pub fn check_failure(
+    write: &Write,
+    attempt: &Attempt,
+    error: &StoreError,
+    compacted: &CompactedEntries,
+) {
+    if let Some(stored) = find_unexpired_attempt(write, &attempt.watermark_at_arrival, compacted) {
         let is_allowed = !error.code.is_refusal()
             || error.code == ErrorCode::CatchingUp
             || !must_replay(attempt, stored);

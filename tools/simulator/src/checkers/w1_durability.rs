@@ -5,8 +5,8 @@ use recallstore_replica::{Durability, WriteResponse};
 
 use crate::Simulation;
 use crate::clients::Write;
+use crate::faults::list_recoverable_frames;
 use crate::model::{get_entry_id, get_last_entry};
-use crate::process::Node;
 
 pub fn record_ready_copy(simulation: &mut Simulation, node: usize) {
     let watermark = simulation.get_process(node).watermark.clone();
@@ -26,7 +26,7 @@ pub fn check_acknowledgement(
     let frame = simulation.model.get_frame((incarnation, sequence));
     require!(
         "W1",
-        has_synced(&simulation.nodes[node], frame),
+        has_synced(simulation, node, frame),
         "node {node} acknowledged {frame:?} before syncing it"
     );
     let durability = write.input.durability;
@@ -34,7 +34,7 @@ pub fn check_acknowledgement(
         index != node
             && (durability == Durability::Replica || !simulation.is_same_region(node, index))
             && peer.held_while_ready.contains(incarnation, sequence)
-            && has_synced(peer, frame)
+            && has_synced(simulation, index, frame)
     });
     require!(
         "W1",
@@ -54,9 +54,13 @@ pub fn check_final_state(simulation: &Simulation, node: usize) {
 }
 
 /// A fault may destroy a copy while its confirmation is in flight, so such a copy counts too.
-fn has_synced(node: &Node, frame: &Entries) -> bool {
+fn has_synced(simulation: &Simulation, node: usize, frame: &Entries) -> bool {
+    let (machine, last) = (&simulation.nodes[node], get_entry_id(get_last_entry(frame)));
     let finder = memchr::memmem::Finder::new(frame.as_bytes());
-    let disk = node.disk.lock();
-    node.destroyed_frames.contains(&get_entry_id(get_last_entry(frame)))
-        || disk.image.iter_durable_logs().rev().any(|(_, bytes)| finder.find(bytes).is_some())
+    let is_whole = (machine.disk.lock().image.iter_durable_logs().rev())
+        .any(|(_, bytes)| finder.find(bytes).is_some());
+    is_whole
+        || machine.destroyed_frames.contains(&last)
+        || frame.iter().any(|entry| simulation.observations.compacted.contains(entry))
+            && list_recoverable_frames(simulation, node).contains(&last)
 }

@@ -20,6 +20,8 @@ use crate::random::Draw;
 #[derive(Default)]
 pub struct Clients {
     pub sessions: Vec<Session>,
+    /// Reads what compacted entries may have changed. It writes nothing, so it never has to wait.
+    pub probe_session: Option<usize>,
     pub writes: Vec<Write>,
     pub writes_by_key: BTreeMap<[u8; 16], WriteIndex>,
 }

@@ -16,6 +16,20 @@ impl Simulation {
         self.schedule_on_process(node, delay, move |this| this.execute_query(session, node, query));
     }
 
+    /// Reads a memory whose compacted entry has just arrived, maybe before what superseded it.
+    pub(crate) fn probe_compacted_entry(&mut self, node: usize) {
+        let id = self.get_process_mut(node).compacted_append.take();
+        let entry = id.and_then(|id| self.model.find_entry(id));
+        let Some((session, entry)) = self.clients.probe_session.zip(entry) else { return };
+        let (assistant, id) = (entry.assistant().to_owned(), entry.id().to_owned());
+        let query = match self.rng.u32(..4) {
+            0 if !id.is_empty() => Query::Get { assistant, id },
+            1 if !id.is_empty() => Query::Trace { assistant, id },
+            _ => self.draw_query(),
+        };
+        self.send_query(session, node, query);
+    }
+
     pub(crate) fn send_audit(&mut self, node: usize) {
         self.send_blocking_read(node, Replica::run_audit, move |this, report| {
             tracing::debug!("read: audit");
@@ -27,13 +41,17 @@ impl Simulation {
         let Some(process) = &self.nodes[node].process else { return };
         let origins: Vec<_> = process.watermark.iter().collect();
         let Some((origin, last)) = self.rng.choice(origins) else { return };
-        let (from, limit) = (self.rng.u64(1..=last.0), self.rng.u64(1..20));
-        let call =
-            move |replica: &Replica| replica.read_log(origin, Sequence(from), limit as usize);
+        let (from, limit) = (self.rng.u64(1..=last.0), self.rng.usize(1..20));
+        let call = move |replica: &Replica| replica.read_log(origin, Sequence(from), limit);
         self.send_blocking_read(node, call, move |this, page| {
             tracing::debug!("read: log");
-            let counts = limit.min(last.0 + 1 - from)..=limit;
-            checkers::check_log_page(this, (origin.incarnation, Sequence(from)), counts, &page);
+            checkers::check_log_page(
+                this,
+                (origin.incarnation, Sequence(from)),
+                last,
+                limit,
+                &page,
+            );
         });
     }
 

@@ -118,7 +118,7 @@ impl Simulation {
             metadata: self
                 .rng
                 .draw_percent(80)
-                .then(|| format!(r#"{{"level":{}}}"#, self.rng.u8(..4))),
+                .then(|| format!(r#"{{"level":{},"tag":{}}}"#, self.rng.u8(..4), self.rng.u16(..))),
             embedding,
             created_at: None,
             updated_at: self.rng.draw_percent(20).then(|| DateTime(self.rng.i64(0..3))),

@@ -1,5 +1,6 @@
 //! The files of one disk, with synced and unsynced directory entries kept apart.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
 
@@ -58,6 +59,16 @@ impl Image {
             let names = self.get_names(directory).iter();
             names.map(move |(name, inode)| (directory, name.as_str(), &self.inodes[*inode]))
         })
+    }
+
+    /// Also yields the removed files that a power loss could bring back.
+    pub(crate) fn iter_recoverable_files(&self) -> impl Iterator<Item = (Directory, &str, &Inode)> {
+        let removed = Directory::ALL.into_iter().flat_map(move |directory| {
+            let DirectoryState { names, synced_names, .. } = &self.directories[directory as usize];
+            let files = synced_names.iter().filter(|(name, inode)| names.get(*name) != Some(inode));
+            files.map(move |(name, inode)| (directory, name.as_str(), &self.inodes[*inode]))
+        });
+        self.iter_files().chain(removed)
     }
 
     pub(crate) fn add_file(&mut self, directory: Directory, name: &str, content: Inode) -> usize {
@@ -124,10 +135,27 @@ impl Image {
         let DirectoryState { names, synced_names, unsynced_changes } =
             &self.directories[Directory::Log as usize];
         let is_synced = |(_, inode): &(&String, &usize)| {
-            unsynced_changes.is_empty() || synced_names.values().any(|synced| synced == *inode)
+            unsynced_changes.is_empty()
+                || synced_names
+                    .iter()
+                    .any(|(name, synced)| synced == *inode && !name.ends_with(".tmp"))
         };
-        let files = names.iter().filter(is_synced);
-        files.map(|(name, inode)| (name.as_str(), self.inodes[*inode].get_durable_bytes()))
+        let mut compacted_end = 0;
+        // Recovery removes a temporary file, and the inputs of a finished rewrite.
+        let is_used = |(name, _): &(&String, &usize)| {
+            let Some((start, end, _)) = parse_segment_name(name) else {
+                return name.ends_with(".salvage");
+            };
+            let is_replaced = start < compacted_end;
+            compacted_end = compacted_end.max(end.0);
+            !is_replaced
+        };
+        let mut files: Vec<_> = names.iter().filter(is_synced).collect();
+        files.sort_by_cached_key(|(name, _)| parse_segment_name(name));
+        files.retain(is_used);
+        files
+            .into_iter()
+            .map(|(name, inode)| (name.as_str(), self.inodes[*inode].get_durable_bytes()))
     }
 
     fn change_name(&mut self, directory: Directory, change: NameChange) {
@@ -135,6 +163,15 @@ impl Image {
         change.apply_to(&mut state.names);
         state.unsynced_changes.push(change);
     }
+}
+
+/// Returns the start, the end and the rewrite count. The last two are zero unless it is compacted.
+fn parse_segment_name(name: &str) -> Option<(u64, Reverse<u64>, Reverse<u64>)> {
+    let mut numbers =
+        name.strip_suffix(".log")?.split('-').flat_map(|part| u64::from_str_radix(part, 16));
+    let start = numbers.next()?;
+    let (end, rewrite_count) = numbers.next().zip(numbers.next()).unwrap_or_default();
+    Some((start, Reverse(end), Reverse(rewrite_count)))
 }
 
 /// Yields the intact entries in `bytes`, and skips everything else.

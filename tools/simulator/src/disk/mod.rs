@@ -35,14 +35,16 @@ pub struct DiskState {
     pub has_failed_sync: bool,
     /// Writes at the end of log segments that the checkers have not seen yet.
     pub log_appends: Vec<Vec<u8>>,
+    /// The same for segments that are being rewritten.
+    pub log_rewrites: Vec<Vec<u8>>,
     parameters: DiskParameters,
     rng: Rng,
 }
 
 impl DiskState {
     pub fn new(parameters: DiskParameters, rng: Rng) -> Self {
-        let (image, faults, has_failed_sync, log_appends) = Default::default();
-        Self { image, faults, has_failed_sync, log_appends, parameters, rng }
+        let (image, faults, has_failed_sync, log_appends, log_rewrites) = Default::default();
+        Self { image, faults, has_failed_sync, log_appends, log_rewrites, parameters, rng }
     }
 
     pub fn count_used_bytes(&self) -> usize {
@@ -141,11 +143,18 @@ impl ProcessDisk {
         Ok(self.state.lock())
     }
 
-    fn open_inode(&self, image: &Image, inode: usize, name: &str) -> Arc<dyn File> {
+    fn open_inode(
+        &self,
+        image: &Image,
+        inode: usize,
+        directory: Directory,
+        name: &str,
+    ) -> Arc<dyn File> {
         Arc::new(OpenFile {
             disk: self.clone(),
             inode,
             is_segment: name.ends_with(".log"),
+            is_rewrite: directory == Directory::Log && name.ends_with(".tmp"),
             reported_failure_count: image.inodes[inode].failed_sync_count.into(),
         })
     }
@@ -165,12 +174,12 @@ impl Disk for ProcessDisk {
             image.add_file(directory, name, Inode::new(parameters.sector_bytes))
         });
         image.inodes[inode].set_length(0);
-        Ok(self.open_inode(image, inode, name))
+        Ok(self.open_inode(image, inode, directory, name))
     }
 
     fn open_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>> {
         let image = &self.begin_step(Step::Read)?.image;
-        Ok(self.open_inode(image, image.find_inode(directory, name)?, name))
+        Ok(self.open_inode(image, image.find_inode(directory, name)?, directory, name))
     }
 
     fn rename_file(&self, directory: Directory, from: &str, to: &str) -> io::Result<()> {
@@ -195,6 +204,7 @@ struct OpenFile {
     disk: ProcessDisk,
     inode: usize,
     is_segment: bool,
+    is_rewrite: bool,
     /// As on Linux, each open file reports a failed write-back once, to whichever thread syncs first.
     reported_failure_count: AtomicU64,
 }
@@ -230,6 +240,8 @@ impl File for OpenFile {
         inode.write_bytes(&bytes, offset);
         if self.is_segment && is_append {
             state.log_appends.push(bytes);
+        } else if self.is_rewrite {
+            state.log_rewrites.push(bytes);
         }
         check_space(end, max_length)
     }

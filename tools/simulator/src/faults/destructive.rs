@@ -1,15 +1,17 @@
 //! Faults that destroy synced data.
 //!
 //! A fault is undone if it destroys the last intact copy of a frame that two disks have synced,
-//! since that frame is acknowledged or can still be. Every other loss is allowed.
+//! since that frame is acknowledged or can still be. Every other loss is allowed. A compacted
+//! frame counts as a copy, because the same rule protects what superseded it.
 
 use std::collections::BTreeSet;
 
+use recallstore_model::{Entry, Sequence};
 use recallstore_replica::Directory;
 
 use crate::Simulation;
 use crate::disk::{Image, scan_entries};
-use crate::model::{EntryId, get_entry_id};
+use crate::model::{EntryId, Model, list_entry_ids};
 
 impl Simulation {
     /// Takes a snapshot of the device, as a backup does.
@@ -73,17 +75,15 @@ impl Simulation {
 
     /// Returns whether `damage` is within the fault model and was applied.
     fn damage_disk(&mut self, node: usize, damage: impl FnOnce(&mut Image)) -> bool {
-        let copies_before = list_frame_copies(self, node);
         let original = self.nodes[node].disk.lock().image.clone();
         damage(&mut self.nodes[node].disk.lock().image);
-        let copies_after = list_frame_copies(self, node);
-        let destroyed: BTreeSet<_> =
-            copies_before.difference(&copies_after).map(|copy| copy.last_entry).collect();
+        let destroyed =
+            list_destroyed_frames(&self.model, &original, &self.nodes[node].disk.lock().image);
         let others = self.list_nodes().filter(|other| *other != node);
         let mut lost = destroyed.clone();
         for other in others.clone() {
             if !lost.is_empty() {
-                lost = &lost - &list_recoverable_frames(self, other);
+                lost = &lost - &list_safe_frames(self, other);
             }
         }
         if others.into_iter().any(|other| !self.nodes[other].destroyed_frames.is_disjoint(&lost)) {
@@ -99,35 +99,59 @@ impl Simulation {
     }
 }
 
-/// A frame that is whole and intact in synced bytes.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct FrameCopy {
-    last_entry: EntryId,
-    is_salvage: bool,
-}
-
 /// Lists frames by last entry. A replica discards the salvage copy of a frame that it has logged
 /// again, so that copy does not count.
 pub fn list_recoverable_frames(simulation: &Simulation, node: usize) -> BTreeSet<EntryId> {
     let machine = &simulation.nodes[node];
     let logged =
         machine.process.as_ref().map_or(&machine.logged_at_exit, |process| &process.logged);
-    let mut copies = list_frame_copies(simulation, node);
-    copies
-        .retain(|copy| !(copy.is_salvage && logged.contains(copy.last_entry.0, copy.last_entry.1)));
-    copies.iter().map(|copy| copy.last_entry).collect()
+    let mut frames = BTreeSet::new();
+    for (name, bytes) in machine.disk.lock().image.iter_durable_logs() {
+        let is_kept = |id: &EntryId| name.ends_with(".log") || !logged.contains(id.0, id.1);
+        frames.extend(list_frames(&simulation.model, bytes).into_iter().filter(is_kept));
+    }
+    frames
 }
 
-fn list_frame_copies(simulation: &Simulation, node: usize) -> BTreeSet<FrameCopy> {
-    let mut copies = Vec::new();
-    for (name, bytes) in simulation.nodes[node].disk.lock().image.iter_durable_logs() {
-        for last in scan_entries(bytes).filter(|entry| entry.ends_frame()) {
-            let end = last.as_bytes().as_ptr_range().end.addr() - bytes.as_ptr().addr();
-            let last_entry = get_entry_id(last);
-            if bytes[..end].ends_with(simulation.model.get_frame(last_entry).as_bytes()) {
-                copies.push(FrameCopy { last_entry, is_salvage: !name.ends_with(".log") });
-            }
+/// Omits the frames whose segment is about to be replaced by a damaged rewrite.
+fn list_safe_frames(simulation: &Simulation, node: usize) -> BTreeSet<EntryId> {
+    let (machine, frames) = (&simulation.nodes[node], list_recoverable_frames(simulation, node));
+    let image = &machine.disk.lock().image;
+    let has_damaged_rewrite = image.iter_files().any(|(directory, name, inode)| {
+        directory == Directory::Log
+            && inode.find_flipped_byte().is_some()
+            && image.iter_durable_logs().all(|(durable, _)| durable != name)
+    });
+    if has_damaged_rewrite { &frames - &machine.destroyed_frames } else { frames }
+}
+
+/// Compares each file by itself, since the replica may remove a frame's other copy at any time.
+fn list_destroyed_frames(model: &Model, before: &Image, after: &Image) -> BTreeSet<EntryId> {
+    let mut destroyed = BTreeSet::new();
+    let logged = after.iter_durable_logs().filter(|(name, _)| name.ends_with(".log"));
+    let logged: BTreeSet<_> = logged.flat_map(|(_, bytes)| list_frames(model, bytes)).collect();
+    for (name, &inode) in before.get_names(Directory::Log) {
+        let [old, new] = [before, after].map(|image| image.inodes[inode].get_durable_bytes());
+        if after.get_names(Directory::Log).get(name) != Some(&inode) {
+            destroyed.extend(&list_frames(model, old) - &logged);
+        } else if old != new {
+            destroyed.extend(&list_frames(model, old) - &list_frames(model, new));
         }
     }
-    BTreeSet::from_iter(copies)
+    destroyed
+}
+
+/// Lists the frames whose entries are all intact in `bytes`, in any form.
+fn list_frames(model: &Model, bytes: &[u8]) -> BTreeSet<EntryId> {
+    let ends_frame = |id: &EntryId| model.find_entry(*id).is_none_or(Entry::ends_frame);
+    let (mut frames, mut intact_end) = (Vec::new(), None);
+    for entry in scan_entries(bytes) {
+        let range = entry.as_bytes().as_ptr_range();
+        let previous = (entry.incarnation(), Sequence(entry.first_sequence().0 - 1));
+        if intact_end == Some(range.start) || ends_frame(&previous) {
+            intact_end = Some(range.end);
+            frames.extend(list_entry_ids(entry).filter(ends_frame));
+        }
+    }
+    BTreeSet::from_iter(frames)
 }

@@ -62,6 +62,11 @@ impl Simulation {
         disk.faults.capacity_bytes = Some(disk.count_used_bytes() + free_bytes);
     }
 
+    pub(crate) fn set_clock_offset(&mut self, node: usize, nanoseconds: i64) {
+        self.nodes[node].clock_offset_nanoseconds = nanoseconds;
+        self.max_clock_offset_nanoseconds = self.max_clock_offset_nanoseconds.max(nanoseconds);
+    }
+
     /// Ends all faults. Clocks stay wrong, since progress must not depend on them.
     pub fn heal_faults(&mut self) {
         tracing::trace!("healing all faults");
@@ -157,7 +162,8 @@ impl Simulation {
             }
             Fault::ClockJump => {
                 let offset = self.rng.draw_millis(50, 1_200_000).as_nanos() as i64;
-                self.nodes[node].clock_offset_nanoseconds = offset * self.rng.i64(-1..=1);
+                let sign = self.rng.i64(-1..=1);
+                self.set_clock_offset(node, sign * offset);
             }
             Fault::SlowSync => disk.lock().faults.next_sync_delay = duration,
             Fault::FailedSync => disk.lock().faults.syncs_until_failure = Some(self.rng.u32(..10)),

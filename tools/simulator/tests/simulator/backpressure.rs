@@ -2,7 +2,7 @@
 
 use recallstore_model::ErrorCode::{DiskFull, IndexBacklog};
 use recallstore_replica::Worker;
-use recallstore_simulator::{DiskFaults, Parameters, Simulation, get_count};
+use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, put_memories};
 
@@ -55,5 +55,21 @@ fn a_rebuild_on_a_full_disk_waits_between_attempts() {
     cluster.get_replica(0).start_rebuild();
     cluster.run_for(SECOND);
     assert!((1..=10).contains(&get_count("a background job failed and will be repeated")));
+    cluster.check_recovery();
+}
+
+/// Recovery wrote the rows of more than two unflushed tails to a run, and exited without space.
+#[test]
+fn a_replica_restarts_on_a_full_disk_with_full_tails() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.starve_worker(0, Worker::Flush, UNTIL_HEALED);
+    let refused =
+        (0..1000).find(|index| cluster.put_memory(0, &format!("m{index}"), "tea").is_err());
+    assert!(refused.is_some());
+    cluster.fill_disk(0, 0);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.start_process(0);
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.get_replica(0).check_ready().is_ok()));
+    assert_eq!(cluster.get_text(0, "m0").unwrap(), "tea");
     cluster.check_recovery();
 }

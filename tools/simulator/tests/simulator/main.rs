@@ -1,6 +1,7 @@
 //! The fixed seeds, and scripted scenarios. Every checker also watches every scenario.
 
 mod backpressure;
+mod compaction;
 mod damage;
 mod readiness;
 mod retries;

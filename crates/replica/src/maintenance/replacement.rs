@@ -1,0 +1,116 @@
+//! What replaces a damaged log entry, given that a peer may hold it whole, bare or not at all.
+
+use recallstore_model::{
+    Dependencies, Incarnation, OwnedEntry, Sequence, Skip, Version, is_erased,
+};
+use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, StoredForm};
+
+use crate::Replica;
+use crate::snapshot::Snapshot;
+
+pub(super) struct Replacement {
+    pub entry: OwnedEntry,
+    /// What superseded a whole entry that is replaced by a bare one.
+    pub dependencies: Dependencies,
+}
+
+impl From<OwnedEntry> for Replacement {
+    fn from(entry: OwnedEntry) -> Self {
+        Self { entry, dependencies: Dependencies::default() }
+    }
+}
+
+impl Replica {
+    /// Answers a peer's repair request. A removed entry is answered with a skip, because the peer
+    /// cannot tell silence from a delay.
+    pub(crate) fn read_repair_copy(
+        &self,
+        key: RowKey,
+        (incarnation, sequence): (Incarnation, Sequence),
+    ) -> StorageResult<Option<OwnedEntry>> {
+        let snapshot = self.snapshot.load_full();
+        let is_held = sequence.0 > 0 && snapshot.watermark.contains(incarnation, sequence);
+        let Some(origin) = snapshot.watermark.find_origin(incarnation).filter(|_| is_held) else {
+            return Ok(None);
+        };
+        let rows = snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking)?;
+        let get_id = |row: &Row| (row.version.incarnation, row.version.sequence);
+        if let Some(row) = rows.iter().find(|row| get_id(row) == (incarnation, sequence))
+            && snapshot.has_entry(row)
+        {
+            return snapshot.read_row_entry(row, ReadMode::Blocking).map(Some);
+        }
+        // What superseded the entry is still missing, or is not greater than this version.
+        let candidates = snapshot.collect_skip_dependencies(snapshot.log.range());
+        let superseder = rows.iter().map(get_id).find(|id| candidates.contains(id.0, id.1));
+        let mut dependencies = snapshot.missing_dependencies.clone();
+        superseder.into_iter().for_each(|id| dependencies.add_entry(id.0, id.1));
+        let (cluster_id, first, last) = (self.config.cluster_id, sequence, sequence);
+        Ok(Some(Skip { cluster_id, origin, first, last, ends_frame: true, dependencies }.encode()))
+    }
+
+    /// Returns `None` if `copy` does not fit `row`, or lacks content that is still live here.
+    pub(super) fn choose_replacement(
+        &self,
+        snapshot: &Snapshot,
+        row: &Row,
+        copy: OwnedEntry,
+    ) -> StorageResult<Option<Replacement>> {
+        let entry = copy.as_entry();
+        if let Some(Skip { dependencies, .. }) = Skip::from_entry(entry) {
+            let mut missing = dependencies.clone();
+            missing.remove_satisfied(&snapshot.watermark);
+            return Ok((dependencies.origin_count() > 0 && missing.origin_count() == 0).then(
+                || {
+                    tracing::debug!("replacing a damaged entry by a skip");
+                    self.build_skip(snapshot, row, row.version.sequence, dependencies)
+                },
+            ));
+        }
+        if entry.version() != row.version || entry.ends_frame() != row.ends_frame() {
+            return Ok(None);
+        }
+        if snapshot.log.get_stored_form(row) == StoredForm::Bare {
+            tracing::debug!("replacing a damaged bare entry");
+            // Erased content must not return from a peer that has not erased it yet.
+            return Ok(Some(entry.to_bare_entry().into()));
+        }
+        if !entry.is_bare() {
+            let has_same_size = entry.byte_count() == row.location().byte_count as usize;
+            return Ok(has_same_size.then(|| copy.into()));
+        }
+        let list_rows = |key| snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking);
+        let (versions, erases) =
+            (list_rows(row.key)?, list_rows(RowKey::for_erase(entry.assistant()))?);
+        let superseders = (versions.iter().filter(|other| other.version > row.version))
+            .chain(erases.iter().filter(|erase| is_erased(row.creation, erase.timestamp())));
+        // A dependency that no peer holds could be lost for good.
+        let replicated = self.update_core(|core, _| {
+            superseders.map(|row| row.version).find(|version| {
+                !core.replicator.list_holders(version.incarnation, version.sequence).is_empty()
+            })
+        });
+        Ok(replicated.map(|Version { incarnation, sequence, .. }| {
+            tracing::debug!("replacing a damaged whole entry by a bare one");
+            Replacement {
+                entry: copy,
+                dependencies: Dependencies::for_entry(incarnation, sequence),
+            }
+        }))
+    }
+
+    /// Builds the skip from `first` to the entry of `row`.
+    pub(super) fn build_skip(
+        &self,
+        snapshot: &Snapshot,
+        row: &Row,
+        first: Sequence,
+        dependencies: Dependencies,
+    ) -> Replacement {
+        let origin = snapshot.watermark.find_origin(row.version.incarnation);
+        let origin = origin.expect("the log has an entry of the origin");
+        let (cluster_id, last, ends_frame) =
+            (self.config.cluster_id, row.version.sequence, row.ends_frame());
+        Skip { cluster_id, origin, first, last, ends_frame, dependencies }.encode().into()
+    }
+}

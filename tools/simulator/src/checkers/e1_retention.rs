@@ -1,0 +1,115 @@
+//! E1: compaction removes only what is dead, replicated and old enough.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use recallstore_model::{Entry, Skip, Timestamp};
+
+use crate::Simulation;
+use crate::host::compute_wall_time;
+use crate::model::{EntryId, Record, get_entry_id, holds_entry, list_entry_ids};
+
+/// What any replica has compacted. Other checkers accept such an entry in its smaller form.
+#[derive(Default)]
+pub struct CompactedEntries {
+    pub bare: BTreeSet<EntryId>,
+    pub removed: BTreeSet<EntryId>,
+}
+
+impl CompactedEntries {
+    pub fn contains(&self, entry: Entry<'_>) -> bool {
+        self.bare.contains(&get_entry_id(entry)) || self.is_removed(entry)
+    }
+
+    pub fn is_removed(&self, entry: Entry<'_>) -> bool {
+        self.removed.contains(&get_entry_id(entry))
+    }
+}
+
+/// Whether `entry` is a written entry, or a form that a checked rewrite has given to one.
+pub fn is_known_form(simulation: &Simulation, entry: Entry<'_>) -> bool {
+    let (compacted, id) = (&simulation.observations.compacted, get_entry_id(entry));
+    let Some(written) = simulation.model.find_entry(id) else { return false };
+    if let Some(skip) = Skip::from_entry(entry) {
+        let is_covered =
+            |id| compacted.removed.contains(&id) && depends_on_superseder(simulation, &skip, id);
+        entry.ends_frame() == written.ends_frame() && list_entry_ids(entry).all(is_covered)
+    } else if entry.is_bare() {
+        compacted.bare.contains(&id) && entry == written.to_bare_entry().as_entry()
+    } else {
+        entry == written
+    }
+}
+
+/// Call for each entry of a rewritten segment. The first replica to shrink an entry needs a reason.
+pub fn check_rewritten_entry(simulation: &mut Simulation, node: usize, entry: Entry<'_>) {
+    for id in list_entry_ids(entry) {
+        let compacted = &mut simulation.observations.compacted;
+        if entry.is_skip() && compacted.removed.insert(id) {
+            tracing::debug!("compaction: removed an entry");
+            require!(
+                "E1",
+                may_remove_entry(simulation, node, id),
+                "node {node} removed {id:?} with {entry:?}"
+            );
+        } else if entry.is_bare() && compacted.bare.insert(id) {
+            tracing::debug!("compaction: made an entry bare");
+            require!(
+                "E1",
+                may_remove_content(simulation, node, id),
+                "node {node} removed the content of {entry:?}"
+            );
+        }
+    }
+    require!("E1", is_known_form(simulation, entry), "node {node} rewrote {entry:?} wrongly");
+}
+
+fn depends_on_superseder(simulation: &Simulation, skip: &Skip, id: EntryId) -> bool {
+    let written = &simulation.observations.written;
+    simulation.model.iter_greater_versions(get_record(simulation, id), written).any(|greater| {
+        let (origin, sequence) = get_entry_id(greater.entry.as_entry());
+        skip.dependencies.contains(origin, sequence)
+    })
+}
+
+fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
+    let (record, held) = (get_record(simulation, id), &simulation.get_process(node).logged);
+    let retention = simulation.parameters.settings.history_retention;
+    is_older(simulation, record, retention)
+        && simulation.model.iter_greater_versions(record, held).any(|greater| {
+            is_older(simulation, greater, retention)
+                && count_holders(simulation, greater) == simulation.nodes.len()
+        })
+}
+
+fn may_remove_content(simulation: &Simulation, node: usize, id: EntryId) -> bool {
+    let (record, process) = (get_record(simulation, id), simulation.get_process(node));
+    let settings = &simulation.parameters.settings;
+    let retention = settings.history_retention.min(settings.erasure_deadline / 3);
+    let is_due =
+        |record| process.has_had_compaction_request || is_older(simulation, record, retention);
+    is_due(record)
+        && (simulation.model.iter_superseders(record, &process.logged))
+            .any(|superseder| is_due(superseder) && count_holders(simulation, superseder) >= 2)
+}
+
+fn get_record(simulation: &Simulation, id: EntryId) -> &Record {
+    simulation
+        .model
+        .find_record(id)
+        .unwrap_or_else(|| panic!("violation E1: {id:?} was never written"))
+}
+
+fn count_holders(simulation: &Simulation, record: &Record) -> usize {
+    simulation
+        .nodes
+        .iter()
+        .filter(|node| holds_entry(&node.ever_held, record.entry.as_entry()))
+        .count()
+}
+
+/// Measures the age with the fastest clock that any node has had.
+fn is_older(simulation: &Simulation, record: &Record, age: Duration) -> bool {
+    let time = compute_wall_time(simulation.now, simulation.max_clock_offset_nanoseconds);
+    record.entry.as_entry().timestamp() <= Timestamp(time.0 - age.as_nanos() as u64)
+}

@@ -1,0 +1,19 @@
+//! E3: compacted entries from a peer never take a replica with a current disk out of service.
+
+use super::r4_catch_up::may_serve;
+use crate::Simulation;
+use crate::model::holds_all;
+
+/// Call after each commit.
+pub fn check_service(simulation: &Simulation, node: usize, is_serving: bool) {
+    let process = simulation.get_process(node);
+    if !is_serving && may_serve(simulation, node) && !process.has_paused_since_ready {
+        tracing::debug!("compaction: a skip stopped a replica with an old disk");
+        require!(
+            "E3",
+            !holds_all(&process.watermark, &simulation.nodes[node].ever_held),
+            "node {node} has a current disk, but stopped serving at {:?}",
+            process.watermark
+        );
+    }
+}

@@ -1,0 +1,44 @@
+//! E4: once the history has expired, a compacted log holds only winners, and skips between them.
+
+use std::time::Duration;
+
+use super::{r1_sequences, r3_convergence};
+use crate::Simulation;
+use crate::disk::scan_entries;
+use crate::model::get_entry_id;
+
+/// Exceeds what retries can add to the logical clock.
+const CLOCK_MARGIN: Duration = Duration::from_secs(600);
+const HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
+
+impl Simulation {
+    /// Lets the history of a converged cluster expire, compacts every replica, and checks them again.
+    pub fn check_full_compaction(&mut self) {
+        let jump = self.parameters.settings.history_retention + CLOCK_MARGIN;
+        let offset = self.max_clock_offset_nanoseconds + jump.as_nanos() as i64;
+        self.list_nodes().for_each(|node| self.set_clock_offset(node, offset));
+        self.run_for(HEARTBEAT_DELAY);
+        self.compact_nodes(self.list_nodes());
+        for node in self.list_nodes() {
+            r1_sequences::check_stored_log(self, node);
+            check_stored_entries(self, node);
+        }
+        r3_convergence::check_answers(self);
+        tracing::debug!("check: the log shrinks to its live data");
+    }
+}
+
+fn check_stored_entries(simulation: &Simulation, node: usize) {
+    let (model, watermark) = (&simulation.model, &simulation.get_process(node).watermark);
+    for (name, bytes) in simulation.nodes[node].disk.lock().image.iter_durable_logs() {
+        let kept = scan_entries(bytes).filter(|entry| !entry.is_skip());
+        for record in kept.filter_map(|entry| model.find_record(get_entry_id(entry))) {
+            let greater = model.iter_greater_versions(record, watermark).next();
+            require!(
+                "E4",
+                greater.is_none(),
+                "node {node} keeps {record:?} in {name} despite {greater:?}"
+            );
+        }
+    }
+}

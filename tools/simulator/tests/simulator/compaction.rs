@@ -1,0 +1,200 @@
+//! E1 to E4: compaction frees space and erases content, and changes no answer.
+
+use std::time::Duration;
+
+use recallstore_model::ErrorCode;
+use recallstore_replica::{Directory, Operation, Worker};
+use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
+
+use crate::{SECOND, UNTIL_HEALED, put_memories};
+
+const SECRET: &str = "the door code is 4711";
+
+fn start_without_history(region_sizes: &[usize]) -> Simulation {
+    let mut parameters = Parameters::for_script(region_sizes);
+    parameters.settings.history_retention = Duration::ZERO;
+    // Peers are then served from the compacted log.
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    start_with(parameters)
+}
+
+fn start_with(parameters: Parameters) -> Simulation {
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster
+}
+
+fn delete_memory(cluster: &mut Simulation, node: usize, id: &str) {
+    let session = cluster.create_session();
+    let write = cluster.begin_write(session, Operation::Delete { id: id.to_owned() });
+    cluster.complete_write(write, node).unwrap();
+}
+
+#[test]
+fn the_log_follows_the_live_data_under_sustained_overwrites() {
+    let mut cluster = start_without_history(&[2]);
+    let get_log_bytes =
+        |cluster: &Simulation| cluster.get_replica(0).get_status().counters.log_bytes;
+    let (text, mut rng) = ("x".repeat(800), fastrand::Rng::with_seed(1));
+    for index in 0..100 {
+        cluster.put_memory(0, &format!("m{index}"), &text).unwrap();
+    }
+    let live_bytes = get_log_bytes(&cluster);
+    for index in 0..2000 {
+        let id = format!("m{}", rng.usize(..100).min(rng.usize(..100)));
+        cluster.put_memory(index % 2, &id, &text).unwrap();
+        cluster.run_for(SECOND / 50);
+        let log_bytes = get_log_bytes(&cluster);
+        assert!(
+            log_bytes <= 2 * live_bytes,
+            "{log_bytes} bytes for {live_bytes} after {index} overwrites"
+        );
+    }
+    cluster.check_recovery();
+}
+
+#[test]
+fn the_deadline_erases_content_despite_restarts_and_a_longer_retention() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.erasure_deadline = 30 * SECOND;
+    let mut cluster = start_with(parameters);
+    cluster.put_memory(0, "door", SECRET).unwrap();
+    delete_memory(&mut cluster, 0, "door");
+    assert!(cluster.is_stored(0, SECRET) && cluster.is_stored(1, SECRET));
+    for _ in 0..6 {
+        cluster.crash_process(1, Crash::PowerLoss);
+        cluster.start_process(1);
+        cluster.run_for(5 * SECOND);
+    }
+    assert!(!cluster.is_stored(0, SECRET) && !cluster.is_stored(1, SECRET));
+}
+
+#[test]
+fn both_sides_of_a_partition_compact_and_serve_through_the_heal() {
+    let mut cluster = start_without_history(&[2, 2]);
+    cluster.put_memory(0, "door", SECRET).unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    delete_memory(&mut cluster, 0, "door");
+    for node in [0, 2, 1, 3] {
+        put_memories(&mut cluster, node, 20);
+    }
+    cluster.compact_nodes(0..4);
+    assert!(!cluster.is_stored(0, SECRET) && cluster.is_stored(2, SECRET));
+    cluster.check_recovery();
+    assert!(get_count("compaction: a bare entry was replicated") > 0);
+    assert_eq!(get_count("ready"), 4);
+    assert_eq!(cluster.get_text(2, "door"), Err(ErrorCode::NotFound));
+    cluster.check_full_compaction();
+}
+
+#[test]
+fn an_old_disk_brings_nothing_back_and_hands_over_its_own_entries() {
+    let mut cluster = start_without_history(&[3]);
+    cluster.put_memory(0, "door", SECRET).unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    assert_eq!(cluster.put_memory(2, "drink", "tea"), Err(ErrorCode::ReplicationTimeout));
+    let backup = cluster.copy_disk(2);
+    cluster.crash_process(2, Crash::PowerLoss);
+    cluster.wipe_disk(2);
+    cluster.run_for(3 * SECOND);
+    cluster.heal_faults();
+    cluster.put_memory(0, "door", "changed").unwrap();
+    delete_memory(&mut cluster, 1, "door");
+    cluster.wait_for_convergence();
+    cluster.compact_nodes(0..3);
+    cluster.crash_process(2, Crash::Kill);
+    cluster.restore_directories(2, &backup, &Directory::ALL);
+    cluster.check_recovery();
+    assert!(get_count("compaction: a skip was replicated") > 0);
+    for node in 0..3 {
+        assert_eq!(cluster.get_text(node, "door"), Err(ErrorCode::NotFound));
+        assert_eq!(cluster.get_text(node, "drink").unwrap(), "tea");
+    }
+}
+
+/// The skip and its superseder have different origins, so they arrive in either order.
+#[test]
+fn an_old_disk_serves_nothing_between_a_skip_and_its_superseder() {
+    let mut cluster = start_without_history(&[2, 1]);
+    cluster.put_memory(2, "door", SECRET).unwrap();
+    cluster.wait_for_convergence();
+    let backup = cluster.copy_disk(2);
+    cluster.put_memory(0, "door", "changed").unwrap();
+    put_memories(&mut cluster, 1, 50);
+    delete_memory(&mut cluster, 1, "door");
+    cluster.wait_for_convergence();
+    cluster.compact_nodes(0..2);
+    cluster.crash_process(2, Crash::Kill);
+    cluster.restore_directories(2, &backup, &Directory::ALL);
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    cluster.start_process(2);
+    let is_ready = |cluster: &Simulation| cluster.get_replica(2).check_ready().is_ok();
+    assert!(cluster.run_until(10 * SECOND, is_ready));
+    cluster.heal_faults();
+    assert!(cluster.run_until(10 * SECOND, |cluster| !is_ready(cluster)));
+    assert!(cluster.run_until(10 * SECOND, is_ready));
+    assert_eq!(cluster.get_text(2, "door"), Err(ErrorCode::NotFound));
+}
+
+/// Runs matched a log by its writer alone, so rows without the removed entries were kept.
+#[test]
+fn runs_of_a_compacted_log_do_not_match_its_older_copy() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    (0..3).for_each(|_| put_memories(&mut cluster, 0, 20));
+    let backup = cluster.copy_disk(0);
+    cluster.heal_faults();
+    cluster.compact_nodes([0]);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.restore_directories(0, &Default::default(), &[Directory::Rows]);
+    cluster.start_process(0);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.restore_directories(0, &backup, &[Directory::Log]);
+    cluster.check_recovery();
+    cluster.check_full_compaction();
+}
+
+#[test]
+fn a_compaction_survives_a_crash_or_a_failed_sync_at_every_step() {
+    let crashes =
+        (0..50).map(|count| DiskFaults { steps_until_crash: Some(count), ..DiskFaults::default() });
+    let failures = (0..16)
+        .map(|count| DiskFaults { syncs_until_failure: Some(count), ..DiskFaults::default() });
+    for faults in crashes.chain(failures) {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        cluster.put_memory(0, "m0", SECRET).unwrap();
+        (0..2).for_each(|_| put_memories(&mut cluster, 0, 20));
+        cluster.set_disk_faults(0, faults);
+        cluster.start_compaction(0);
+        cluster.run_for(SECOND / 5);
+        cluster.check_recovery();
+        cluster.compact_nodes([0]);
+        assert!(!cluster.is_stored(0, SECRET));
+    }
+}
+
+#[test]
+fn damage_anywhere_in_a_compacted_segment_is_repaired() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    (0..2).for_each(|_| put_memories(&mut cluster, 0, 2));
+    cluster.wait_for_convergence();
+    cluster.check_full_compaction();
+    put_memories(&mut cluster, 0, 1);
+    // The segment now has a skip, a bare entry, whole entries and a map.
+    cluster.compact_nodes([0]);
+    for offset in (0..800).step_by(20) {
+        cluster.flip_bit(0, Directory::Log, 0, offset);
+        cluster.wait_for_convergence();
+    }
+    for message in [
+        "replacing a damaged skip",
+        "replacing a damaged bare entry",
+        "rewriting a damaged segment map",
+    ] {
+        assert!(get_count(message) > 0, "{message}");
+    }
+    cluster.check_recovery();
+}
