@@ -154,7 +154,11 @@ impl ConnectionPool {
 
     fn build_failure(&self, was_sent: bool, error: hyper::Error) -> Failure {
         let (url, cause) = (self.url.clone(), io::Error::other(error));
-        if was_sent { Failure::ConnectionLost { url, cause } } else { Failure::Connect { url, cause } }
+        if was_sent {
+            Failure::ConnectionLost { url, cause }
+        } else {
+            Failure::Connect { url, cause }
+        }
     }
 
     fn take_idle_connection(&self) -> Option<Connection> {

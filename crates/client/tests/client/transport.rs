@@ -11,7 +11,10 @@ use crate::mock::*;
 fn create_acceptor() -> (TlsAcceptor, String) {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
-    let builder = rustls::ServerConfig::builder().with_no_client_auth();
+    #[allow(deprecated, reason = "the same provider as the client's")]
+    let provider = rustls::crypto::ring::default_provider();
+    let builder = rustls::ServerConfig::builder_with_provider(provider.into());
+    let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let config = builder.with_single_cert(vec![identity.cert.der().clone()], key.into()).unwrap();
     (Arc::new(config).into(), identity.cert.pem())
 }
@@ -65,5 +68,6 @@ fn invalid_urls_are_rejected() {
         let error = Client::new([url], "key", ClientOptions::default()).unwrap_err();
         assert!(error.to_string().contains(url), "{error}");
     }
-    Client::new(["http://[::1]:7400/", "http://localhost"], "key", ClientOptions::default()).unwrap();
+    Client::new(["http://[::1]:7400/", "http://localhost"], "key", ClientOptions::default())
+        .unwrap();
 }
