@@ -44,9 +44,17 @@ impl ClientArguments {
         Ok(self.create_client()?.resume_session(token))
     }
 
+    pub fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout_seconds)
+    }
+
     pub fn create_client(&self) -> Result<Client> {
+        self.create_client_for(self.urls.clone())
+    }
+
+    /// Uses `urls` instead of `--url`.
+    pub fn create_client_for(&self, mut urls: Vec<String>) -> Result<Client> {
         let api_key = std::env::var(API_KEY_VARIABLE).ok().filter(|key| !key.is_empty());
-        let mut urls = self.urls.clone();
         urls.retain(|url| !url.is_empty());
         let cluster = match LocalCluster::load(&self.directory) {
             Err(_) if api_key.is_some() && !urls.is_empty() => None,
@@ -79,7 +87,7 @@ impl ClientArguments {
             self.ca_certificate_file.as_deref().or(cluster.map(LocalCluster::ca_certificate_file));
         let options = ClientOptions {
             ca_certificates_pem: ca_certificate_file.map(read_file).transpose()?.map(Vec::from),
-            timeout: Duration::from_secs(self.timeout_seconds),
+            timeout: self.timeout(),
             // A stopped cluster is reported within a second.
             max_round_count: 6,
             // A new process knows no replica's latency, and a person does not notice this delay.

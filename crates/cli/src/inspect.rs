@@ -2,17 +2,11 @@
 
 use anyhow::{Result, ensure};
 use recallstore_client::api::{AuditResponse, PeerState, ReplicaState, StatusResponse};
-use recallstore_client::{Error, ReplicaClient};
 use serde::Serialize;
-use serde_json::json;
 
+use crate::answers::{Answer, print_answers, query_replicas};
 use crate::connection::ClientArguments;
-use crate::output::{print_diagnostic, print_json, print_table};
-
-struct Answer<T> {
-    url: String,
-    result: Result<T, Error>,
-}
+use crate::output::{format_progress, print_diagnostic};
 
 #[derive(Serialize)]
 struct NamedAudit {
@@ -22,21 +16,23 @@ struct NamedAudit {
 }
 
 pub async fn run_status(arguments: ClientArguments) -> Result<()> {
-    let answers = query_replicas(&arguments, async |replica| replica.get_status().await).await?;
+    let replicas = arguments.create_client()?.list_replicas();
+    let answers = query_replicas(replicas, async |replica| replica.get_status().await).await?;
     let header = ["URL", "STATE", "REPLICA", "PEERS", "ENTRIES", "LAG", "BACKLOG", "SAFE TO WIPE"];
     print_answers(&answers, arguments.json, header, format_status)?;
 
     let answer_count = answers.len();
     let mut errors: Vec<_> = answers.into_iter().filter_map(|answer| answer.result.err()).collect();
     if errors.len() == answer_count {
-        return Err(errors.swap_remove(0).into());
+        return Err(errors.swap_remove(0));
     }
     errors.iter().for_each(|error| print_diagnostic(&format!("warning: {error}")));
     Ok(())
 }
 
 pub async fn run_audit(arguments: ClientArguments) -> Result<()> {
-    let answers = query_replicas(&arguments, async |replica| {
+    let replicas = arguments.create_client()?.list_replicas();
+    let answers = query_replicas(replicas, async |replica| {
         // Unlike the audit, this has a timeout, so a paused replica cannot block the command.
         let name = replica.get_status().await?.name.to_string();
         Ok(NamedAudit { name, audit: replica.run_audit().await? })
@@ -52,65 +48,13 @@ pub async fn run_audit(arguments: ClientArguments) -> Result<()> {
     Ok(())
 }
 
-/// Sends a request to all replicas concurrently.
-async fn query_replicas<T, F>(
-    arguments: &ClientArguments,
-    send_request: impl Fn(ReplicaClient) -> F,
-) -> Result<Vec<Answer<T>>>
-where
-    T: Send + 'static,
-    F: Future<Output = Result<T, Error>> + Send + 'static,
-{
-    let spawn_request =
-        |replica: ReplicaClient| (replica.url().to_owned(), tokio::spawn(send_request(replica)));
-    let replicas = arguments.create_client()?.list_replicas();
-    let tasks: Vec<_> = replicas.into_iter().map(spawn_request).collect();
-    let mut answers = Vec::new();
-    for (url, task) in tasks {
-        answers.push(Answer { url, result: task.await? });
-    }
-    Ok(answers)
-}
-
-fn print_answers<T: Serialize, const N: usize>(
-    answers: &[Answer<T>],
-    as_json: bool,
-    header: [&str; N],
-    format_row: impl Fn(String, &T) -> [String; N],
-) -> Result<()> {
-    if as_json {
-        let objects: Vec<_> = answers.iter().map(Answer::to_json).collect();
-        return match objects.as_slice() {
-            [object] => print_json(object),
-            _ => print_json(&objects),
-        };
-    }
-    let rows = answers.iter().map(|Answer { url, result }| match result {
-        Ok(response) => format_row(url.clone(), response),
-        Err(_) => std::array::from_fn(|index| [url, "no answer", "-"][index.min(2)].to_owned()),
-    });
-    print_table(header, rows)
-}
-
-impl<T: Serialize> Answer<T> {
-    fn to_json(&self) -> serde_json::Value {
-        let mut object = match &self.result {
-            Ok(response) => json!(response),
-            Err(Error::Refused(detail)) => json!({ "error": detail }),
-            Err(error) => json!({ "error": { "message": error.to_string() } }),
-        };
-        object["url"] = json!(self.url);
-        object
-    }
-}
-
 fn format_status(url: String, status: &StatusResponse) -> [String; 8] {
     let mut state = match status.state {
         ReplicaState::Ready => "ready".to_owned(),
         ReplicaState::CatchingUp => "catching up".to_owned(),
     };
-    if let Some(rebuild) = status.rebuild {
-        state += &format!(", rebuild at {}%", rebuild.done_bytes * 100 / rebuild.total_bytes.max(1));
+    for (job, progress) in [("rebuild", status.rebuild), ("compaction", status.compaction)] {
+        state.extend(progress.map(|progress| format!(", {job} at {}", format_progress(progress))));
     }
     let reachable_peers = status.peers.iter().filter(|peer| peer.state != PeerState::Unreachable);
     [
@@ -144,7 +88,8 @@ fn list_audit_problems(answers: &[Answer<NamedAudit>]) -> Vec<String> {
             other.audit.watermark == audit.watermark && other.audit.digest != audit.digest
         });
         if let Some(NamedAudit { name: other, .. }) = conflicting {
-            problems.push(format!("{other} and {name} have equal watermarks but different digests"));
+            problems
+                .push(format!("{other} and {name} have equal watermarks but different digests"));
         }
         earlier_audits.push(named);
     }

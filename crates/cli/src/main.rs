@@ -1,6 +1,8 @@
 //! The `recallstore` command.
 
+mod answers;
 mod cluster;
+mod compact;
 mod connection;
 mod inspect;
 mod output;
@@ -49,6 +51,8 @@ enum Command {
     Status(connection::ClientArguments),
     /// Check that rows, index and log agree on each replica
     Audit(connection::ClientArguments),
+    /// Remove deleted and overwritten content from the files
+    Compact(compact::CompactArguments),
 }
 
 #[derive(Subcommand)]
@@ -83,6 +87,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Trace(arguments) => block_on(read::run_trace(arguments)),
         Command::Status(arguments) => block_on(inspect::run_status(arguments)),
         Command::Audit(arguments) => block_on(inspect::run_audit(arguments)),
+        Command::Compact(arguments) => block_on(compact::run_compact(arguments)),
     }
 }
 

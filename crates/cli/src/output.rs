@@ -5,6 +5,7 @@ use std::io::{self, Write};
 
 use anyhow::{Context, Result};
 use comfy_table::{Table, presets};
+use recallstore_client::api::Progress;
 use serde::Serialize;
 
 /// Whether a terminal could interpret `character` as a command or reorder the line around it.
@@ -82,8 +83,13 @@ fn print_rows<const N: usize>(rows: impl Iterator<Item = [String; N]>) -> Result
         column.set_padding((0, 2));
     }
     let prefixes = table.lines().chain(std::iter::repeat(String::new()));
-    let lines: Vec<String> = prefixes.zip(last_cells).map(|(prefix, cell)| prefix + &cell).collect();
+    let lines: Vec<String> =
+        prefixes.zip(last_cells).map(|(prefix, cell)| prefix + &cell).collect();
     print_line(&lines.join("\n"))
+}
+
+pub fn format_progress(progress: Progress) -> String {
+    format!("{}%", progress.done_bytes * 100 / progress.total_bytes.max(1))
 }
 
 pub fn join_values(values: &[impl Display]) -> String {

@@ -68,7 +68,8 @@ impl LocalCluster {
     /// Returns the URL of the member `name`, or those of all members.
     pub fn select_urls(&self, name: Option<&str>) -> Result<Vec<String>> {
         let members = self.members().iter();
-        let selected = members.filter(|member| name.is_none_or(|name| member.name.as_str() == name));
+        let selected =
+            members.filter(|member| name.is_none_or(|name| member.name.as_str() == name));
         let urls: Vec<String> = selected.map(|member| member.url.clone()).collect();
         ensure!(
             !urls.is_empty(),

@@ -33,7 +33,8 @@ impl ReplicaProcess {
         // The replica would report this too, but by then the readiness check could have sent the
         // admin key to the program that holds the port.
         if let (None, Some(address)) = (&replica.config.listen_address, split_url(&member.url)) {
-            TcpListener::bind(address).with_context(|| format!("cannot listen on {}", member.url))?;
+            TcpListener::bind(address)
+                .with_context(|| format!("cannot listen on {}", member.url))?;
         }
         let log_path = replica.config_path.with_file_name("serve.log");
         let log_file = File::options().create(true).append(true).open(&log_path);
