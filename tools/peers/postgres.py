@@ -14,6 +14,7 @@ SETTINGS = [
     f"listen_addresses={HOST}",
     "unix_socket_directories=",
     "synchronous_standby_names=node1",
+    "max_wal_senders=100",
     "async.fsync=off",
     "shared_buffers=2GB",
     "work_mem=64MB",

@@ -16,8 +16,6 @@ use crate::workload::{Content, Filter, Query};
 const COMMIT_COUNTER_KEY: &str = "bench-commit-count";
 /// The text is the last attribute, because a filter parses attributes until it finds its field.
 const TEXT_PREFIX: &str = r#","text":"#;
-/// `M` and `EF` of a set that is always scanned. Redis cannot omit the graph.
-const MINIMAL_GRAPH: (u32, u32) = (4, 1);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Redis")]
@@ -25,14 +23,20 @@ pub struct RedisOptions {
     /// Assistants loaded with up to this many memories are scanned, and larger ones use the graph
     #[arg(long, value_name = "COUNT", default_value_t = 10_000)]
     scan_limit: u32,
+    /// M of VADD for a scanned assistant, whose unused graph Redis cannot omit
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    scan_degree: u32,
+    /// EF of VADD for a scanned assistant. Redis 8.8.0 crashes with 1
+    #[arg(long, value_name = "COUNT", default_value_t = 8)]
+    scan_ef: u32,
     /// Links per graph node (M of VADD)
     #[arg(long, value_name = "COUNT", default_value_t = 16)]
     graph_degree: u32,
     /// Candidates explored by an insertion into the graph (EF of VADD)
-    #[arg(long, value_name = "COUNT", default_value_t = 200)]
+    #[arg(long, value_name = "COUNT", default_value_t = 40)]
     build_ef: u32,
     /// Candidates explored by a search of the graph (EF of VSIM)
-    #[arg(long, value_name = "COUNT", default_value_t = 100)]
+    #[arg(long, value_name = "COUNT", default_value_t = 50)]
     search_ef: u32,
     /// How vectors are stored
     #[arg(long, default_value = "Q8", value_parser = ["Q8", "NOQUANT"])]
@@ -72,7 +76,7 @@ impl PeerStore for RedisStore {
     }
 
     async fn commit_batch(&self, batch: Batch) -> Result<()> {
-        let RedisOptions { graph_degree, build_ef, quantization, .. } = &self.options;
+        let RedisOptions { scan_degree, scan_ef, graph_degree, build_ef, .. } = self.options;
         let mut pipeline = redis::pipe();
         pipeline.atomic().incr(COMMIT_COUNTER_KEY, 1);
         // An update needs its removal: Redis 8.8.0 neither logs nor replicates a VADD that
@@ -82,9 +86,10 @@ impl PeerStore for RedisStore {
         }
         for (key, content) in &batch.insertions {
             let is_scanned = self.is_scanned(key.loaded_count);
-            let (degree, ef) = if is_scanned { MINIMAL_GRAPH } else { (*graph_degree, *build_ef) };
+            let (degree, ef) =
+                if is_scanned { (scan_degree, scan_ef) } else { (graph_degree, build_ef) };
             pipeline.cmd("VADD").arg((&key.assistant, encode_vector(&content.embedding), &key.id));
-            pipeline.arg((quantization, "M", degree, "EF", ef));
+            pipeline.arg((&self.options.quantization, "M", degree, "EF", ef));
             pipeline.arg(("SETATTR", encode_attributes(content)?)).ignore();
         }
         let (commit_number,): (u64,) =

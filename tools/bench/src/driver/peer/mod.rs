@@ -14,7 +14,7 @@ use self::group_commit::GroupCommitter;
 use super::{Acknowledgement, Answer, Driver, Hit, OperationError, Route, Target, Write};
 use crate::workload::{Content, Query};
 
-const CONVERGENCE_TIMEOUT: Duration = Duration::from_mins(10);
+const CONVERGENCE_TIMEOUT: Duration = Duration::from_mins(1);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
@@ -138,7 +138,9 @@ impl<Store: PeerStore> Driver for PeerDriver<Store> {
 
     async fn wait_until_converged(&self) -> Result<()> {
         let result = tokio::time::timeout(CONVERGENCE_TIMEOUT, self.store.wait_until_converged());
-        result.await.with_context(|| format!("a node still lags after {CONVERGENCE_TIMEOUT:?}"))?
+        result
+            .await
+            .with_context(|| format!("a node lags or is down after {CONVERGENCE_TIMEOUT:?}"))?
     }
 
     async fn search_memories(
