@@ -26,8 +26,8 @@ enum Layout {
 
 const VARIANTS: [(&str, Layout, ReaderFactory); 10] = [
     ("pread", Layout::Scattered, create_pread_reader),
-    ("hand-off, fadvise, pread", Layout::Scattered, |files| {
-        add_handoff(files, create_fadvise_reader)
+    ("probe, hand-off, fadvise, pread", Layout::Scattered, |files| {
+        Ok(add_probe(files, add_handoff(files, create_fadvise_reader)?))
     }),
     ("fadvise, pread", Layout::Scattered, create_fadvise_reader),
     ("mmap", Layout::Scattered, create_mmap_reader::<false>),

@@ -115,7 +115,7 @@ pub fn create_ring_reader<const DIRECT: bool>(files: &'static Files) -> io::Resu
     }))
 }
 
-/// Adds the server's overhead: a failed non-blocking read, and a round trip to another thread.
+/// Runs the reader on another thread, as the server does with a request that would block.
 pub fn add_handoff(files: &'static Files, create_reader: ReaderFactory) -> io::Result<Reader> {
     let (request_sender, requests) = mpsc::channel::<Vec<Range<usize>>>();
     let (result_sender, results) = mpsc::channel();
@@ -123,11 +123,18 @@ pub fn add_handoff(files: &'static Files, create_reader: ReaderFactory) -> io::R
         let mut read_ranges = create_reader(files).expect("create the blocking thread's reader");
         requests.iter().try_for_each(|ranges| result_sender.send(read_ranges(&ranges)))
     });
-    let mut buffer = vec![0; BUFFER_BYTES];
     Ok(Box::new(move |ranges| {
-        let buffers = &mut [IoSliceMut::new(&mut buffer[..ranges[0].len()])];
-        let _ = preadv2(&files.buffered, buffers, ranges[0].start as u64, ReadWriteFlags::NOWAIT);
         request_sender.send(ranges.to_vec()).map_err(io::Error::other)?;
         results.recv().map_err(io::Error::other)?
     }))
+}
+
+/// Prepends the failed non-blocking read with which the server detects a page cache miss.
+pub fn add_probe(files: &'static Files, mut read_ranges: Reader) -> Reader {
+    let mut buffer = vec![0; BUFFER_BYTES];
+    Box::new(move |ranges| {
+        let buffers = &mut [IoSliceMut::new(&mut buffer[..ranges[0].len()])];
+        let _ = preadv2(&files.buffered, buffers, ranges[0].start as u64, ReadWriteFlags::NOWAIT);
+        read_ranges(ranges)
+    })
 }
