@@ -9,7 +9,7 @@ const BLOCK_SIZE: u16 = 128;
 const BLOCKS: std::ops::Range<u16> = 12_000 / BLOCK_SIZE..32_000 / BLOCK_SIZE;
 
 /// A block of ports. A listener on its first port is the lock, which ends with the process.
-pub(crate) struct PortBlock {
+pub struct PortBlock {
     pub base_port: u16,
     _lock: TcpListener,
 }

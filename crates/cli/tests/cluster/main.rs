@@ -1,5 +1,6 @@
 //! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP.
 
+mod commands;
 mod errors;
 mod faults;
 mod maintenance;
