@@ -8,6 +8,8 @@ use recallstore_storage::{RowKey, StorageResult};
 use crate::snapshot::DerivedBatch;
 use crate::{Replica, Worker};
 
+/// A message of this size is part of a backlog.
+const BACKLOG_MESSAGE_BYTES: u64 = 256 << 10;
 /// A repair request is dropped above this queue length; its sender asks again.
 const MAX_SHIP_JOB_COUNT: usize = 4096;
 
@@ -24,6 +26,11 @@ impl Replica {
 
     pub fn handle_disconnect(&self, link: Link) {
         self.update_core(|core, _| core.replicator.handle_disconnect(link));
+    }
+
+    /// Keeps a link open while a long message delays the heartbeats behind it.
+    pub fn handle_partial_message(&self, link: Link) {
+        self.update_core(|core, now| core.replicator.record_activity(link, now));
     }
 
     pub fn handle_message(&self, link: Link, message: Message) {
@@ -63,8 +70,13 @@ impl Replica {
         self.update_core(|core, _| {
             core.counters.received_frame_bytes += span.byte_count();
             if core.replicator.accept_frames(stream, &span) {
+                // Other frames join the next commit, which the tick starts at the latest.
+                if core.replicator.is_urgent(span.origin())
+                    || span.byte_count() >= BACKLOG_MESSAGE_BYTES
+                {
+                    self.host.wake_worker(Worker::Commit);
+                }
                 core.queue.push_foreign_span(span, derived);
-                self.host.wake_worker(Worker::Commit);
             }
         });
     }

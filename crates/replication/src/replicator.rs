@@ -140,9 +140,14 @@ impl Replicator {
         self.actions.push_back(Action::CloseLink(link));
     }
 
+    pub fn record_activity(&mut self, link: Link, now: Duration) {
+        if let Some(connection) = find_connection(&mut self.peers, link) {
+            connection.last_received_at = now;
+        }
+    }
+
     pub fn handle_message(&mut self, link: Link, message: &Message, now: Duration) {
-        let Some(connection) = find_connection(&mut self.peers, link) else { return };
-        connection.last_received_at = now;
+        self.record_activity(link, now);
         match *message {
             Message::Heartbeat(ref heartbeat) => self.handle_heartbeat(link, heartbeat, now),
             Message::Subscribe { stream, after, credit } => {

@@ -37,10 +37,22 @@ impl BlockingPool {
                 format!("the queue of {} is full", self.job_name),
             )
         })?;
+        self.run_job_when_possible(move || {
+            let _permit = admitted;
+            job()
+        })
+        .await
+    }
+
+    /// Waits for a thread however long the queue is.
+    async fn run_job_when_possible<T: Send + 'static>(
+        &'static self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<T> {
         let running = self.running.acquire().await;
         // The job owns the permits, because it continues if the client disconnects.
         let task = tokio::task::spawn_blocking(move || {
-            let _permits = (admitted, running);
+            let _permit = running;
             job()
         });
         task.await.map_err(|_| StoreError::new(ErrorCode::Overloaded, "the replica is stopping"))
@@ -51,6 +63,8 @@ impl BlockingPool {
 pub(super) enum Workload {
     /// Tried on the event loop first.
     Interactive,
+    /// Like `Interactive`, but never refused before its key is looked up, since it may be a repeat.
+    KeyedWrite,
     LogRead,
     WideScan,
     Audit,
@@ -65,17 +79,20 @@ impl Api {
         mut call: impl Fn(ReadMode) -> RequestResult<T> + Send + 'static,
     ) -> ApiResult<T> {
         let pool = match workload {
-            Workload::Interactive | Workload::LogRead => &self.request_pool,
+            Workload::Interactive | Workload::KeyedWrite | Workload::LogRead => &self.request_pool,
             Workload::WideScan => &self.scan_pool,
             Workload::Audit => &self.audit_pool,
         };
-        let (mut is_inline, mut deadline) = (workload == Workload::Interactive, None);
+        let mut is_inline = matches!(workload, Workload::Interactive | Workload::KeyedWrite);
+        let mut deadline = None;
         loop {
             // Created before the call, so that an advance during the call is not missed.
             let advanced = self.host.watermark_advanced.notified();
             let result;
             (result, call) = if is_inline {
                 (call(ReadMode::NonBlocking), call)
+            } else if workload == Workload::KeyedWrite {
+                pool.run_job_when_possible(move || (call(ReadMode::Blocking), call)).await?
             } else {
                 pool.run_job(move || (call(ReadMode::Blocking), call)).await?
             };

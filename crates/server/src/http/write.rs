@@ -34,9 +34,14 @@ impl Api {
         let is_batch = matches!(route, WriteRoute::Batch);
         let options = headers::parse_write_options(headers, &self.token_key)?;
         let action = parse_action(route, headers, body).await?;
+        let workload = if options.idempotency_key.is_some() {
+            Workload::KeyedWrite
+        } else {
+            Workload::Interactive
+        };
         let request = Arc::new(WriteRequest { assistant, action, options });
         let prepare_write = move |mode| self.replica.prepare_write(&request, mode);
-        let write = self.call_replica(Workload::Interactive, prepare_write).await?;
+        let write = self.call_replica(workload, prepare_write).await?;
 
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.

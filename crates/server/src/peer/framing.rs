@@ -8,6 +8,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 /// Smaller parts are coalesced into one write. Larger ones are not copied.
 const COALESCING_BYTES: usize = 64 << 10;
 
+const PROGRESS_BYTES: usize = 256 << 10;
+
 pub(super) struct MessageWriter<W>(BufWriter<W>);
 
 impl<W: AsyncWrite + Unpin> MessageWriter<W> {
@@ -29,9 +31,11 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
 }
 
 /// Each message gets its own allocation, so that one that is kept does not retain others.
+/// `report_progress` is called for each `PROGRESS_BYTES` of a long message.
 pub(super) async fn read_message(
     reader: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
+    mut report_progress: impl FnMut(),
 ) -> io::Result<Bytes> {
     let byte_count = reader.read_u32_le().await? as usize;
     if byte_count > max_bytes {
@@ -39,7 +43,12 @@ pub(super) async fn read_message(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     let mut buffer = Vec::with_capacity(byte_count).limit(byte_count);
+    let mut reported_bytes = 0;
     while buffer.has_remaining_mut() {
+        if buffer.get_ref().len() >= reported_bytes + PROGRESS_BYTES {
+            reported_bytes = buffer.get_ref().len();
+            report_progress();
+        }
         if reader.read_buf(&mut buffer).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
@@ -60,9 +69,23 @@ mod tests {
         writer.flush().await.unwrap();
 
         let mut reader = &stream[..];
-        assert_eq!(read_message(&mut reader, 3).await.unwrap(), "abc");
-        assert_eq!(read_message(&mut reader, payload.len()).await.unwrap(), payload);
-        assert!(read_message(&mut &stream[..], 2).await.is_err());
-        assert!(read_message(&mut &stream[..6], 3).await.is_err());
+        assert_eq!(read_message(&mut reader, 3, || {}).await.unwrap(), "abc");
+        assert_eq!(read_message(&mut reader, payload.len(), || {}).await.unwrap(), payload);
+        assert!(read_message(&mut &stream[..], 2, || {}).await.is_err());
+        assert!(read_message(&mut &stream[..6], 3, || {}).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_long_message_reports_progress_before_it_ends() {
+        let (sender, mut receiver) = tokio::io::duplex(COALESCING_BYTES);
+        let send = async {
+            let mut writer = MessageWriter::new(sender);
+            writer.append_message(b"", &vec![0; 5 * PROGRESS_BYTES / 2]).await?;
+            writer.flush().await
+        };
+        let mut report_count = 0;
+        tokio::try_join!(send, read_message(&mut receiver, usize::MAX, || report_count += 1))
+            .unwrap();
+        assert_eq!(report_count, 2);
     }
 }

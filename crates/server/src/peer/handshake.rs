@@ -146,7 +146,7 @@ impl Handshaker {
 }
 
 async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
-    let bytes = read_message(stream, MAX_HELLO_BYTES).await?;
+    let bytes = read_message(stream, MAX_HELLO_BYTES, || {}).await?;
     let (version, hello): (u32, _) = postcard::take_from_bytes(&bytes)?;
     ensure!(
         version == FORMAT_VERSION,

@@ -126,8 +126,9 @@ async fn receive_messages(
     let mut in_progress: Option<JoinHandle<Result<()>>> = None;
     loop {
         let previous = in_progress.take();
+        let report_progress = || replica.handle_partial_message(link);
         let (bytes, ()) = tokio::try_join!(
-            async { Ok(read_message(&mut reader, MAX_MESSAGE_BYTES).await?) },
+            async { Ok(read_message(&mut reader, MAX_MESSAGE_BYTES, report_progress).await?) },
             async { if let Some(task) = previous { task.await? } else { Ok(()) } },
         )?;
         let (is_large, replica) = (bytes.len() >= LARGE_MESSAGE_BYTES, replica.clone());
