@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
 
-use crate::{Incarnation, Sequence, Timestamp, VectorId, hash_parts};
+use crate::{Incarnation, Sequence, Timestamp, VectorId};
 
 /// Total order of one memory's entries; the greatest wins.
 ///
@@ -34,7 +34,10 @@ impl EntityTag {
         // Attempts of one add have equal content, so the tag must not depend on which one wins.
         let is_add = version.revision == Timestamp(0);
         let version = if is_add { Version::default() } else { version };
-        Self(u128::from_be_bytes(hash_parts(&[&vector_id.0, bytemuck::bytes_of(&version)])))
+        Self(
+            u128::from_be_bytes(vector_id.0)
+                ^ xxhash_rust::xxh3::xxh3_128(bytemuck::bytes_of(&version)),
+        )
     }
 
     pub fn parse(text: &str) -> Option<Self> {

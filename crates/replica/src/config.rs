@@ -32,7 +32,7 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// Log bytes after which the tail is flushed to runs. It bounds the replay after a crash.
     pub tail_bytes: u64,
-    /// Capacity of the cache of assistants' index data.
+    /// Capacity of the caches of assistants' index data and of search results' entries.
     pub cache_bytes: u64,
     /// Bytes of local writes that may wait for a commit before more are refused as `overloaded`.
     pub write_queue_bytes: usize,

@@ -102,6 +102,7 @@ impl ProcessHost {
     fn run_worker_until_error(&self, replica: &Replica, worker: Worker) -> StorageError {
         loop {
             match replica.run_worker(worker) {
+                Ok(true) if worker == Worker::Commit => thread::sleep(replica.get_commit_delay()),
                 Ok(true) => {}
                 Ok(false) => self.signals[worker as usize].wait_for_wake(),
                 Err(error) => return error,

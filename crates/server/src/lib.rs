@@ -2,6 +2,7 @@
 //! worker threads.
 
 mod config;
+mod event_loops;
 mod host;
 mod http;
 mod init;

@@ -12,6 +12,13 @@ use crate::ServerConfig;
 /// Used where the size of the memory cannot be read.
 const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
 
+/// Code, stacks, connection buffers and the allocator's free memory.
+const FIXED_MEMORY_BYTES: u64 = 96 << 20;
+const MIN_BUDGET_BYTES: u64 = 16 << 20;
+/// Partly used huge pages cost about 40 MiB, which a smaller budget cannot spare.
+#[cfg(target_os = "linux")]
+const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 256 << 20;
+
 pub(crate) struct Resources {
     pub memory_budget_bytes: u64,
     pub core_count: usize,
@@ -28,9 +35,16 @@ impl Resources {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
             // The other half is left to the page cache.
             None => {
-                read_memory_limit().unwrap_or(ASSUMED_MEMORY_BYTES) / 2 / local_member_count as u64
+                let share =
+                    read_memory_limit().unwrap_or(ASSUMED_MEMORY_BYTES) / local_member_count as u64;
+                (share.saturating_sub(FIXED_MEMORY_BYTES) / 2).max(MIN_BUDGET_BYTES)
             }
         };
+        #[cfg(target_os = "linux")]
+        if memory_budget_bytes < MIN_HUGE_PAGE_BUDGET_BYTES {
+            // Some sandboxes refuse the call, and have no huge pages either.
+            _ = rustix::thread::disable_transparent_huge_pages(true);
+        }
         let core_count = match config.tuning.worker_threads {
             Some(thread_count) => thread_count.get().into(),
             None => std::thread::available_parallelism()?.get().div_ceil(local_member_count),

@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{Incarnation, Origin};
 use recallstore_replica::{Disk, Member, Replica, ReplicaConfig, SystemDisk};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::ServerConfig;
+use crate::event_loops::EventLoops;
 use crate::host::ProcessHost;
 use crate::http::{Api, serve_clients};
 use crate::listener::{Listener, resolve_address};
@@ -46,10 +47,15 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     let api = Api::new(&config, &resources, replica.clone(), host.clone())?;
 
     // Peers have their own threads, so that a queue of requests cannot delay heartbeats.
-    let client_runtime = build_runtime("request", resources.core_count)?;
-    let peer_runtime = build_runtime("peer", (resources.core_count / 2).clamp(1, 8))?;
+    let loops = EventLoops::start(resources.core_count)?;
+    let client_runtime = loops.first_runtime();
+    let peer_runtime = Builder::new_multi_thread()
+        .worker_threads((resources.core_count / 2).clamp(1, 8))
+        .thread_name("peer")
+        .enable_all()
+        .build()?;
     let max_connections = (resources.open_file_limit / 2).min(1 << 20) as usize;
-    let client_listener = Listener::bind(client_address, max_connections, &client_runtime)?;
+    let client_listener = Listener::bind(client_address, max_connections, client_runtime)?;
     let peer_listener = Listener::bind(peer_address, MAX_CONCURRENT_HANDSHAKES, &peer_runtime)?;
 
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
@@ -70,7 +76,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         tokio::select! {
             biased;
             result = wait_for_signal() => result?,
-            () = serve_clients(api, client_listener, acceptor, &shutdown) => {}
+            () = serve_clients(api, loops, client_listener, acceptor, &shutdown) => {}
         }
         tracing::info!("replica {} is stopping", config.name);
         shutdown.send_replace(());
@@ -83,7 +89,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
             Some(error) = failures.recv() => Err(error),
         }
     });
-    client_runtime.shutdown_background();
+
     peer_runtime.shutdown_background();
     result
 }
@@ -95,10 +101,6 @@ fn abort_on_panic() {
         print_panic(panic);
         std::process::abort();
     }));
-}
-
-fn build_runtime(name: &str, thread_count: usize) -> std::io::Result<Runtime> {
-    Builder::new_multi_thread().worker_threads(thread_count).thread_name(name).enable_all().build()
 }
 
 fn open_replica(

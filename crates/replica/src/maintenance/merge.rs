@@ -37,7 +37,7 @@ impl Replica {
             let (runs, unavailable) = (select_runs(&mut layout), [busy, &damaged].concat());
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
-                None => runs.plan_merge(&unavailable)?,
+                None => runs.plan_merge(&unavailable, &snapshot.log)?,
             };
             Some((range, inputs.to_vec()))
         }) else {

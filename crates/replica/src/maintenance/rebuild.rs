@@ -32,8 +32,8 @@ impl Replica {
         let Some((claim, log)) =
             self.claim_range(&self.maintenance.busy_index_ranges, |snapshot, busy| {
                 // Each piece adds a run, and too many runs would make the replica refuse writes.
-                let can_shrink =
-                    !busy.is_empty() || snapshot.layout.index_runs.plan_merge(busy).is_some();
+                let can_shrink = !busy.is_empty()
+                    || snapshot.layout.index_runs.plan_merge(busy, &snapshot.log).is_some();
                 if can_shrink
                     && !IndexBacklog::measure(snapshot, &self.config.settings)
                         .allows_background_work()

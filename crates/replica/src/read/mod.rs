@@ -1,5 +1,6 @@
 //! Reads. Each one answers from a single snapshot, and reports that snapshot's watermark.
 
+pub(crate) mod entry_cache;
 mod lookup;
 pub(crate) mod request;
 mod scan;

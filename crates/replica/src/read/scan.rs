@@ -13,6 +13,7 @@ use recallstore_storage::{ReadMode, StorageResult};
 use recallstore_vector::{Query, embed_text};
 
 use super::ReadAttempt;
+use super::entry_cache::CachedEntries;
 use crate::error::{Failure, require_blocking};
 use crate::snapshot::{Snapshot, build_bare_winner_error};
 use crate::{
@@ -46,8 +47,9 @@ impl Replica {
             }
         };
         self.execute_read(token, |attempt| {
+            let entries = CachedEntries { snapshot: attempt.snapshot, cache: &self.entries };
             let mut search =
-                Search::new(&query, kind, *k, filter.as_ref(), *min_score, attempt.snapshot, mode);
+                Search::new(&query, kind, *k, filter.as_ref(), *min_score, &entries, mode);
             self.visit_views(attempt, scope, None, mode, |_, view| {
                 search.scan_view(view).map(ControlFlow::Continue)
             })?;

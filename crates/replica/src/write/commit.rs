@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use recallstore_model::{Entries, ErrorCode, Skip, Stamp, StoreError};
 use recallstore_replication::{Durability, FrameSpan};
@@ -41,6 +42,11 @@ impl Replica {
         });
     }
 
+    /// How long the host should let writes accumulate before it runs the commit worker again.
+    pub fn get_commit_delay(&self) -> Duration {
+        self.update_core(|core, now| core.queue.compute_commit_delay(now))
+    }
+
     /// Commits the waiting local writes and some foreign frames with one write and one sync.
     pub(crate) fn commit_group(&self) -> StorageResult<bool> {
         let writer = &mut *self.log_writer.lock();
@@ -73,6 +79,9 @@ impl Replica {
         let (local_span, pending) = self.stamp_writes(local, &snapshot);
         // Registered before the sync, so that the timeout also covers a disk that hangs.
         self.update_core(|core, now| {
+            // Writes to one memory commit one after another, so a delay would only queue them.
+            let item_count = if deferred.is_empty() { pending.len() + foreign.len() } else { 0 };
+            core.queue.record_group(item_count, byte_count, now);
             core.queue.restore_items(deferred, Vec::new());
             core.pending.insert_writes(pending, &core.replicator, now);
         });

@@ -11,6 +11,13 @@ use crate::WriteCallback;
 use crate::clock::STALL_THRESHOLD;
 use crate::snapshot::DerivedBatch;
 
+/// A commit costs far more CPU than an entry, so concurrent writes wait for each other: this long
+/// for each further request or message in the previous group (journal/main-job-cost.md).
+const DELAY_PER_ITEM: Duration = Duration::from_millis(1);
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(5);
+/// A group of this size is worth a commit at once.
+const FULL_GROUP_BYTES: usize = 1 << 20;
+
 pub(crate) struct LocalWrite {
     pub write: PreparedWrite,
     pub callback: WriteCallback,
@@ -29,6 +36,7 @@ pub(crate) struct CommitQueue {
     foreign: BTreeMap<Origin, VecDeque<DerivedSpan>>,
     /// The origin that was served last, so that a large backlog does not starve the others.
     last_served: Option<Origin>,
+    next_commit_at: Duration,
 }
 
 impl CommitQueue {
@@ -67,6 +75,17 @@ impl CommitQueue {
         for item in foreign.into_iter().rev() {
             self.foreign.entry(item.0.origin()).or_default().push_front(item);
         }
+    }
+
+    /// A sequential writer makes groups of one item, and so never waits.
+    pub(super) fn record_group(&mut self, item_count: usize, byte_count: usize, now: Duration) {
+        let delay = DELAY_PER_ITEM * item_count.saturating_sub(1) as u32;
+        let is_behind = byte_count >= FULL_GROUP_BYTES;
+        self.next_commit_at = if is_behind { now } else { now + delay.min(MAX_COMMIT_INTERVAL) };
+    }
+
+    pub fn compute_commit_delay(&self, now: Duration) -> Duration {
+        self.next_commit_at.saturating_sub(now)
     }
 
     /// Refuses the writes whose clients may have given up.

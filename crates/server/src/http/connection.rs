@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::time::Duration;
 
 use hyper::service::service_fn;
-use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
@@ -13,6 +13,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::Api;
+use crate::event_loops::{EventLoops, MovableStream};
 use crate::listener::Listener;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -22,6 +23,7 @@ const MAX_CONCURRENT_STREAMS: u32 = 1024;
 /// then drops its receiver.
 pub(crate) async fn serve_clients(
     api: &'static Api,
+    loops: &'static EventLoops,
     listener: Listener,
     acceptor: Option<TlsAcceptor>,
     shutdown: &watch::Sender<()>,
@@ -29,13 +31,13 @@ pub(crate) async fn serve_clients(
     loop {
         let (stream, _, permit) = listener.accept_connection().await;
         let (acceptor, shutdown) = (acceptor.clone(), shutdown.subscribe());
-        tokio::spawn(async move {
-            let _permit = permit;
+        loops.spawn_task(async move {
+            let (stream, _permit) = (MovableStream::new(stream), permit);
             let Some(acceptor) = acceptor else {
-                return serve_connection(api, stream, shutdown).await;
+                return serve_connection(api, loops, stream, shutdown).await;
             };
             if let Ok(Ok(stream)) = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-                serve_connection(api, stream, shutdown).await;
+                serve_connection(api, loops, stream, shutdown).await;
             }
         });
     }
@@ -43,6 +45,7 @@ pub(crate) async fn serve_clients(
 
 async fn serve_connection(
     api: &'static Api,
+    loops: &'static EventLoops,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     mut shutdown: watch::Receiver<()>,
 ) {
@@ -50,7 +53,7 @@ async fn serve_connection(
         service_fn(
             move |request| async move { Ok::<_, Infallible>(api.handle_request(request).await) },
         );
-    let mut builder = Builder::new(TokioExecutor::new());
+    let mut builder = Builder::new(loops);
     builder.http2().max_concurrent_streams(MAX_CONCURRENT_STREAMS);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     // A connection error concerns only its client, so it is not logged.

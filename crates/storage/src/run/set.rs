@@ -97,8 +97,12 @@ impl<R: Run> RunSet<R> {
 
     /// Chooses the adjacent runs that are cheapest to merge per run removed. The output must be
     /// 2.5 times the largest input, which bounds the rewrites of a byte by a logarithm.
-    /// A merge of all runs needs only 1.4 times, because only it frees the oldest run's dead data.
-    pub fn plan_merge(&self, busy_ranges: &[LogRange]) -> Option<(LogRange, &[Arc<R>])> {
+    /// Only a merge of all runs frees the oldest run's dead data, so if there is much, 1.4 suffices.
+    pub fn plan_merge(
+        &self,
+        busy_ranges: &[LogRange],
+        log: &LogReader,
+    ) -> Option<(LogRange, &[Arc<R>])> {
         let is_forced = self.len() > FORCED_MERGE_RUN_COUNT;
         let windows = (MIN_MERGE_INPUTS..=MAX_MERGE_INPUTS).flat_map(|count| self.windows(count));
         let candidates = windows.filter_map(|inputs| {
@@ -106,13 +110,19 @@ impl<R: Run> RunSet<R> {
             let range = get_mergeable_range(inputs, busy_ranges)?;
             let total_bytes: u64 = files.clone().map(RunFile::byte_count).sum();
             let largest_bytes = files.map(RunFile::byte_count).max()?;
-            let growth_percent = if inputs.len() == self.len() { 140 } else { 250 };
+            let growth_percent =
+                if inputs.len() == self.len() && has_many_dead_entries(log) { 140 } else { 250 };
             let is_eligible = is_forced && busy_ranges.is_empty()
                 || 100 * total_bytes >= growth_percent * largest_bytes;
             is_eligible.then_some((total_bytes / (inputs.len() as u64 - 1), range, inputs))
         });
         candidates.min_by_key(|(cost, ..)| *cost).map(|(_, range, inputs)| (range, inputs))
     }
+}
+
+/// Whether compaction has removed a tenth of the log.
+fn has_many_dead_entries(log: &LogReader) -> bool {
+    10 * log.count_stored_bytes(log.range()) < 9 * log.range().byte_count()
 }
 
 /// Returns the range of `inputs`, unless it has a gap or overlaps a busy range.

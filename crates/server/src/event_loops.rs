@@ -1,0 +1,197 @@
+//! Single-threaded event loops for client connections, of which as few as possible are in use.
+//!
+//! A thread that sleeps between requests pays for each wake-up and runs on cold caches. So
+//! connections move to further loops only when the active ones are busy (journal/main-job-cost.md).
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::task::{Context, Poll};
+use std::time::{Duration, Instant};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{Builder, Runtime};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// Above this mean utilization, queueing shows in the 99th percentile of latency.
+const MAX_UTILIZATION: f64 = 0.7;
+/// The estimated demand follows a rise at once, and falls by at most this factor per sample.
+const DEMAND_DECAY: f64 = 0.9;
+
+thread_local! {
+    static LOOP_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+}
+
+type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
+
+pub(crate) struct EventLoops {
+    runtimes: Vec<Runtime>,
+    active_count: AtomicUsize,
+    task_count: AtomicUsize,
+}
+
+impl EventLoops {
+    /// The loops run until the process exits.
+    pub fn start(loop_count: usize) -> io::Result<&'static Self> {
+        let build_runtime = |index| {
+            (Builder::new_multi_thread().worker_threads(1).thread_name("request").enable_all())
+                .on_thread_start(move || LOOP_INDEX.set(Some(index)))
+                .build()
+        };
+        let runtimes = (0..loop_count).map(build_runtime).collect::<io::Result<_>>()?;
+        let loops: &Self =
+            Box::leak(Box::new(Self { runtimes, active_count: 1.into(), task_count: 0.into() }));
+        loops.first_runtime().spawn(loops.adapt_active_count());
+        Ok(loops)
+    }
+
+    pub fn first_runtime(&self) -> &Runtime {
+        &self.runtimes[0]
+    }
+
+    /// Runs `task` on an active loop, and moves it whenever the number of those changes.
+    pub fn spawn_task(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        self.resume_task(self.task_count.fetch_add(1, Ordering::Relaxed), Box::pin(task));
+    }
+
+    fn resume_task(&'static self, task_number: usize, mut task: Task) {
+        let choose_loop = move || task_number % self.active_count.load(Ordering::Relaxed);
+        let index = choose_loop();
+        self.runtimes[index].spawn(async move {
+            let must_move = poll_fn(|context| {
+                if choose_loop() == index {
+                    task.as_mut().poll(context).map(|()| false)
+                } else {
+                    Poll::Ready(true)
+                }
+            });
+            if must_move.await {
+                self.resume_task(task_number, task);
+            }
+        });
+    }
+
+    async fn adapt_active_count(&self) {
+        let take_sample = || {
+            let busy =
+                self.runtimes.iter().map(|runtime| runtime.metrics().worker_total_busy_duration(0));
+            (Instant::now(), busy.sum::<Duration>())
+        };
+        let (mut previous, mut demand) = (take_sample(), 0.0);
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            let sample = take_sample();
+            demand = (sample.1 - previous.1)
+                .div_duration_f64(sample.0 - previous.0)
+                .max(demand * DEMAND_DECAY);
+            let loop_count = (demand / MAX_UTILIZATION) as usize + 1;
+            self.active_count.store(loop_count.min(self.runtimes.len()), Ordering::Relaxed);
+            previous = sample;
+        }
+    }
+}
+
+/// Spreads the streams of an HTTP/2 connection over the active loops.
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for &'static EventLoops {
+    fn execute(&self, task: F) {
+        self.spawn_task(task);
+    }
+}
+
+/// A socket that registers itself with whichever loop polls it, so that its events do not have
+/// to cross threads after its task has moved.
+pub(crate) struct MovableStream {
+    stream: Option<TcpStream>,
+    loop_index: Option<usize>,
+}
+
+impl MovableStream {
+    pub fn new(stream: TcpStream) -> Self {
+        Self { stream: Some(stream), loop_index: None }
+    }
+
+    fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if let Some(stream) = self.stream.take_if(|_| self.loop_index != LOOP_INDEX.get()) {
+            self.stream = Some(TcpStream::from_std(stream.into_std()?)?);
+            self.loop_index = LOOP_INDEX.get();
+        }
+        Ok(Pin::new(self.stream.as_mut().ok_or(io::ErrorKind::NotConnected)?))
+    }
+}
+
+impl AsyncRead for MovableStream {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for MovableStream {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_stream()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        parts: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.get_stream()?.poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_stream()?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[test]
+    fn a_connection_keeps_its_bytes_while_it_moves_between_loops() {
+        let loops = EventLoops::start(2).unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let echo_with_loop_index = async move {
+            let mut stream = MovableStream::new(TcpStream::connect(address).await.unwrap());
+            while let Ok(byte) = stream.read_u8().await {
+                stream.write_all(&[byte, LOOP_INDEX.get().unwrap() as u8]).await.unwrap();
+            }
+        };
+        loops.resume_task(1, Box::pin(echo_with_loop_index));
+        let (mut client, _) = listener.accept().unwrap();
+        let mut reply_counts = [0; 2];
+        for byte in 0..200 {
+            loops.active_count.store(1 + usize::from(byte % 2), Ordering::Relaxed);
+            let mut reply = [0; 2];
+            client.write_all(&[byte]).unwrap();
+            client.read_exact(&mut reply).unwrap();
+            assert_eq!(reply[0], byte);
+            reply_counts[usize::from(reply[1])] += 1;
+        }
+        assert!(reply_counts.iter().all(|count| *count > 0), "{reply_counts:?}");
+    }
+}
