@@ -80,7 +80,7 @@ fn append_origins(cluster: &Cluster, replica: &ReplicaProcess, origin_count: usi
     let volume = Volume { disk, cluster_id };
     let (log, incarnation) = (open_log(&volume)?, Incarnation(fastrand::u64(..)));
     let byte_count: usize = frames.iter().map(|frame| frame.byte_count()).sum();
-    let mut writer = LogWriter::new(volume, log, incarnation, byte_count as u64);
+    let mut writer = LogWriter::new(volume, log.end(), incarnation, byte_count as u64);
     writer.reserve_space(byte_count)?;
     Ok(writer.append_frames(&frames)?)
 }
