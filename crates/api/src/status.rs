@@ -46,6 +46,8 @@ pub enum PeerState {
 pub struct PeerStatus {
     pub name: ReplicaName,
     pub region: String,
+    /// The URL for clients, from the configuration.
+    pub url: String,
     pub state: PeerState,
     #[serde(with = "optional_text")]
     pub origin: Option<Origin>,
@@ -92,7 +94,7 @@ pub struct AuditResponse {
     pub violations: Vec<String>,
 }
 
-/// The response of `/healthz`, `/readyz` and `/v1/index/rebuild`.
+/// The response of `/healthz`, `/readyz`, `/v1/index/rebuild` and `/v1/compact`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OkResponse {
     pub ok: bool,

@@ -35,7 +35,7 @@ pub async fn run_audit(arguments: ClientArguments) -> Result<()> {
     let answers = query_replicas(replicas, async |replica| {
         // Unlike the audit, this has a timeout, so a paused replica cannot block the command.
         let name = replica.get_status().await?.name.to_string();
-        Ok(NamedAudit { name, audit: replica.run_audit().await? })
+        anyhow::Ok(NamedAudit { name, audit: replica.run_audit().await? })
     })
     .await?;
     let header = ["URL", "RESULT", "REPLICA", "MEMORIES", "DIGEST"];

@@ -1,9 +1,11 @@
 //! The routes for operators.
 
+use std::collections::BTreeMap;
+
 use recallstore_api::{
     self as api, AuditResponse, DEFAULT_LIMIT, LogResponse, PeerState, StatusResponse,
 };
-use recallstore_model::{Origin, Sequence};
+use recallstore_model::{Origin, ReplicaName, Sequence};
 use recallstore_replica::{PeerStatus, Progress, ReplicaState};
 
 use super::execution::Workload;
@@ -57,7 +59,7 @@ impl Api {
             index_checkpoint: status.index_checkpoint.iter().collect(),
             safe_to_wipe: status.is_safe_to_wipe,
             lag: status.lag,
-            peers: status.peers.into_iter().map(convert_peer).collect(),
+            peers: status.peers.into_iter().map(|peer| convert_peer(peer, &self.urls)).collect(),
             rebuild: status.rebuild.map(convert_progress),
             compaction: status.compaction.map(convert_progress),
             index: api::IndexStatus {
@@ -83,10 +85,11 @@ fn convert_progress(Progress { done_bytes, total_bytes }: Progress) -> api::Prog
     api::Progress { done_bytes, total_bytes }
 }
 
-fn convert_peer(peer: PeerStatus) -> api::PeerStatus {
+fn convert_peer(peer: PeerStatus, urls: &BTreeMap<ReplicaName, String>) -> api::PeerStatus {
     api::PeerStatus {
         name: peer.name,
         region: peer.region,
+        url: urls[&peer.name].clone(),
         state: match peer.state {
             Some(ReplicaState::Ready) => PeerState::Ready,
             Some(ReplicaState::CatchingUp) => PeerState::CatchingUp,

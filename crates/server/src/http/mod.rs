@@ -11,6 +11,7 @@ mod response;
 mod route;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use http::Request;
@@ -18,7 +19,7 @@ use http::request::Parts;
 use hyper::body::Incoming;
 use recallstore_api::OkResponse;
 use recallstore_model::limits::MAX_BODY_BYTES;
-use recallstore_model::{StoreError, TokenKey};
+use recallstore_model::{ReplicaName, StoreError, TokenKey};
 use recallstore_replica::Replica;
 use tokio::sync::Semaphore;
 
@@ -38,6 +39,7 @@ pub(crate) struct Api {
     replica: Arc<Replica>,
     host: Arc<ProcessHost>,
     region: String,
+    urls: BTreeMap<ReplicaName, String>,
     admin_key_hash: blake3::Hash,
     token_key: TokenKey,
     /// Disk reads, long searches, and the parsing and rendering of large bodies.
@@ -62,6 +64,7 @@ impl Api {
             replica,
             host,
             region: config.get_own_member()?.region.clone(),
+            urls: config.members.iter().map(|member| (member.name, member.url.clone())).collect(),
             admin_key_hash: config.parse_admin_key_hash()?,
             token_key: config.read_token_key()?,
             // More threads than cores, because most of them wait for the disk.
