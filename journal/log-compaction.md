@@ -39,4 +39,4 @@ simpler, but with batches of 100 and random overwrites, about five dead headers 
 
 Overwriting a damaged entry in place stopped working: a peer may hold it in another form, and no peer has this replica's
 skips. A repair now rewrites the segment with the compactor's writer, taking a peer's copy for a live entry, and making a new
-skip for a dead one that nobody has.
+skip for one that a peer says it has removed.

@@ -61,6 +61,37 @@ disk does not model that.
 A merge or rebuild wakes the other threads of its kind when it starts. Jobs that kept failing woke
 each other without a pause. A failed kind now waits for the next maintenance interval.
 
+## Log compaction (review)
+
+These came from reading the code while writing the checkers, and were fixed before the first run. The seeds and
+`compaction.rs` run the paths, but no test was seen to fail without the fix.
+
+| Bug | Fix |
+|---|---|
+| The compact worker took the commit worker's lock, so a slow sync blocked it. | The snapshot owns the list of segments, and the writer only extends it. Closing a segment is a request to the commit worker. |
+| E3, T1: a repair took a second of silence as proof that peers had removed an entry, and wrote a skip for one that was not expired. | A peer answers with a skip if it has removed the entry. |
+| E3: the replacement of a damaged skip also depended on what superseded bare entries, which not every member holds. | The map stores the skips' dependencies separately. |
+| A repair that accepted a bare copy recorded no dependency, and dropped copies that arrived during its own I/O. | It records a replicated superseder, and keeps the answers apart. |
+| Rows derived from a compacted log matched a restored, uncompacted log, whose dead entries then had no rows. | Runs and segment names carry a rewrite count. Two restores from diverged backups can still give equal counts. |
+| A rewrite could reuse its input's name, or lose to it after a crash. | The same count. |
+| E2: content that an erase hid was kept if a newer erase or put was not replicated yet. | Any replicated erase counts, for every version. |
+| E2: an index run whose directory sync failed stayed on disk, in no layout. | An erasure removes such files. |
+| E2: a pass loaded its snapshot before it took the request, and wrote its marker before syncing the removals. | Both orders are reversed. |
+| E2: a retention longer than the deadline postponed the erasure. | The deadline takes precedence for content. |
+| A replica that lacked a skip's dependencies told its peers that it had become ready. | Readiness waits for them. |
+
+## R3: a replica that recovered on a full disk never caught up (seeds, 2 of 700)
+
+Recovery exited when it could not write the rows of more than two tails, which is the usual state on a full disk. The
+first fix kept them in one growing tail. Only a commit ended a tail, and that backlog stopped the replay that would
+have made one. Recovery now ends a full tail itself.
+
+## Input from a faulty peer (`crates/replica/tests/fuzz`)
+
+- Frames of one incarnation under two replica names were both "next", and the commit thread panicked.
+- An entry with sequence 0 parsed, but its skip did not. The parser now also rejects the greatest sequence, names
+  in a skip, and a bare tombstone.
+
 ## False alarms
 
 - The model gave a repeated `[put, update]` batch the ancestry of its first attempt. The product rightly

@@ -20,10 +20,12 @@ The profile is flat: `memcmp` leads with 8%.
 
 1. The seed draws a topology, settings of a few entries each, a workload and a subset of 25 faults.
 2. Sessions write, read, retry and hedge under the shipped retry rule while the faults occur.
+   Replicas compact with a retention of 0 to 2 s or an hour, and on random requests.
 3. All faults end, except that clocks stay wrong. Within 60 s all replicas must be ready, at one
    watermark, free of flipped bits and down to heartbeats. Each must then acknowledge a write, pass
    an audit, serve every token, and answer like all the others.
-4. A tenth of the seeds go on to count the bytes that cross regions, and to write in a partition.
+4. Three tenths of the seeds let all history expire, compact, and check that only winners remain.
+5. A tenth of the seeds go on to count the bytes that cross regions, and to write in a partition.
 
 Each promise has one file in `src/checkers/`. The ground truth is what clients sent and what the
 fake disks were given. The model derives each entry's rank from the documented rules, and
@@ -46,6 +48,11 @@ inside a disk call nests the steps, so the job that starts first always ends las
 destroys the last intact copy of a frame that two disks have synced. "Acknowledged" was too narrow a
 test, since a confirmation may be in flight. A budget of one bad disk at a time would be too wide: it
 excludes different damage on every replica, which is what salvage exists for.
+
+**Compaction is checked where it is written.** E1 sees each entry of a rewritten segment, and demands a
+reason from the model when one first becomes bare or a skip. The other checkers accept a smaller form
+only for those entries. Random reads never met a bare winner in 400 seeds, so a read now follows each
+commit of a compacted entry.
 
 ## What is faked
 
