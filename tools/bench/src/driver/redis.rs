@@ -26,7 +26,7 @@ pub struct RedisOptions {
     /// M of VADD for a scanned assistant, whose unused graph Redis cannot omit
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     scan_degree: u32,
-    /// EF of VADD for a scanned assistant. Redis 8.8.0 crashes with 1
+    /// EF of VADD for a scanned assistant. Redis 8.8.0 crashes with M 4 and EF 1
     #[arg(long, value_name = "COUNT", default_value_t = 8)]
     scan_ef: u32,
     /// Links per graph node (M of VADD)

@@ -28,10 +28,12 @@ pub struct PostgresOptions {
     /// Connections to each node for searches. Searches are pipelined when all are busy
     #[arg(long, value_name = "COUNT", default_value = "4")]
     pool_size: NonZero<usize>,
-    /// Rank row addresses first, and read the texts of only the best rows
+    /// Rank row addresses first, and read the texts of only the best rows. Off because it gained
+    /// nothing consistent (journal/peers.md); try it with long texts
     #[arg(long)]
     late_fetch: bool,
-    /// Rank by sign bits first, and rescore this many candidates per result
+    /// Rank by sign bits first, and rescore this many candidates per result. Off because recall
+    /// fell to 0.79; it saves about 40% on large assistants (journal/peers.md)
     #[arg(long, value_name = "FACTOR")]
     rescore_factor: Option<NonZero<u32>>,
 }
