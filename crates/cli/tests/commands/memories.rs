@@ -1,0 +1,87 @@
+use serde_json::json;
+
+use crate::support::*;
+
+#[test]
+fn memory_is_added_found_in_another_region_traced_and_deleted() {
+    let cluster = build_pair().start().unwrap();
+    let run_json = |arguments: &[&str]| {
+        run_command(cluster.directory(), &[arguments, &["--json"]].concat()).expect_json()
+    };
+    run_json(&["add", "a/b", "Drinks tea", "--id", "tea", "--durability", "region"]);
+    let receipt = run_json(&["add", "a/b", "Prefers a window seat", "--metadata", r#"{"n": 1}"#]);
+    let [id, token] = ["id", "token"].map(|field| receipt[field].as_str().unwrap());
+
+    let search = run_json(&["search", "a/b", "seat", "--replica", "r2-1", "--token", token]);
+    assert_eq!((&search["replica"], &search["results"][0]["id"]), (&json!("r2-1"), &json!(id)));
+    let search = run_json(&["search", "a", "tea", "--prefix", "--filter", r#"{"n": 1}"#]);
+    assert_eq!(search["results"][0]["id"], id);
+    assert_eq!(run_json(&["get", "a/b", id])["metadata"], json!({"n": 1}));
+    assert_eq!(run_json(&["trace", "a/b", id])["current"]["op"], "add");
+    assert_eq!(run_json(&["list"])["assistants"], json!(["a/b"]));
+    let page = run_json(&["list", "a/b", "--limit", "1", "--order", "newest"]);
+    let cursor = page["next_cursor"].as_str().unwrap();
+    let page = run_json(&["list", "a/b", "--order", "newest", "--cursor", cursor]);
+    assert_eq!(page["memories"].as_array().unwrap().len(), 1);
+
+    run_json(&["delete", "a/b", id, "--token", token]);
+    run_command(cluster.directory(), &["get", "a/b", id]).expect_failure(1, "has no memory");
+}
+
+#[test]
+fn delete_needs_an_explicit_selection() {
+    let cluster = build_pair().with_dimension(2).start().unwrap();
+    let run_pinned = |arguments: &[&str]| {
+        run_command(cluster.directory(), &[arguments, &["--json", "--replica", "r1-1"]].concat())
+    };
+    run_pinned(&["add", "a", "x", "--embedding", "[1, 0]", "--metadata", r#"{"n": 1}"#])
+        .expect_json();
+    run_pinned(&["add", "a", "y", "--no-embedding"]).expect_json();
+    run_pinned(&["delete", "a"]).expect_failure(2, "--all");
+    run_pinned(&["delete", "a", ""]).expect_failure(1, "id length");
+    let response = run_pinned(&["delete", "a", "--filter", r#"{"n": 1}"#]).expect_json();
+    assert_eq!(response["deleted_count"], 1);
+    assert_eq!(run_pinned(&["list", "a"]).expect_json()["memories"][0]["text"], "y");
+    run_pinned(&["delete", "a", "--all"]).expect_json();
+    assert_eq!(run_pinned(&["list", "a"]).expect_json()["memories"], json!([]));
+}
+
+#[test]
+fn output_has_no_control_characters_and_tolerates_a_closed_pipe() {
+    let cluster = build_pair().start().unwrap();
+    let (directory, text) = (cluster.directory(), "red\x1b[31m\u{9b}\r\x07");
+    let metadata = json!({ text: text }).to_string();
+    let commands: [&[&str]; 7] = [
+        &["add", text, text, "--id", text, "--metadata", &metadata],
+        &["get", text, text],
+        &["get", text, text, "--json"],
+        &["search", text, text],
+        &["list", text],
+        &["list"],
+        &["trace", text, text],
+    ];
+    for arguments in commands {
+        let stdout = run_command(directory, arguments).expect_success();
+        assert!(stdout.contains(r"red\u"), "{stdout:?}");
+        assert!(!stdout.replace('\n', "").contains(char::is_control), "{stdout:?}");
+
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let mut command = build_command(BINARY, directory, arguments);
+        CommandOutput::capture(command.stdout(writer)).expect_success();
+    }
+}
+
+#[test]
+fn exit_code_tells_a_wrong_request_from_a_retryable_failure() {
+    let cluster = build_pair().create_stopped().unwrap();
+    let directory = cluster.directory();
+    run_command(&directory.join("absent"), &["list"]).expect_failure(1, "cluster up");
+    run_command(directory, &["list", "--replica", "r9"]).expect_failure(1, "one of r1-1, r2-1");
+    run_command(directory, &["add", "a", "x", "--metadata", "{"]).expect_failure(2, "--metadata");
+    run_command(directory, &["add", "a", "x"]).expect_failure(3, "cannot connect");
+
+    cluster.replicas().iter().for_each(|replica| replica.start());
+    cluster.wait_until_connected();
+    run_command(directory, &["add", "a", "x", "--embedding", "[1]"]).expect_failure(1, "384");
+}
