@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Write all-MiniLM-L6-v2 embeddings in the fvecs format that `--vectors` reads.
 
-Requires: pip install onnxruntime 'tokenizers<1' huggingface_hub numpy
+Requires: pip install onnxruntime 'tokenizers>=1' huggingface_hub numpy
 """
 
 import argparse
@@ -15,7 +15,7 @@ import numpy as np
 import onnxruntime  # type: ignore[import-untyped]
 from huggingface_hub import hf_hub_download
 from numpy.typing import NDArray
-from tokenizers import Tokenizer
+from tokenizers import Padding, Tokenizer, Truncation
 
 MODEL_REPOSITORY = "Xenova/all-MiniLM-L6-v2"
 MAX_TOKEN_COUNT = 256
@@ -78,12 +78,11 @@ class Embedder:
     """The model with mean pooling, as sentence-transformers applies it."""
 
     def __init__(self) -> None:
-        self.tokenizer = Tokenizer.from_file(
-            hf_hub_download(MODEL_REPOSITORY, "tokenizer.json")
-        )
-        self.tokenizer.enable_truncation(MAX_TOKEN_COUNT)
+        tokenizer = Tokenizer.from_file(hf_hub_download(MODEL_REPOSITORY, "tokenizer.json"))
+        tokenizer.truncation = Truncation(max_length=MAX_TOKEN_COUNT)
         # Pads to the longest sentence of a batch, instead of the file's fixed length.
-        self.tokenizer.enable_padding()
+        tokenizer.padding = Padding()
+        self.tokenizer = tokenizer.compile()
         self.session = onnxruntime.InferenceSession(
             hf_hub_download(MODEL_REPOSITORY, "onnx/model.onnx"),
             providers=["CPUExecutionProvider"],
@@ -123,9 +122,7 @@ def main() -> None:
     if arguments.text_file:
         sentences = read_sentences(arguments.text_file)
     else:
-        sentences = itertools.islice(
-            generate_sentences(arguments.seed), arguments.count
-        )
+        sentences = itertools.islice(generate_sentences(arguments.seed), arguments.count)
     embedder = Embedder()
     row_count = 0
     with arguments.output.open("wb") as output:

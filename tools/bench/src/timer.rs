@@ -13,7 +13,9 @@ impl PreciseTimer {
         use rustix::time::{TimerfdClockId, TimerfdFlags, timerfd_create};
 
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
-        tokio::io::unix::AsyncFd::new(timerfd_create(TimerfdClockId::Monotonic, flags)?).map(Self)
+        let descriptor = timerfd_create(TimerfdClockId::Monotonic, flags)?;
+        // SAFETY: the `AsyncFd` owns the descriptor, and nothing closes or replaces it.
+        Ok(Self(unsafe { tokio::io::unix::AsyncFd::register(descriptor) }?))
     }
 
     pub async fn sleep_until(&self, deadline: Instant) -> io::Result<()> {
