@@ -17,7 +17,7 @@ documentation alone and tests the binary.
 
 ## Runs
 
-Debug build, on 2 cores shared with compilers. Each random run had all 16 faults once, about a third of the process and
+Debug build, on 2 cores shared with compilers. Each random run had the 16 faults of that time once, about a third of the process and
 disk faults during a partition.
 
 | Replicas | Seed | Entries | Reads compared with the model | Result |
@@ -44,13 +44,50 @@ Checking 23,773 requests took 6.2 s of CPU, and their history had 13 MB.
    `behind_token` there.
 5. **Harness bug: the final audit ran seconds after a planted bit flip** and rightly reported it. A run now waits for one
    whole scrub pass, after which the audit must be clean.
+6. **Product bug: erased content returned to files, against E2.** After all replicas had finished an erasure, a wiped
+   one was refilled with the deleted text, metadata and vector. During a heal, the other region received and served a
+   memory that its source had erased. Restarting the sources prevented both, so the copy came from their memory.
+   `test_compaction_erases_dead_bodies_from_every_file` and the partition test next to it keep the cases.
+7. **Harness bug: its client did not double an attempt's lifetime** after `not_after_exceeded`, as T2 says. At a load
+   average of 14, where reads took 400 ms, half of all write attempts were refused.
+
+## Review of the changed checks
+
+Findings 2, 3 and 5 each changed a check after it had failed. A second model, which had neither read the implementation
+nor written the checks, compared them with the documentation. Each change had a valid reason and accepted too much.
+
+| Check | What passed wrongly | Now |
+|---|---|---|
+| Delete by filter | Any later entry excused a skip, even a conflict loser or one written minutes afterwards, and a busy id always has one. `has_more` could be true without a skip. Deleting a changed match passed. | The change must supersede the match, be sent before the response, and show in that process's next read. `has_more` is true exactly if a match remains. A match that the same origin changed first must be skipped. |
+| `updated_at` | The order was compared with the reported times, and the times with nothing. | It equals the timestamp of a committed attempt of the same write, to the microsecond. `created_at` equals it, or a patch's base. All replicas report the same values. |
+| Audit after a scrub | All replicas got two scrub passes before their only audit, so a repair, like any earlier wipe, could hide an orphan. | Only replicas with a planted bit flip wait. Every other target is also audited after its fault, under load. |
+
+The first two rows and the earlier audits have planted faults in `test_checkers.py`. The product passes all three.
+
+## Backpressure and compaction
+
+Debug build on the same shared cores. The tests assert only the relations.
+
+| Question | Relation | Measured |
+|---|---|---|
+| Are writes delayed before `index_backlog`? | The minimum latency at a backlog of 0.9 is over twice that below 0.7. Noise cannot lower a minimum. | 3 ms, 82 ms at 0.8, 151 ms at 0.9 |
+| Is memory bounded with compaction stopped? | Anonymous resident memory grows by less than the 32 MiB budget while clients and peers each offer 64 MiB. | 12.8 to 28.9 MiB |
+| Are overload refusals quick? | They arrive while the file system is frozen, so they do not wait for the queue. | median 21 ms, client included |
+| Is goodput steady? | In adjacent bursts of 30 and 300 batches, the median ratio exceeds 0.25. | 0.48 to 1.45, median 0.98 |
+| Does the log follow the live data? | After 10 overwrites it falls to twice the live size plus one segment. | 753 KB live, under 1,624 KB |
+
+Comparing the latencies of refusals and successes in a burst was rejected: both were 200 to 500 ms, of the order of the
+whole burst, so the Python client's own queue hid the difference.
+
+Random runs set a history retention of 20 s, so that entries are dropped within a run. Only past that age may a trace
+omit a dead entry, or a key be forgotten.
 
 ## Not covered
 
 - Wrong clocks, torn sectors, failed syncs and malformed input.
-- Speed: that writes slow down before `index_backlog`, and how quick refusals are. Bounded memory is checked by the
-  reported `unflushed_bytes`, not by resident size.
-- That a replica which is catching up does not count as a second copy.
+- Erasure of a vector's 8-bit codes, whose bytes are undocumented, and the exact erasure deadline. Only the scenarios
+  search the files; a random run does not.
 - The built-in embedder: the model takes its vectors from the product.
-- Filters on timestamps, `GET /v1/assistants`, the online rebuild route, and whether a 412 or 422 was justified.
+- Filters on timestamps, `GET /v1/assistants`, and whether a 412 or 422 was justified.
 - Ordering promises (S2, S3, C2) across tenants, and S3 for deletes by filter, which have no receipt.
+- That a delete by filter skips a match which another origin changed just before the commit.

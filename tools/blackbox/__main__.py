@@ -11,7 +11,9 @@ from pathlib import Path
 from tools.blackbox.checks.report import check_history
 from tools.blackbox.harness.cluster import DEFAULT_BINARY, ClusterOptions
 from tools.blackbox.harness.disk import probe_loop_mounts
-from tools.blackbox.harness.random_run import RunOptions, record_random_run
+from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.loaded_run import RunOptions, Schedule, record_run
+from tools.blackbox.harness.story import run_story
 from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, WorkloadOptions
 
 
@@ -20,11 +22,26 @@ def parse_arguments() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     check = commands.add_parser("check", help="check the history of an earlier run")
     check.add_argument("output", type=Path, help="the output directory of that run")
-    add = commands.add_parser(
-        "run",
-        help="record a history and check it",
-        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
-    ).add_argument
+
+    add = add_run_parser(commands, "run", "check a history of random faults").add_argument
+    add("--duration", type=float, default=0, help="seconds of faults; each runs at least once")
+    add("--faults", nargs="+", metavar="NAME", help="the faults to inject; otherwise all")
+    summary = "check a history in which a region is cut off, then an index and a disk are lost"
+    add = add_run_parser(commands, "story", summary).add_argument
+    add("--partition", type=float, default=5, help="seconds for which the region is cut off")
+    arguments = parser.parse_args()
+    if arguments.command == "story" and min(arguments.regions, arguments.replicas_per_region) < 2:
+        parser.error("story needs --regions and --replicas-per-region of at least 2")
+    return arguments
+
+
+def add_run_parser(
+    commands: "argparse._SubParsersAction[argparse.ArgumentParser]", name: str, summary: str
+) -> argparse.ArgumentParser:
+    parser = commands.add_parser(
+        name, help=summary, formatter_class=argparse.ArgumentDefaultsHelpFormatter
+    )
+    add = parser.add_argument
     add("--binary", type=Path, default=DEFAULT_BINARY, help="the recallstore executable")
     add("--output", type=Path, help="a new directory to keep; otherwise kept only on failure")
     add("--seed", type=int, default=random.getrandbits(32), help="seed of faults and requests")
@@ -32,9 +49,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--replicas-per-region", type=int, default=2, help="number of replicas in each region")
     add("--dimension", type=int, default=384, help="length of an embedding")
     add("--region-delay-ms", type=float, default=15, help="one-way delay between regions")
-    add("--duration", type=float, default=0, help="seconds after which no round of faults starts")
     add("--fault-interval", type=float, default=0.6, help="mean seconds between steps of a fault")
-    add("--faults", nargs="+", metavar="NAME", help="the faults of a round; otherwise all")
     add("--rate", type=float, default=300, help="target operations per second, in total")
     add("--clients", type=int, default=1, help="number of client processes")
     add("--sessions", type=int, default=48, help="concurrent sessions per client process")
@@ -42,7 +57,17 @@ def parse_arguments() -> argparse.Namespace:
     add("--disk-gib", type=int, default=1, help="size of each loop disk; 0 uses plain directories")
     add("--tail-kib", type=int, default=512, help="tail size; also scales segments and the scrub")
     add("--timeout", type=float, default=120, help="seconds allowed for recovery from a fault")
-    return parser.parse_args()
+    add("--retention", type=int, default=20, help="the replicas' history_retention_seconds")
+    return parser
+
+
+def build_schedule(arguments: argparse.Namespace) -> Schedule:
+    interval_s = arguments.fault_interval
+    if arguments.command == "story":
+        return lambda cluster: run_story(cluster, arguments.partition, interval_s)
+    return lambda cluster: FaultInjector(cluster, arguments.seed, interval_s).run_schedule(
+        arguments.faults, arguments.duration
+    )
 
 
 def build_run_options(arguments: argparse.Namespace) -> RunOptions:
@@ -64,6 +89,7 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
                 "segment_bytes": arguments.tail_kib << 12,
                 "scrub_bytes_per_second": arguments.tail_kib << 14,
                 "reserved_disk_bytes": 16 << 20,
+                "history_retention_seconds": arguments.retention,
             },
         ),
         WorkloadOptions(
@@ -74,19 +100,16 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
             region_durability_ratio=0.05 if arguments.regions > 1 else 0.0,
         ),
         client_count=arguments.clients,
-        duration_s=arguments.duration,
-        fault_interval_s=arguments.fault_interval,
-        fault_names=arguments.faults,
     )
 
 
 def main() -> int:
     arguments = parse_arguments()
     directory = (arguments.output or Path(tempfile.mkdtemp(prefix="blackbox-"))).resolve()
-    if arguments.command == "run":
+    if arguments.command != "check":
         directory.mkdir(parents=True, exist_ok=not arguments.output)
         print(f"seed {arguments.seed}, output in {directory}", flush=True)
-        asyncio.run(record_random_run(directory, build_run_options(arguments)))
+        asyncio.run(record_run(directory, build_run_options(arguments), build_schedule(arguments)))
     report = check_history(directory / "history")
     report.require_progress(READ_WEIGHTS | WRITE_WEIGHTS)
     print(report.format_text())

@@ -35,6 +35,7 @@ def attribute_commits(
         base = entries.get(tuple(attempt.fields.get("base", ())))
         for entry, operation in zip(commits[index], attempt.fields["operations"], strict=False):
             entry.request_start = candidates[index][0].start
+            entry.write_key = attempt.fields["key"]
             assign_body(entry, operation, base)
     return unexplained
 

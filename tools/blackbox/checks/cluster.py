@@ -51,12 +51,13 @@ def check_convergence(history: ClusterHistory) -> Iterator[str]:
 
 
 def check_audits(history: ClusterHistory) -> Iterator[str]:
-    for final in history.events["final"]:
-        audit = final["audit"]
+    for event in history.events["audit"] + history.events["final"]:
+        replica, audit, expected = event["replica"], event["audit"], history.expected_row_count
         if not audit.get("ok") or audit["violations"]:
-            yield f"the audit of {final['replica']} failed: {audit.get('violations', audit)}"
-        elif audit["row_count"] != (expected := history.expected_row_count):
-            yield f"{final['replica']} has {audit['row_count']} rows, expected {expected}"
+            violations = audit.get("violations", audit)
+            yield f"the audit of {replica} at {event['time']:.3f} failed: {violations}"
+        elif event["type"] == "final" and audit["row_count"] != expected:
+            yield f"{replica} has {audit['row_count']} rows, expected {expected}"
 
 
 def check_exit_codes(history: ClusterHistory) -> Iterator[str]:

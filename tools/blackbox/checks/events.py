@@ -3,7 +3,7 @@
 import math
 import sys
 from dataclasses import dataclass, field
-from datetime import datetime
+from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
 import numpy as np
@@ -61,6 +61,8 @@ class Entry:
     base: "Entry | None" = None
     """The version that a patch named in `If-Match`."""
     request_start: float = 0.0
+    write_key: str | None = None
+    """The idempotency key of the request that explains this entry."""
     creation_timestamp: int = 0
     """The timestamp of the put or add from which this version descends."""
 
@@ -89,8 +91,8 @@ class Memory(NamedTuple):
     text: str
     metadata_json: bytes
     etag: str
-    created_at: str
-    updated_at: float
+    created_at_us: int
+    updated_at_us: int
 
     @classmethod
     def parse(cls, fields: Json) -> "Memory":
@@ -102,9 +104,14 @@ class Memory(NamedTuple):
             fields["text"],
             encode_canonical(fields["metadata"]),
             fields["etag"],
-            fields["created_at"],
-            datetime.fromisoformat(fields["updated_at"]).timestamp(),
+            parse_microseconds(fields["created_at"]),
+            parse_microseconds(fields["updated_at"]),
         )
+
+
+def parse_microseconds(text: str) -> int:
+    elapsed = datetime.fromisoformat(text) - datetime.fromtimestamp(0, UTC)
+    return elapsed // timedelta(microseconds=1)
 
 
 def encode_canonical(value: object) -> bytes:

@@ -17,7 +17,7 @@ from tools.blackbox.checks.events import (
 from tools.blackbox.recording import Json, get_result_code
 
 DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding")
-# How far a replica's clock may be behind the machine's, as it can follow its peers' median.
+# How far a replica's clock may differ from the machine's, as it can follow its peers' median.
 CLOCK_TOLERANCE_S = 1.0
 
 RequestFields = tuple[str, str, str, float | None, float, float, int]
@@ -42,6 +42,12 @@ class ClusterHistory:
         times = self._start_times[replica]
         index = bisect.bisect(times, start)
         return times[index - 1] if index == bisect.bisect(times, end) else None
+
+    def is_past_retention(self, entry: Entry, time: float) -> bool:
+        """Whether a replica may have dropped the key of `entry`, or all of it if it is dead."""
+        settings = self.events["cluster"][0]
+        age_s = time + settings["wall_clock_offset"] - entry.timestamp / 1e9
+        return bool(age_s + CLOCK_TOLERANCE_S > settings["retention_s"])
 
 
 class TenantHistory:
@@ -72,13 +78,28 @@ class TenantHistory:
         self.commits = sorted(commits.values(), key=lambda commit: commit[0].timestamp)
         self.unexplained_commits = attribute_commits(self.commits, self.attempts, self.entries)
         self.counts["total", "entries"] = len(self.entries)
-        self._update_times = {memory.entry_id: memory.updated_at for memory in self.memories}
+        self._update_times = {memory.entry_id: memory.updated_at_us for memory in self.memories}
+        self._commit_timestamps: dict[str | None, set[int]] = defaultdict(set)
+        for entry in self.entries.values():
+            self._commit_timestamps[entry.write_key].add(entry.timestamp)
 
-    def get_update_time(self, entry: Entry) -> float:
-        """Returns `updated_at`, or a lower bound of it if no response contained this version."""
-        wall_clock_offset: float = self.cluster.events["cluster"][0]["wall_clock_offset"]
-        lower_bound = entry.request_start + wall_clock_offset - CLOCK_TOLERANCE_S
-        return self._update_times.get(entry.entry_id, lower_bound)
+    def list_attempt_times(self, entry: Entry) -> list[int]:
+        """Returns the microseconds at which the write of `entry` committed, up to `entry`."""
+        timestamps = self._commit_timestamps[entry.write_key]
+        return [timestamp // 1000 for timestamp in timestamps if timestamp <= entry.timestamp]
+
+    def get_update_time(self, entry: Entry) -> int:
+        """Returns `updated_at_us`, or its least valid value if no response had this version."""
+        return self._update_times.get(entry.entry_id) or min(self.list_attempt_times(entry))
+
+    def find_next_read(self, read: Read) -> Read | None:
+        """Returns the first read that the same process received after it answered `read`."""
+        first_index = bisect.bisect(self.reads, read.end, key=lambda each: each.start)
+        for index in range(first_index, len(self.reads)):
+            if (later := self.reads[index]).replica == read.replica:
+                is_known = read.process_start is not None
+                return later if is_known and later.process_start == read.process_start else None
+        return None
 
     def _add_request(self, event: Json) -> None:
         kind, status, response = event["kind"], event["status"], event["response"]

@@ -38,12 +38,12 @@ class AssistantModel:
         for entry in sorted(entries, key=lambda entry: entry.timestamp):
             self._apply_entry(entry)
 
-    def has_unapplied_change(self, memory_id: str) -> bool:
-        return any(
-            entry.op == "erase" or entry.id == memory_id
-            for index, log in self._logs.items()
-            for entry in log[count_covered_entries(log, self._watermark[index]) :]
-        )
+    def iterate_unapplied_entries(self, limit: Sequences) -> Iterator[Entry]:
+        """Yields the entries above the model's watermark and at or below `limit`."""
+        for index in np.flatnonzero(limit > self._watermark).tolist():
+            log = self._logs[index]
+            start = count_covered_entries(log, self._watermark[index])
+            yield from log[start : count_covered_entries(log, limit[index])]
 
     def _clear_state(self) -> None:
         self.live: dict[str, Entry] = {}

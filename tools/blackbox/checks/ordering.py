@@ -145,5 +145,6 @@ def check_idempotency(history: TenantHistory) -> Iterator[str]:
             else:
                 is_certain = first is request or bool(request.receipts)
                 is_held = is_certain and history.origins.is_covered(stored.entry_id, held)
+            is_held = is_held and not history.cluster.is_past_retention(stored, request.end)
             if is_held and stored.timestamp > request.fields.get("replay_after", 0):
                 yield f"{request} wrote {entry}, although its replica held {stored}"

@@ -1,6 +1,6 @@
 """The promises of docs/guarantees.md, each with the checkers that test it on a history.
 
-W4, W5, S4 and S6 also promise progress in specific situations, which the scenarios test.
+The scenarios test E1 to E4, and the progress that W4, W5, S4 and S6 promise.
 """
 
 from collections.abc import Callable, Iterator, Sequence
@@ -73,8 +73,8 @@ PROMISES = [
     ),
     Promise(
         "API",
-        "If-Match is atomic on a replica, and errors are as documented",
-        [writes.check_preconditions, writes.check_error_responses],
+        "If-Match is atomic on a replica, and times and errors are as documented",
+        [writes.check_preconditions, reads.check_memory_times, writes.check_error_responses],
     ),
     Promise(
         "run",

@@ -3,12 +3,12 @@
 import functools
 import hashlib
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tools.blackbox.checks.events import Entry, Read, encode_canonical
+from tools.blackbox.checks.events import Entry, EntryId, Memory, Read, encode_canonical
 from tools.blackbox.checks.filters import matches_filter
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import AssistantModel, replay_reads
@@ -17,6 +17,7 @@ from tools.blackbox.recording import Json, get_replica_name
 
 # The model sums in f64 as the product does, but in another order.
 SCORE_TOLERANCE = 1e-13
+DELETE_MATCH_LIMIT = 10_000
 
 VectorKey = int | str | None
 """A client embedding's seed, the text of a built-in embedding, or None."""
@@ -77,22 +78,47 @@ def verify_deletion(
     matches: list[Entry],
     commits: list[list[Entry]],
 ) -> str | None:
-    """A match may be skipped only if it changed after the watermark and `has_more` is set."""
+    """Exactly the matches that changed on the replica before the commit are skipped."""
     match_ids = {entry.id for entry in matches}
-    required_ids = match_ids
-    if read.details["has_more"]:
-        required_ids = {each for each in match_ids if not model.has_unapplied_change(each)}
-    new_commits = [
-        each for each in commits if not history.origins.is_covered(each[0].entry_id, read.watermark)
-    ]
-    for commit in [[], *new_commits]:
+    deleted_count = read.details["deleted_count"]
+    if read.details["has_more"] != (deleted_count < len(matches)):
+        return f"reported {read.details} for {len(matches)} matches"
+
+    # A change that preceded the commit was sent before the response, and the next read shows it.
+    next_read = history.find_next_read(read)
+    limit = next_read.watermark if next_read else np.full_like(read.watermark, 2**32 - 1)
+    unapplied = model.iterate_unapplied_entries(limit)
+    skippable_ids = find_changed_ids(matches, (e for e in unapplied if e.request_start < read.end))
+    excess_count = max(0, len(matches) - DELETE_MATCH_LIMIT)
+    for commit in [[], *commits]:
+        deletable_ids = match_ids
+        if commit:
+            origin, sequence = commit[0].entry_id
+            if history.origins.is_covered((origin, sequence), read.watermark):
+                continue
+            preceding = history.origins.encode_watermark({origin: sequence - 1})
+            changed_ids = find_changed_ids(matches, model.iterate_unapplied_entries(preceding))
+            deletable_ids = match_ids - changed_ids
         deleted_ids = {entry.id for entry in commit}
         if (
-            len(commit) == read.details["deleted_count"]
-            and required_ids <= deleted_ids <= match_ids
+            len(commit) == deleted_count <= DELETE_MATCH_LIMIT
+            and deleted_ids <= deletable_ids
+            and len(match_ids - deleted_ids - skippable_ids) <= excess_count
         ):
             return None
     return f"reported {read.details}, expected durable deletes of {sorted(match_ids)}"
+
+
+def find_changed_ids(versions: list[Entry], changes: Iterable[Entry]) -> set[str]:
+    """Returns the ids of the `versions` that one of `changes` supersedes."""
+    by_id = {entry.id: entry for entry in versions}
+    changed_ids: set[str] = set()
+    for change in changes:
+        if change.op == "erase":
+            changed_ids.update(e.id for e in versions if e.creation_timestamp < change.timestamp)
+        elif change.version > by_id.get(change.id, change).version:
+            changed_ids.add(change.id)
+    return changed_ids
 
 
 def verify_list(history: TenantHistory, read: Read, matches: list[Entry]) -> str | None:
@@ -113,11 +139,18 @@ def verify_list(history: TenantHistory, read: Read, matches: list[Entry]) -> str
 
 def verify_trace(history: TenantHistory, read: Read, model: AssistantModel) -> str | None:
     versions = sorted(model.versions[read.query["id"]], key=lambda each: each.version, reverse=True)
-    expected = [entry.entry_id for entry in versions]
     actual = [
         entry_id
         for entry_id in read.details.get("trace", [])
         if entry_id not in history.entries or history.entries[entry_id].op != "erase"
+    ]
+    listed = set(actual)
+    expected = [
+        entry.entry_id
+        for entry in versions
+        if entry.entry_id in listed
+        or entry is model.live.get(entry.id)
+        or not history.cluster.is_past_retention(entry, read.end)
     ]
     if read.details.get("is_truncated"):
         expected = expected[: len(actual)]
@@ -194,6 +227,29 @@ def check_memory_contents(history: TenantHistory) -> Iterator[str]:
         )
         if (memory.assistant, memory.id, memory.text, memory.metadata_json) != expected:
             yield f"{memory} differs from the written {expected}"
+
+
+def check_memory_times(history: TenantHistory) -> Iterator[str]:
+    """Times are those of a committed attempt of the write, and an update keeps `created_at`.
+
+    A replica may lack earlier attempts, so each one up to the entry can be the first that it knew.
+    """
+    versions: dict[EntryId, Memory] = {memory.entry_id: memory for memory in history.memories}
+    for memory in history.memories:
+        if memory != versions[memory.entry_id]:
+            yield f"{memory} was also returned as {versions[memory.entry_id]}"
+        if (entry := history.entries.get(memory.entry_id)) is None:
+            continue
+        if memory.updated_at_us not in (times := history.list_attempt_times(entry)):
+            yield f"{entry} has updated_at {memory.updated_at_us}, expected one of {times}"
+        if entry.op != "update":
+            expected = memory.updated_at_us
+        elif entry.base and entry.base.entry_id in versions:
+            expected = versions[entry.base.entry_id].created_at_us
+        else:
+            continue
+        if memory.created_at_us != expected:
+            yield f"{entry} has created_at {memory.created_at_us}, expected {expected}"
 
 
 def check_returned_embeddings(history: TenantHistory) -> Iterator[str]:

@@ -21,6 +21,7 @@ from tools.blackbox.harness.transport import Endpoints, Transport
 from tools.blackbox.recording import Json, Recorder, Watermark
 
 DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
+DEFAULT_RETENTION_S = 3600
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,8 @@ class Cluster:
     network: Network
     transport: Transport
     recorder: Recorder
+    recorded_watermark: Watermark = field(default_factory=dict)
+    """The log entries that the history has."""
 
     async def wait_until(
         self, description: str, condition: Callable[[], object | Awaitable[object]]
@@ -84,15 +87,59 @@ class Cluster:
             replica, "ready state", lambda status: status["state"] == "ready"
         )
 
-    async def wait_until_replicated(self) -> None:
-        """Waits until all replicas are ready and hold everything that any of them holds now."""
-        statuses = [await self.wait_until_ready(replica) for replica in self.replicas]
+    async def wait_until_replicated(self, side: list[Replica] | None = None) -> None:
+        """Waits until all replicas, or `side`, are ready and hold what any of them holds now."""
+        statuses = [await self.wait_until_ready(replica) for replica in side or self.replicas]
         target = combine_watermarks(max, [status["durable"] for status in statuses])
-        for replica in self.replicas:
+        for replica in side or self.replicas:
             await self.wait_for_status(
                 replica, "catch-up", lambda status: is_covered(target, status["watermark"])
             )
-        self.recorder.record_control("replicated", watermark=target)
+        if not side:
+            self.recorder.record_control("replicated", watermark=target)
+
+    async def wait_until_unreachable(self, observer: Replica, replica: Replica) -> None:
+        await self.wait_for_peer_state(observer, replica, "unreachable")
+
+    async def wait_for_peer_state(self, observer: Replica, replica: Replica, state: str) -> None:
+        def has_state(status: Json) -> bool:
+            return (replica.name, state) in ((p["name"], p["state"]) for p in status["peers"])
+
+        await self.wait_for_status(observer, f"state {state} of {replica.name}", has_state)
+
+    async def wait_for_rebuild(self, replica: Replica) -> None:
+        await self.wait_for_status(replica, "end of rebuild", lambda status: not status["rebuild"])
+
+    async def post_until_accepted(self, replica: Replica, path: str) -> Json:
+        response: Json = {}
+
+        async def is_accepted() -> bool:
+            nonlocal response
+            status, response = await self.transport.send_request(
+                replica.name, "POST", path, timeout_s=self.options.timeout_s
+            )
+            if status > 200 and not response.get("error", {}).get("retryable"):
+                raise RuntimeError(f"POST {path} on {replica.name} got {status}: {response}")
+            return status == 200
+
+        await self.wait_until(f"success of POST {path} on {replica.name}", is_accepted)
+        return response
+
+    async def record_audit(self, replica: Replica) -> None:
+        audit = await self.post_until_accepted(replica, "/v1/audit")
+        self.recorder.record_control("audit", replica=replica.name, audit=audit)
+
+    async def start_compaction(self, replica: Replica) -> None:
+        await self.post_until_accepted(replica, "/v1/compact")
+
+    async def compact_log(self, replica: Replica) -> None:
+        origin = (await self.wait_until_ready(replica))["origin"]
+        await self.start_compaction(replica)
+        await self.wait_for_status(
+            replica,
+            "end of compaction",
+            lambda status: status["compaction"] is None and status["origin"] == origin,
+        )
 
     async def wait_for_scrub(self, replica: Replica) -> int:
         """Waits for a whole scrub pass and its repairs, and returns `damage_found_count`."""
@@ -121,6 +168,11 @@ class Cluster:
     async def restart_replica(self, replica: Replica) -> None:
         await replica.kill()
         await self.activate_replica(replica, replica.start)
+
+    async def restart_without_data(self, replica: Replica, subdirectory: str = "") -> None:
+        await replica.kill()
+        await replica.delete_data(subdirectory)
+        await self.restart_replica(replica)
 
     async def resume_replica(self, replica: Replica) -> None:
         await self.activate_replica(replica, lambda: replica.send_signal(signal.SIGCONT))
@@ -190,6 +242,7 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
             regions=regions,
             dimension=options.dimension,
             wall_clock_offset=time.time() - time.monotonic(),
+            retention_s=options.tuning.get("history_retention_seconds", DEFAULT_RETENTION_S),
         )
 
         ports = {each["name"]: int(each["peer_address"].rpartition(":")[2]) for each in members}

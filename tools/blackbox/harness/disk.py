@@ -1,4 +1,4 @@
-"""An ext4 file system on a loop device, which can lose power or fill up."""
+"""An ext4 file system on a loop device, which can lose power, stall or fill up."""
 
 import contextlib
 import errno
@@ -8,9 +8,12 @@ import os
 import struct
 import subprocess
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 
 FS_IOC_SHUTDOWN = 0x8004587D
+FIFREEZE = 0xC0045877
+FITHAW = 0xC0045878
 SHUTDOWN_NOLOGFLUSH = 2
 SYNCED_CANARY = b"s" * 4096
 UNSYNCED_CANARY = b"u" * 8192
@@ -64,6 +67,16 @@ class LoopDisk:
         self.create_canary()
         return is_dropped
 
+    @contextlib.contextmanager
+    def block_writes(self) -> Iterator[None]:
+        with self._canary.open("rb") as canary:
+            self._verify_ownership(canary.fileno())
+            fcntl.ioctl(canary.fileno(), FIFREEZE)
+            try:
+                yield
+            finally:
+                fcntl.ioctl(canary.fileno(), FITHAW)
+
     def fill_free_space(self) -> None:
         with self._filler.open("ab") as filler:
             for chunk_bytes in (1 << 20, 4096):
@@ -84,7 +97,7 @@ class LoopDisk:
         run_command("sync", "--file-system", self.mount_point)
 
     def _verify_ownership(self, descriptor: int) -> None:
-        """The ioctl disables whichever file system holds `descriptor`, so it must be the image."""
+        """An ioctl disables whichever file system holds `descriptor`, so it must be the image."""
         device = os.fstat(descriptor).st_dev
         attribute = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/loop/backing_file")
         if not attribute.exists() or Path(attribute.read_text().strip()) != self._image:

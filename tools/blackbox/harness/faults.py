@@ -7,6 +7,7 @@ keeps a run within the documented limits. Each fault returns whether it took eff
 import asyncio
 import contextlib
 import functools
+import itertools
 import random
 import signal
 import time
@@ -56,6 +57,7 @@ class FaultInjector:
         self._interval_s = interval_s
         self._target = cluster.replicas[0]
         self._replicated_log_sizes = self._target.get_file_sizes("log")
+        self._damaged_replicas: set[Replica] = set()
         self.skip_reasons: dict[str, str] = {}
         self.faults: dict[str, Fault] = {
             **{
@@ -65,6 +67,9 @@ class FaultInjector:
             "partition_reset": self._flap_links,
             "kill": self._kill_replicas,
             "pause": self._pause_replica,
+            "compact": self._compact_logs,
+            "compact_and_kill": self._interrupt_compaction,
+            "rebuild_index": self._rebuild_index,
             "delete_index": functools.partial(self._delete_data, "index"),
             "wipe_disk": functools.partial(self._delete_data, ""),
             "restore_old_disk": self._restore_old_disk,
@@ -85,19 +90,34 @@ class FaultInjector:
         if len(cluster.replicas) < 3:
             self.skip_reasons["flip_log"] = "needs 3 replicas"
 
-    async def run_schedule(self, names: list[str], duration_s: float) -> None:
-        """Runs whole rounds, each a shuffle of `names`, until `duration_s` has passed."""
+    async def run_schedule(self, names: list[str] | None, duration_s: float) -> None:
+        """Runs shuffles of `names`: one whole, then more until `duration_s` has passed."""
+        names = self._select_faults(names or list(self.faults))
+        rounds = (self._schedule_rng.sample(names, len(names)) for _ in itertools.count())
         start_time = time.monotonic()
-        while True:
-            plan = self._schedule_rng.sample(names, len(names))
-            self._cluster.recorder.record_control("plan", faults=plan)
-            for name in plan:
-                print(f"{time.monotonic() - start_time:7.1f} s  {name}", flush=True)
-                await self._run_fault(name)
-            if time.monotonic() - start_time >= duration_s:
+        for index, name in enumerate(itertools.chain.from_iterable(rounds)):
+            elapsed_s = time.monotonic() - start_time
+            if index >= len(names) and elapsed_s >= duration_s:
                 break
-        # The final audit reports a flipped bit that the scrub has not repaired.
-        await asyncio.gather(*map(self._cluster.wait_for_scrub, self._cluster.replicas))
+            print(f"{elapsed_s:7.1f} s  {name}", flush=True)
+            self._cluster.recorder.record_control("plan", faults=[name])
+            await self._run_fault(name)
+        # An audit reports a flipped bit that the scrub has not repaired. Other replicas get no
+        # time for repairs.
+        await asyncio.gather(*map(self._cluster.wait_for_scrub, self._damaged_replicas))
+
+    def _select_faults(self, names: list[str]) -> list[str]:
+        selected = []
+        for name in names:
+            if name not in self.faults:
+                raise ValueError(f"fault {name!r} is not one of {', '.join(self.faults)}")
+            if reason := self.skip_reasons.get(name):
+                print(f"SKIPPED fault {name}: {reason}")
+            else:
+                selected.append(name)
+        if not selected:
+            raise ValueError(f"none of the faults {names} can run")
+        return selected
 
     async def _run_fault(self, name: str) -> None:
         # Reseeding keeps later faults independent of how many draws this one makes.
@@ -118,6 +138,9 @@ class FaultInjector:
             "fault", name=name, target=self._target.name, start=start, has_fired=has_fired
         )
         await self._cluster.wait_until_replicated()
+        # A later wipe or rebuild would hide an orphan from the final audit.
+        if self._target not in self._damaged_replicas:
+            await self._cluster.record_audit(self._target)
 
     async def _sleep_interval(self, minimum_s: float = 0.0) -> None:
         await asyncio.sleep(minimum_s + self._rng.uniform(0, 2 * self._interval_s))
@@ -168,10 +191,24 @@ class FaultInjector:
         await self._cluster.resume_replica(self._target)
         return True
 
-    async def _delete_data(self, subdirectory: str) -> bool:
-        await self._target.kill()
-        await self._target.delete_data(subdirectory)
+    async def _compact_logs(self) -> bool:
+        """Does not wait for the end, so that compaction overlaps the next faults."""
+        await asyncio.gather(*map(self._cluster.start_compaction, self._cluster.replicas))
+        return True
+
+    async def _interrupt_compaction(self) -> bool:
+        await self._cluster.start_compaction(self._target)
+        await asyncio.sleep(self._rng.uniform(0, self._interval_s))
+        has_fired = await cut_power([self._target]) if self._target.disk else True
         await self._cluster.restart_replica(self._target)
+        return has_fired
+
+    async def _rebuild_index(self) -> bool:
+        await self._cluster.post_until_accepted(self._target, "/v1/index/rebuild")
+        return True
+
+    async def _delete_data(self, subdirectory: str) -> bool:
+        await self._cluster.restart_without_data(self._target, subdirectory)
         return True
 
     async def _restore_old_disk(self) -> bool:
@@ -185,6 +222,7 @@ class FaultInjector:
         return True
 
     async def _flip_bit(self, subdirectory: str) -> bool:
+        self._damaged_replicas.add(self._target)
         should_restart = self._rng.random() < 0.5
 
         def try_flip() -> bool:

@@ -15,7 +15,7 @@ from tools.blackbox.embeddings import BUILTIN_TEXTS
 from tools.blackbox.harness.cluster import Cluster, ClusterOptions, is_covered, start_cluster
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.session import Session, Write
-from tools.blackbox.recording import LOG_STREAM, Json, Watermark, get_tenant
+from tools.blackbox.recording import LOG_STREAM, Json, get_tenant
 
 # Compaction may strip a body, so a fingerprint covers only these fields.
 HEADER_FIELDS = ("op", "generation", "revision", "timestamp", "assistant", "id")
@@ -32,7 +32,7 @@ class LogFollower:
     """Records entries soon after their commit, before a wipe or a compaction can remove them."""
 
     def __init__(self, cluster: Cluster) -> None:
-        self.cursors: Watermark = {}
+        self.cursors = cluster.recorded_watermark
         self.assistants: set[str] = set()
         self._cluster = cluster
 

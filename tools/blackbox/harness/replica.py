@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
@@ -54,6 +55,13 @@ class Replica:
         assert self._process is not None, f"{self.name} is not running"
         self._process.send_signal(number)
 
+    def get_resident_bytes(self) -> int:
+        """Leaves out mapped files, whose pages the kernel can reclaim."""
+        assert self._process is not None, f"{self.name} is not running"
+        status = Path(f"/proc/{self._process.pid}/status").read_text()
+        [kibibytes] = re.findall(r"RssAnon:\s*(\d+) kB", status)
+        return int(kibibytes) << 10
+
     def raise_if_exited(self) -> None:
         if self._process is not None and (exit_code := self._process.poll()) is not None:
             raise RuntimeError(f"{self.name} exited with {exit_code}; see {self._output_path}")
@@ -88,6 +96,15 @@ class Replica:
             except FileNotFoundError:
                 continue  # A merge removed the file after the listing.
         return sizes
+
+    def find_files(self, pattern: bytes) -> list[str]:
+        """Returns the names of the data and output files that contain `pattern`."""
+        names = []
+        for path in (self._output_path, *self.data_directory.rglob("*")):
+            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+                if pattern in path.read_bytes():
+                    names.append(f"{path.parent.name}/{path.name}")
+        return names
 
     def flip_bit(self, file_sizes: dict[Path, int], rng: random.Random) -> bool:
         """Flips a uniformly drawn bit. Returns False if its byte no longer exists."""

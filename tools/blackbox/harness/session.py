@@ -20,6 +20,7 @@ from tools.blackbox.recording import (
 )
 
 ATTEMPT_LIFETIME_NS = 250_000_000
+MAX_ATTEMPT_LIFETIME_NS = 4_000_000_000
 RETRY_BACKOFF_S = 0.02
 OPTION_HEADERS = {
     "not_after": "Recall-Not-After",
@@ -81,8 +82,9 @@ class Session:
         `in_doubt` holds the bounds of an earlier attempt that may still arrive.
         """
         event: Json = {}
+        lifetime_ns = ATTEMPT_LIFETIME_NS
         for replica in replicas:
-            bounds = self.create_bounds(in_doubt) if write.is_bounded else {}
+            bounds = self.create_bounds(in_doubt, lifetime_ns) if write.is_bounded else {}
             event = await self.send_attempt(write, replica, bounds)
             outcome = classify_outcome(event["status"], event["response"])
             is_retryable = event["response"].get("error", {}).get("retryable", True)
@@ -90,11 +92,16 @@ class Session:
                 break
             if outcome is Outcome.UNKNOWN:
                 in_doubt = bounds
+                # `Recall-After` must be at most one initial lifetime ahead of the clock.
+                ahead_ns = bounds.get("not_after", 0) - self.transport.get_cluster_time_ns()
+                await asyncio.sleep((ahead_ns - ATTEMPT_LIFETIME_NS) / 1e9)
+            elif get_result_code(event["status"], event["response"]) == "not_after_exceeded":
+                lifetime_ns = min(2 * lifetime_ns, MAX_ATTEMPT_LIFETIME_NS)
             await asyncio.sleep(RETRY_BACKOFF_S)
         return event
 
-    def create_bounds(self, in_doubt: Json | None) -> Json:
-        not_after = self.transport.get_cluster_time_ns() + ATTEMPT_LIFETIME_NS
+    def create_bounds(self, in_doubt: Json | None, lifetime_ns: int = ATTEMPT_LIFETIME_NS) -> Json:
+        not_after = self.transport.get_cluster_time_ns() + lifetime_ns
         if not in_doubt:
             return {"not_after": not_after}
         return {

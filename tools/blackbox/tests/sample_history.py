@@ -44,6 +44,7 @@ class SampleHistory:
             regions={"r1-1": "r1", "r2-1": "r2"},
             dimension=DIMENSION,
             wall_clock_offset=0,
+            retention_s=3600,
         )
         self._add_control("start", replica="r1-1")
         self._add_control("start", replica="r2-1")
@@ -65,7 +66,7 @@ class SampleHistory:
             self.commits[name][0]["generation"] = base["generation"]
         for name, origin in (("abandoned", SECOND), ("retry", FIRST)):
             self.add_write(
-                name, "add", [create_operation("add", "z", 6)], origin, key="add", not_after=10_000
+                name, "add", [create_operation("add", "z", 6)], origin, key="add", not_after=100_000
             )
             del self.requests[name]["operations"][0]["id"]
         self.requests["abandoned"].update(
@@ -117,7 +118,7 @@ class SampleHistory:
                 )
 
     def add_write(self, name, kind, operations, origin=FIRST, **fields):
-        timestamp = 100 * (len(self.commits) + 1)
+        timestamp = 1000 * (len(self.commits) + 1)
         entries, receipts = self.commits.setdefault(name, []), []
         for operation in operations:
             self._watermark[origin] += 1
@@ -131,7 +132,7 @@ class SampleHistory:
 
     def create_memory(self, commit_name, index=0):
         entry = self.commits[commit_name][index]
-        time = datetime.fromtimestamp(self.requests[commit_name]["start"], UTC).isoformat()
+        time = datetime.fromtimestamp(entry["timestamp"] / 1e9, UTC).isoformat()
         memory = {
             name: entry[name]
             for name in ("assistant", "id", "origin", "sequence", "text", "metadata")

@@ -57,9 +57,13 @@ def create_session(cluster):
     return Session(next(_names), cluster.transport, cluster.recorder)
 
 
+def create_write(kind, operations, assistant=ASSISTANT, **options):
+    return Write(kind, assistant, next(_names), operations, **options)
+
+
 def create_put(memory_id, text, **options):
     operation = {"op": "put", "id": memory_id, "text": text, "metadata": {}, "embedding": 1}
-    return Write("put", ASSISTANT, next(_names), [operation], **options)
+    return create_write("put", [operation], **options)
 
 
 def create_batch(memory_count, assistant=ASSISTANT):
@@ -91,11 +95,11 @@ async def write_until(cluster, replica, write, code="ok", session=None):
     return await repeat_until(cluster, code, lambda: session.send_attempt(write, replica.name, {}))
 
 
-async def get_until(cluster, replica, memory_id, code="ok", session=None):
+async def get_until(cluster, replica, memory_id, code="ok", session=None, kind="get"):
     session = session or create_session(cluster)
     query = {"id": memory_id}
     return await repeat_until(
-        cluster, code, lambda: session.send_read("get", replica.name, [ASSISTANT], query)
+        cluster, code, lambda: session.send_read(kind, replica.name, [ASSISTANT], query)
     )
 
 

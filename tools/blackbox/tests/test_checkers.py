@@ -14,6 +14,7 @@ from tools.blackbox.tests.sample_history import (
     SampleHistory,
     compute_cosine,
     create_error,
+    create_operation,
 )
 
 PLANTED_FAULTS = []
@@ -179,6 +180,47 @@ def skip_unchanged_match_of_a_delete(history):
     history.get_response("filter")["has_more"] = True
 
 
+@detected_by(reads.check_exact_reads)
+def skip_match_that_changes_after_the_response(history):
+    skip_unchanged_match_of_a_delete(history)
+    history.add_write("later", "delete", [{"op": "delete", "id": "z"}])
+
+
+@detected_by(reads.check_exact_reads)
+def report_more_matches_after_deleting_all(history):
+    history.get_response("filter")["has_more"] = True
+
+
+@detected_by(reads.check_exact_reads)
+def delete_match_that_changed_before_the_commit(history):
+    history.add_write("change", "put", [create_operation("put", "e", 9)])
+    [change], [deletion] = history.commits["change"], history.commits["filter"]
+    change["sequence"], deletion["sequence"] = deletion["sequence"], change["sequence"]
+    history.get_response("change")["receipts"][0]["sequence"] = change["sequence"]
+    for event in history.control:
+        if event["type"] == "final":
+            event["watermark"][FIRST] = deletion["sequence"]
+
+
+@detected_by(reads.check_exact_reads)
+def drop_trace_of_live_memory_after_retention(history):
+    history.get_last_control("cluster")["retention_s"] = 0
+    history.requests["trace"]["query"]["id"] = "b"
+    history.get_response("trace").update(current=None, history=[])
+
+
+@detected_by(reads.check_memory_times)
+def report_time_of_no_attempt(history):
+    time = "2000-01-01T00:00:00Z"
+    history.get_response("list newest")["memories"][0].update(created_at=time, updated_at=time)
+
+
+@detected_by(cluster.check_audits)
+def repair_orphan_before_the_final_audit(history):
+    audit = {"ok": False, "violations": ["orphan"]}
+    history.control.append({"type": "audit", "time": 9, "replica": "r1-1", "audit": audit})
+
+
 @detected_by(reads.check_vector_ids)
 def renumber_vector(history):
     history.get_response("get")["vector_id"] = "renumbered"
@@ -196,7 +238,7 @@ def serve_damaged_embedding(history):
 
 @detected_by(ordering.check_causal_order)
 def order_delete_before_its_put(history):
-    history.commits["delete"][0].update(timestamp=250, generation=250, revision=250)
+    history.commits["delete"][0].update(timestamp=2500, generation=2500, revision=2500)
 
 
 @detected_by(ordering.check_erase_order)
@@ -229,7 +271,7 @@ def generate_second_id_for_retry(history):
 
 @detected_by(writes.check_abandoned_attempts)
 def commit_abandoned_attempt_after_retry(history):
-    history.commits["abandoned"][0]["timestamp"] = 9000
+    history.commits["abandoned"][0]["timestamp"] = 90_000
 
 
 @detected_by(writes.check_preconditions)

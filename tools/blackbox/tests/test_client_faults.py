@@ -1,8 +1,6 @@
-"""Overload, late attempts, and a replica without peers."""
+"""Late attempts, and a replica without peers."""
 
-import asyncio
 import signal
-from collections import Counter
 
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.tests.scenario import (
@@ -14,36 +12,6 @@ from tools.blackbox.tests.scenario import (
     run_scenario,
     write_until,
 )
-
-
-async def wait_until_unreachable(cluster, observer, replica):
-    def is_unreachable(status):
-        return any(
-            peer["name"] == replica.name and peer["state"] == "unreachable"
-            for peer in status["peers"]
-        )
-
-    await cluster.wait_for_status(observer, f"loss of {replica.name}", is_unreachable)
-
-
-async def test_overload_refuses_some_writes_while_others_succeed(tmp_path):
-    async with run_scenario(
-        tmp_path, replicas_per_region=2, tuning={"memory_budget_mb": 16}
-    ) as cluster:
-        replica = cluster.replicas[0]
-
-        async def has_mixed_burst():
-            writes = [create_put(f"m{index}", "x" * 60_000) for index in range(300)]
-            requests = (
-                create_session(cluster).send_attempt(each, replica.name, {}) for each in writes
-            )
-            events = await asyncio.gather(*requests)
-            codes = Counter(map(get_code, events))
-            return codes["overloaded"] and codes["ok"]
-
-        for _ in range(3):
-            await cluster.wait_until("burst with refusals and successes", has_mixed_burst)
-        await write_until(cluster, replica, create_put("a", "after the overload"))
 
 
 async def test_late_attempt_does_not_undo_the_write_after_its_retry(tmp_path):
@@ -83,7 +51,7 @@ async def test_attempt_without_bounds_is_refused_after_a_pause(tmp_path):
         session = create_session(cluster)
         write = create_put("a", "first")
         paused.send_signal(signal.SIGSTOP)
-        await wait_until_unreachable(cluster, other, paused)
+        await cluster.wait_until_unreachable(other, paused)
         assert get_code(await session.send_attempt(write, paused.name, {})) == "no_response"
         await write_until(cluster, other, write, session=session)
         await write_until(cluster, other, create_put("a", "second"), session=session)
@@ -101,7 +69,7 @@ async def test_isolated_replica_refuses_writes_and_serves_reads(tmp_path):
         await write_until(cluster, isolated, create_put("a", "before"), session=session)
         with partition_links(cluster, cluster.get_boundary_links([isolated])):
             for peer in peers:
-                await wait_until_unreachable(cluster, isolated, peer)
+                await cluster.wait_until_unreachable(isolated, peer)
             await write_until(cluster, isolated, create_put("a", "refused"), "no_peer")
             await write_until(cluster, peers[0], create_put("a", "during"), session=session)
             assert (await get_until(cluster, isolated, "a"))["text"] == "before"

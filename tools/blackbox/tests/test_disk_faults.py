@@ -1,5 +1,6 @@
 """Old, empty, full, damaged and powerless disks."""
 
+import asyncio
 import random
 
 import pytest
@@ -14,6 +15,7 @@ from tools.blackbox.tests.scenario import (
     create_batch,
     create_put,
     create_session,
+    get_code,
     get_until,
     repeat_until,
     require_loop_mounts,
@@ -158,3 +160,33 @@ async def test_scrub_repairs_a_flipped_bit(tmp_path, subdirectory):
         await peer.delete_data()
         for each in cluster.replicas:
             await cluster.restart_replica(each)
+
+
+async def test_replica_that_is_catching_up_is_not_a_second_copy(tmp_path):
+    async with run_scenario(tmp_path) as cluster:
+        writer, ready_peer, stale_peer = cluster.replicas
+        await stale_peer.kill()
+        await add_memories(cluster, ready_peer, 2000)
+        await cluster.wait_until_replicated([writer, ready_peer])
+        # Starved compaction halts the replay of that backlog.
+        stale_peer.set_tuning({"tail_bytes": 512 * KIB, "compaction_bytes_per_second": 1})
+        session, write = create_session(cluster), create_put("a", "text")
+
+        # The writer admits the write, because it has not yet noticed the silence of its peer.
+        with partition_links(cluster, cluster.get_boundary_links([ready_peer])):
+            status = await cluster.wait_until_ready(writer)
+            written = {status["origin"]: status["durable"][status["origin"]] + 1}
+            attempt = asyncio.create_task(session.send_attempt(write, writer.name, {}))
+            stale_peer.start()
+            await cluster.wait_for_status(
+                stale_peer, "copy of the write", lambda each: is_covered(written, each["durable"])
+            )
+            assert get_code(await attempt) != "ok"
+            await cluster.wait_until_unreachable(writer, ready_peer)
+            assert get_code(await session.send_attempt(write, writer.name, {})) != "ok"
+            await write_until(cluster, writer, create_put("b", "refused"), "no_peer")
+            await cluster.wait_for_peer_state(writer, stale_peer, "catching_up")
+
+            stale_peer.set_tuning({})
+            await cluster.restart_replica(stale_peer)
+            assert (await write_until(cluster, writer, write))["replayed"]

@@ -164,7 +164,5 @@ async def test_index_rebuild_survives_a_kill(tmp_path, damage):
             )
             await cluster.restart_replica(replica)
             await cluster.wait_until_ready(replica)
-            await cluster.wait_for_status(
-                replica, "end of rebuild", lambda status: not status["rebuild"]
-            )
+            await cluster.wait_for_rebuild(replica)
             await wait_for_results(cluster, load, "read")

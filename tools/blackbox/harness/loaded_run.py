@@ -1,19 +1,21 @@
-"""The random run: client processes under a seeded schedule of faults."""
+"""Runs a schedule of faults while client processes load the cluster."""
 
 import asyncio
 import contextlib
 import multiprocessing
 import signal
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
 
-from tools.blackbox.harness.cluster import ClusterOptions
-from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.cluster import Cluster, ClusterOptions
 from tools.blackbox.harness.observer import observe_cluster
 from tools.blackbox.harness.transport import Endpoints, Transport
 from tools.blackbox.harness.workload import Workload, WorkloadOptions
 from tools.blackbox.recording import Recorder
+
+Schedule = Callable[[Cluster], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -22,12 +24,9 @@ class RunOptions:
     workload: WorkloadOptions
     """The load of each client process."""
     client_count: int
-    duration_s: float
-    fault_interval_s: float
-    fault_names: list[str] | None
 
 
-async def record_random_run(directory: Path, options: RunOptions) -> None:
+async def record_run(directory: Path, options: RunOptions, run_schedule: Schedule) -> None:
     task = asyncio.current_task()
     assert task is not None
     # Cancellation stops the replicas and unmounts their disks.
@@ -35,8 +34,6 @@ async def record_random_run(directory: Path, options: RunOptions) -> None:
         asyncio.get_running_loop().add_signal_handler(number, task.cancel)
 
     async with observe_cluster(directory, options.cluster) as cluster:
-        injector = FaultInjector(cluster, options.workload.seed, options.fault_interval_s)
-        names = select_faults(injector, options.fault_names or list(injector.faults))
         context = multiprocessing.get_context("spawn")
         stop_receiver, stop_sender = context.Pipe(duplex=False)
         clients = []
@@ -46,27 +43,13 @@ async def record_random_run(directory: Path, options: RunOptions) -> None:
             clients.append(context.Process(target=run_client, args=arguments, daemon=True))
             clients[-1].start()
         try:
-            await injector.run_schedule(names, options.duration_s)
+            await run_schedule(cluster)
         finally:
             stop_sender.close()
             for client in clients:
                 await asyncio.to_thread(client.join)
         if any(exit_codes := [client.exitcode for client in clients]):
             raise RuntimeError(f"client processes exited with {exit_codes}")
-
-
-def select_faults(injector: FaultInjector, names: list[str]) -> list[str]:
-    selected = []
-    for name in names:
-        if name not in injector.faults:
-            raise ValueError(f"fault {name!r} is not one of {', '.join(injector.faults)}")
-        if reason := injector.skip_reasons.get(name):
-            print(f"SKIPPED fault {name}: {reason}")
-        else:
-            selected.append(name)
-    if not selected:
-        raise ValueError(f"none of the faults {names} can run")
-    return selected
 
 
 def run_client(
