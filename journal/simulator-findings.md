@@ -99,3 +99,14 @@ have made one. Recovery now ends a full tail itself.
 - The model did not truncate a trace at 1,000 versions.
 - The fault injector counted a salvage file as a copy of a frame that the replica had logged again.
 - The final write was sent within 250 ms of the end of a pause, when `stalled` is the right answer.
+
+## The first 20,000 fresh seeds with compaction: 10 failures
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 1004219 | An audit counted no row for a bare winner, so equal watermarks gave different digests. | It is refused as `catching_up`, like a read. |
+| 1012083, 1014082 | Judging a peer's bare copy needed a damaged row run, whose rebuild waited for the same log repair. | The replica stops, and recovery cuts and salvages the log. |
+| 1017629, 1019400 | A failed directory sync after a rename left a run in no layout, never scrubbed or removed. | The writer removes it. |
+| 1003851 | The latest attempt of a request had been compacted, and hid an earlier one that was still stored. | The lookup tries each attempt. |
+| 1011101, 1013511, 1019549 | The checker expected a truncated trace although compaction had left fewer than 1,000 versions. The product also applied its limit before dropping removed versions. | Both apply the limit last. |
+| 1018723 | The checker knew no cause for damage when only `log/` was restored from a copy with a torn tail. The replica repaired it correctly. | The checker accepts exactly that cause. |

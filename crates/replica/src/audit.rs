@@ -6,7 +6,7 @@ use bytemuck::bytes_of;
 use recallstore_model::{Entry, LogLocation, LogPosition, VersionVector};
 use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
 
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, build_bare_winner_error};
 use crate::{Replica, RequestResult};
 
 const MAX_VIOLATION_COUNT: usize = 100;
@@ -57,6 +57,8 @@ struct Audit<'a> {
     /// Each assistant's live entries according to the log and the rows.
     live_entries: BTreeMap<String, SetHash>,
     violations: Vec<String>,
+    /// An assistant with a bare winner, whose live memories are not known yet.
+    incomplete_assistant: Option<String>,
 }
 
 impl Replica {
@@ -67,11 +69,15 @@ impl Replica {
             expected_rows: SetHash::default(),
             live_entries: BTreeMap::new(),
             violations: Vec::new(),
+            incomplete_assistant: None,
         };
         let steps = [Audit::check_log, Audit::check_rows, Audit::check_index];
         if let Err(error) = steps.into_iter().try_for_each(|step| step(&mut audit)) {
             self.report_storage_error(&error);
             audit.violations.push(error.to_string());
+        }
+        if let Some(assistant) = audit.incomplete_assistant {
+            return Err(build_bare_winner_error(&assistant).into());
         }
         let live = audit.live_entries.values();
         Ok(AuditReport {
@@ -145,6 +151,10 @@ impl Audit<'_> {
         }
         for (assistant, expected) in live_entries {
             let view = index.build_view(&assistant)?;
+            if view.has_bare_winner() {
+                self.incomplete_assistant = Some(assistant);
+                break;
+            }
             let mut indexed = SetHash::default();
             for location @ LogLocation { position, .. } in view.iter_live() {
                 let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?;

@@ -60,9 +60,11 @@ impl StagedFile {
         self.file.sync_data()?;
         let temporary_name = self.temporary_name.as_ref().expect("set until the rename");
         self.volume.disk.rename_file(self.directory, temporary_name, name)?;
-        self.temporary_name = None;
+        // A run that fails below would be in no layout, and nothing else would remove it.
+        self.temporary_name = (self.directory != Directory::Log).then(|| name.to_owned());
         // Never `DiskFull`, which tells callers that nothing was published.
         self.volume.disk.sync_directory(self.directory).map_err(StorageError::Io)?;
+        self.temporary_name = None;
         Ok(self.file.clone())
     }
 

@@ -1,6 +1,5 @@
 //! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP.
 
-mod commands;
 mod erasure;
 mod errors;
 mod faults;

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use recallstore_model::{Incarnation, LogPosition, OwnedEntry, Sequence, Version};
 use recallstore_replication::{Channel, Message};
 use recallstore_storage::{
-    Damage, Directory, LogRange, Row, Run, SegmentRewriter, StorageResult, StoredForm,
-    remove_run_file,
+    Damage, Directory, LogRange, Row, Run, SegmentRewriter, StorageError, StorageResult,
+    StoredForm, remove_run_file,
 };
 
 use super::replacement::Replacement;
@@ -55,7 +55,7 @@ impl Replica {
         }
         let mut did_work = false;
         for mut repair in std::mem::take(repairs) {
-            if !self.collect_replacements(&mut repair) {
+            if !self.collect_replacements(&mut repair)? {
                 repairs.push(repair);
             } else if self.finish_repair(&repair)? {
                 let is_repaired = |damage: &Damage| matches!(damage, Damage::LogEntry(at) if repair.range.contains(*at));
@@ -118,7 +118,7 @@ impl Replica {
     }
 
     /// Returns whether each damaged entry has a replacement.
-    fn collect_replacements(&self, repair: &mut SegmentRepair) -> bool {
+    fn collect_replacements(&self, repair: &mut SegmentRepair) -> StorageResult<bool> {
         let snapshot = self.snapshot.load_full();
         let registry = &self.maintenance.damage;
         for (id, damaged) in &mut repair.entries {
@@ -131,10 +131,19 @@ impl Replica {
                     damaged.replacement = replacement;
                     registry.lock().requested_copies.remove(id);
                 }
-                Err(error) => self.report_storage_error(&error),
+                Err(error) => {
+                    self.report_storage_error(&error);
+                    let positions = registry.lock().list_damaged_positions();
+                    // These rows wait for the log's repair, which waits for them.
+                    if let StorageError::Damaged(Damage::Run { range, .. }) = error
+                        && let Some(position) = positions.into_iter().find(|at| range.contains(*at))
+                    {
+                        return self.discard_log_suffix(&snapshot, position);
+                    }
+                }
             }
         }
-        repair.entries.values().all(|damaged| damaged.replacement.is_some())
+        Ok(repair.entries.values().all(|damaged| damaged.replacement.is_some()))
     }
 
     /// Returns whether the segment is intact now. If not, it is inspected again.

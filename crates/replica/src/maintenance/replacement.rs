@@ -33,7 +33,7 @@ impl Replica {
         let Some(origin) = snapshot.watermark.find_origin(incarnation).filter(|_| is_held) else {
             return Ok(None);
         };
-        let rows = snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking)?;
+        let rows = snapshot.rows().list_rows(key, ReadMode::Blocking)?;
         let get_id = |row: &Row| (row.version.incarnation, row.version.sequence);
         if let Some(row) = rows.iter().find(|row| get_id(row) == (incarnation, sequence))
             && snapshot.has_entry(row)
@@ -57,6 +57,7 @@ impl Replica {
         copy: OwnedEntry,
     ) -> StorageResult<Option<Replacement>> {
         let entry = copy.as_entry();
+        tracing::trace!(?entry, is_bare = entry.is_bare(), position = %row.position, "checking a repair copy");
         if let Some(Skip { dependencies, .. }) = Skip::from_entry(entry) {
             let mut missing = dependencies.clone();
             missing.remove_satisfied(&snapshot.watermark);
@@ -79,7 +80,7 @@ impl Replica {
             let has_same_size = entry.byte_count() == row.location().byte_count as usize;
             return Ok(has_same_size.then(|| copy.into()));
         }
-        let list_rows = |key| snapshot.rows().list_rows(key, usize::MAX, ReadMode::Blocking);
+        let list_rows = |key| snapshot.rows().list_rows(key, ReadMode::Blocking);
         let (versions, erases) =
             (list_rows(row.key)?, list_rows(RowKey::for_erase(entry.assistant()))?);
         let superseders = (versions.iter().filter(|other| other.version > row.version))

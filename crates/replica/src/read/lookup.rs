@@ -41,8 +41,13 @@ impl Replica {
             require_blocking(mode)?;
             let key = RowKey::for_memory(assistant, id);
             let Some(winner) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
-            let mut rows = snapshot.rows().list_rows(key, MAX_TRACE_ENTRY_COUNT + 1, mode)?;
-            rows.retain(|row| snapshot.has_entry(row));
+            let mut rows = snapshot.rows().select_rows(
+                key,
+                |row| snapshot.has_entry(row),
+                MAX_TRACE_ENTRY_COUNT + 1,
+                mode,
+            )?;
+
             let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
             rows.truncate(MAX_TRACE_ENTRY_COUNT);
             let mut history = (rows.iter().filter(|row| **row != winner))

@@ -270,16 +270,20 @@ fn find_attempt(
     mode: ReadMode,
 ) -> Result<Option<Entries>, Failure> {
     let key = RowKey::for_request(&request.assistant, identity.key);
-    let Some(row) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
-    let frame = snapshot.log.read_frame(row.location(), mode)?;
-    if frame.byte_count() == 0 || frame.iter().any(|entry| entry.is_skip()) {
-        // The key has expired, unless a repair removed a damaged dead entry early.
-        if row.timestamp() <= retention_start {
-            return Ok(None);
+    let mut rows = snapshot.rows().list_rows(key, mode)?.into_iter();
+    let frame = loop {
+        let Some(row) = rows.next() else { return Ok(None) };
+        let frame = snapshot.log.read_frame(row.location(), mode)?;
+        if frame.byte_count() > 0 && !frame.iter().any(|entry| entry.is_skip()) {
+            break frame;
         }
-        let message = "an attempt with this Idempotency-Key was committed, but its receipt is lost";
-        return Err(StoreError::new(ErrorCode::ReplicationTimeout, message).into());
-    }
+        // The attempt has expired, unless a repair removed a damaged dead entry early.
+        if row.timestamp() > retention_start {
+            let message =
+                "an attempt with this Idempotency-Key was committed, but its receipt is lost";
+            return Err(StoreError::new(ErrorCode::ReplicationTimeout, message).into());
+        }
+    };
     if frame.iter().all(|entry| entry.request() == Some(identity)) {
         return Ok(Some(frame));
     }

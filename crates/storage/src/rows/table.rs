@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use recallstore_model::{Incarnation, LogPosition, Sequence};
 
 use super::{Row, RowKey, RowRun, RowTail};
@@ -24,11 +25,27 @@ impl<'a> RowTable<'a> {
         itertools::process_results(in_runs, |in_runs| in_runs.chain(in_tails).min())
     }
 
-    /// Returns up to `limit` recent rows of `key`, greatest version first.
-    pub fn list_rows(self, key: RowKey, limit: usize, mode: ReadMode) -> StorageResult<Vec<Row>> {
-        let in_runs = self.runs.iter().flat_map(|run| run.scan_key(key, mode).take(limit));
+    /// Returns the rows of `key`, greatest version first.
+    pub fn list_rows(self, key: RowKey, mode: ReadMode) -> StorageResult<Vec<Row>> {
+        self.select_rows(key, |_| true, usize::MAX, mode)
+    }
+
+    /// Returns the `limit` greatest versions of `key` that satisfy `predicate`, greatest first.
+    pub fn select_rows(
+        self,
+        key: RowKey,
+        predicate: impl Fn(&Row) -> bool,
+        limit: usize,
+        mode: ReadMode,
+    ) -> StorageResult<Vec<Row>> {
+        let in_runs = self
+            .runs
+            .iter()
+            .flat_map(|run| run.scan_key(key, mode).filter_ok(&predicate).take(limit));
         let mut rows = in_runs.collect::<StorageResult<Vec<_>>>()?;
-        rows.extend(self.tails.iter().flat_map(|tail| tail.list_rows(key, self.end, limit)));
+        rows.extend(
+            self.tails.iter().flat_map(|tail| tail.list_rows(key, self.end)).filter(&predicate),
+        );
         rows.sort_unstable();
         rows.truncate(limit);
         Ok(rows)

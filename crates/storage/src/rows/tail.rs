@@ -87,9 +87,9 @@ impl RowTail {
         Some(state.nodes[winner as usize].row)
     }
 
-    /// Returns up to `limit` rows of `key` before `end`, newest first.
-    pub(super) fn list_rows(&self, key: RowKey, end: LogPosition, limit: usize) -> Vec<Row> {
-        self.state.read().iter_nodes(key, end).take(limit).map(|node| node.row).collect()
+    /// Returns the rows of `key` before `end`, newest first.
+    pub(super) fn list_rows(&self, key: RowKey, end: LogPosition) -> Vec<Row> {
+        self.state.read().iter_nodes(key, end).map(|node| node.row).collect()
     }
 
     pub(super) fn has_row_since(&self, key: RowKey, position: LogPosition) -> bool {

@@ -5,6 +5,8 @@ use super::e1_retention::CompactedEntries;
 use super::s1_exact_reads::check_answer;
 use crate::clients::{Answer, Query};
 
+const MAX_TRACE_VERSION_COUNT: usize = 1000;
+
 /// A trace lists all versions of a memory. The model ranks them without knowing their arrival order.
 /// It adapts `expected` to the losers that E1 has allowed to be bare or absent.
 pub fn check_trace(
@@ -26,5 +28,10 @@ pub fn check_trace(
             _ => expected.entries.push(loser),
         }
     }
+    // The limit counts the memory's remaining versions, so a hiding erase is extra.
+    let has_erase = expected.entries.first().is_some_and(|entry| entry.as_entry().id().is_empty());
+    let limit = MAX_TRACE_VERSION_COUNT + usize::from(has_erase);
+    expected.has_more = expected.entries.len() > limit;
+    expected.entries.truncate(limit);
     check_answer("C1", read, answer, expected);
 }

@@ -11,8 +11,6 @@ use crate::Simulation;
 use crate::clients::{Answer, Condition, Query};
 use crate::model::EntryId;
 
-const MAX_TRACE_VERSION_COUNT: usize = 1000;
-
 pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &Answer) {
     let Read { node, query, .. } = read;
     require!(
@@ -70,14 +68,10 @@ pub fn evaluate_query(simulation: &Simulation, query: &Query, watermark: &Versio
         ),
         Query::Trace { assistant, id } => {
             let current = model.find_current(assistant, id, watermark).map(|record| &record.entry);
-            let mut versions =
+            let versions =
                 model.iter_versions(assistant, id, watermark).map(|record| &record.entry);
-            let history = versions
-                .by_ref()
-                .take(MAX_TRACE_VERSION_COUNT)
-                .filter(|entry| Some(*entry) != current);
-            let answer = Answer::from_entries(current.into_iter().chain(history).cloned());
-            Answer { has_more: versions.next().is_some(), ..answer }
+            let history = versions.filter(|entry| Some(*entry) != current);
+            Answer::from_entries(current.into_iter().chain(history).cloned())
         }
         Query::Search(request, condition) => evaluate_search(
             request,

@@ -31,6 +31,9 @@ impl Simulation {
         if self.damage_disk(node, |image| image.replace_directories(backup, directories)) {
             let verb = if backup.iter_files().next().is_some() { "restored" } else { "emptied" };
             tracing::debug!(node, "disk: {verb} {directories:?}");
+            // Newer runs cover the copy's torn tail, so it is found later, like a flipped bit.
+            self.nodes[node].has_had_bit_flip |=
+                directories == [Directory::Log] && has_torn_tail(backup);
         }
     }
 
@@ -97,6 +100,15 @@ impl Simulation {
         self.nodes[node].destroyed_frames.extend(destroyed);
         true
     }
+}
+
+fn has_torn_tail(image: &Image) -> bool {
+    const FILE_HEADER_BYTES: usize = 24;
+    let is_original_segment = |name: &str| name.ends_with(".log") && name.matches('-').count() == 1;
+    image.iter_durable_logs().filter(|(name, _)| is_original_segment(name)).any(|(_, bytes)| {
+        let frames = bytes.get(FILE_HEADER_BYTES..).unwrap_or_default().to_vec();
+        recallstore_model::Entries::parse_frames(frames.into()).1.is_some()
+    })
 }
 
 /// Lists frames by last entry. A replica discards the salvage copy of a frame that it has logged
