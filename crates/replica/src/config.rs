@@ -32,6 +32,8 @@ pub struct Settings {
     pub segment_bytes: u64,
     /// Log bytes after which the tail is flushed to runs. It bounds the replay after a crash.
     pub tail_bytes: u64,
+    /// Stored log bytes that one thread of a rebuild turns into one run; at least a segment.
+    pub rebuild_piece_bytes: u64,
     /// Capacity of the caches of assistants' index data and of search results' entries.
     pub cache_bytes: u64,
     /// Bytes of local writes that may wait for a commit before more are refused as `overloaded`.
@@ -61,6 +63,7 @@ impl Settings {
             acknowledgement_timeout: Duration::from_secs(2),
             segment_bytes: get_share(8, 8 << 20, 128 << 20),
             tail_bytes: 0,
+            rebuild_piece_bytes: get_share(16, 0, 1 << 30),
             cache_bytes: budget_bytes / 2,
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
             backlog_commit_bytes: 0,
@@ -76,6 +79,8 @@ impl Settings {
     /// backlog that is reserved for local writes.
     pub fn with_tail_bytes(mut self, tail_bytes: u64) -> Self {
         self.protocol.stream_window_bytes = tail_bytes.div_ceil(4).min(32 << 20);
+        // Zero for small tails, where the window also bounds the size of a commit.
+        self.protocol.replay_window_bytes = tail_bytes.saturating_sub(8 << 20);
         Self {
             tail_bytes,
             backlog_commit_bytes: tail_bytes.div_ceil(4).min(8 << 20) as usize,

@@ -63,4 +63,6 @@ pub trait Host: Send + Sync {
     fn wake_worker(&self, worker: Worker);
     /// Signals that the watermark advanced, so a request refused as `behind_token` may now pass.
     fn notify_watermark(&self);
+    /// Calls each task once, on two threads if it can. Unlike the other methods, it waits for them.
+    fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send));
 }

@@ -12,6 +12,7 @@ mod maintenance;
 mod peers;
 mod read;
 mod recovery;
+mod replay;
 mod replica;
 mod snapshot;
 mod status;

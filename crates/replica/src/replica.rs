@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -47,7 +48,9 @@ pub struct Replica {
     pub(crate) stalls: StallDetector,
     pub(crate) maintenance: Maintenance,
     /// Makes the ids of adds without an idempotency key unique within this origin.
-    pub(crate) anonymous_request_count: std::sync::atomic::AtomicU64,
+    pub(crate) anonymous_request_count: AtomicU64,
+    /// A copy of `Replicator::is_replaying`, which workers read without the lock.
+    pub(crate) is_replaying: AtomicBool,
 }
 
 /// The in-memory state that requests, peers and workers all change.
@@ -97,6 +100,7 @@ impl Replica {
             core: Mutex::new(core),
             log_writer: Mutex::new(writer),
             anonymous_request_count: 0.into(),
+            is_replaying: false.into(),
             maintenance,
             volume,
             host,
@@ -115,6 +119,7 @@ impl Replica {
             }
             core.replicator.set_complete(self.snapshot.load().is_complete());
             core.replicator.handle_tick(now, self.host.get_wall_time());
+            self.is_replaying.store(core.replicator.is_replaying(), Ordering::Relaxed);
             core.queue.refuse_expired_writes(now);
             core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);
             if !core.queue.is_empty() {

@@ -171,6 +171,8 @@ impl Snapshot {
                     parts.push(part);
                 }
             }
+            // A stream has one read at a time, so the device would idle while this one is sent.
+            self.log.prefetch_frames(range.end);
         }
         Ok(FrameSpan::new(Entries::concat(&parts)))
     }

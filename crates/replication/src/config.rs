@@ -33,6 +33,10 @@ pub struct ProtocolSettings {
     pub batch_interval: Duration,
     /// Bytes of one origin that may be in flight or waiting for a commit.
     pub stream_window_bytes: u64,
+    /// A replica that lacks more entries than this is replaying a backlog.
+    pub replay_entry_count: u64,
+    /// Further window bytes during a replay, which the origins share by their missing entries.
+    pub replay_window_bytes: u64,
     /// Bytes of recently committed frames that are shipped without reading the log.
     pub recent_frame_bytes: u64,
     /// A token keeps its writes on this many origins. Only a replica that can rule out an old disk
@@ -49,6 +53,8 @@ impl Default for ProtocolSettings {
             stall_timeout: Duration::from_millis(400),
             batch_interval: Duration::from_millis(20),
             stream_window_bytes: 8 << 20,
+            replay_entry_count: 100_000,
+            replay_window_bytes: 0,
             recent_frame_bytes: 16 << 20,
             token_origin_count: 8,
         }

@@ -21,6 +21,7 @@ pub(crate) struct Inbound {
     /// The last sequence that is committed or waiting for a commit.
     accepted: Sequence,
     queued_bytes: u64,
+    window_bytes: u64,
     subscription: Option<Subscription>,
     /// Since when a peer has held more while nothing arrived and nothing was queued.
     waiting_since: Option<Duration>,
@@ -99,13 +100,16 @@ impl Replicator {
     }
 
     pub(crate) fn send_progress(&mut self, origin: Origin) {
-        let window_bytes = self.settings.stream_window_bytes;
-        let Some(Inbound { subscription: Some(current), queued_bytes, .. }) =
-            self.inbound.get_mut(&origin)
+        let Some(&mut Inbound {
+            subscription: Some(ref mut current),
+            queued_bytes,
+            window_bytes,
+            ..
+        }) = self.inbound.get_mut(&origin)
         else {
             return;
         };
-        let credit = (current.received_bytes + window_bytes).saturating_sub(*queued_bytes);
+        let credit = (current.received_bytes + window_bytes).saturating_sub(queued_bytes);
         // The origin's own replica needs every acknowledgement; a relay needs only credit.
         if current.link.peer == origin.replica
             || credit >= current.granted_credit + window_bytes / 4
@@ -133,6 +137,29 @@ impl Replicator {
         origins.dedup();
         for origin in origins {
             self.update_subscription(origin, now);
+        }
+        self.update_windows();
+    }
+
+    /// Whether this replica was far behind a peer at the last tick.
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying
+    }
+
+    /// A shared window lets one origin fill a long link, and bounds the memory of many.
+    fn update_windows(&mut self) {
+        let count_missing = |&Origin { incarnation, .. }| {
+            let held = self.iter_contacts().map(|peer| peer.durable.get(incarnation).0).max();
+            held.unwrap_or(0).saturating_sub(self.durable.get(incarnation).0)
+        };
+        let missing_counts: Vec<u64> = self.inbound.keys().map(count_missing).collect();
+        let total_count: u64 = missing_counts.iter().sum();
+        self.is_replaying = total_count > self.settings.replay_entry_count;
+        let shared_bytes = if self.is_replaying { self.settings.replay_window_bytes } else { 0 };
+        for (inbound, missing_count) in self.inbound.values_mut().zip(missing_counts) {
+            let share = missing_count as f64 / total_count.max(1) as f64;
+            inbound.window_bytes =
+                self.settings.stream_window_bytes + (share * shared_bytes as f64) as u64;
         }
     }
 
@@ -184,9 +211,9 @@ impl Replicator {
     fn subscribe_to_origin(&mut self, origin: Origin, source: Option<Link>) {
         self.stream_count += 1;
         let stream = Stream { origin, number: self.stream_count };
-        let window_bytes = self.settings.stream_window_bytes;
         let inbound = self.get_inbound(origin);
-        let (after, credit) = (inbound.accepted, window_bytes.saturating_sub(inbound.queued_bytes));
+        let (after, credit) =
+            (inbound.accepted, inbound.window_bytes.saturating_sub(inbound.queued_bytes));
         let next = source.map(|link| Subscription {
             link,
             stream,
@@ -209,6 +236,7 @@ impl Replicator {
         self.inbound.entry(origin).or_insert_with(|| Inbound {
             accepted: self.durable.get(origin.incarnation),
             queued_bytes: 0,
+            window_bytes: self.settings.stream_window_bytes,
             subscription: None,
             waiting_since: None,
             stall_count: 0,

@@ -61,6 +61,7 @@ pub struct Replicator {
     pub(crate) finished: BTreeSet<Incarnation>,
     pub(crate) inbound: BTreeMap<Origin, Inbound>,
     pub(crate) stream_count: u64,
+    pub(crate) is_replaying: bool,
     pub(crate) recent: RecentFrames,
     pub(crate) actions: VecDeque<Action>,
     /// Whether the state, the contacts or the active origins changed since the last view.
@@ -102,6 +103,7 @@ impl Replicator {
             finished: BTreeSet::new(),
             inbound: BTreeMap::new(),
             stream_count: 0,
+            is_replaying: false,
             recent: RecentFrames::default(),
             actions: VecDeque::new(),
             is_view_stale: true,

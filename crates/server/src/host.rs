@@ -145,6 +145,13 @@ impl Host for ProcessHost {
         self.signals[worker as usize].wake_one();
     }
 
+    fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send)) {
+        thread::scope(|scope| {
+            scope.spawn(second);
+            first();
+        });
+    }
+
     fn notify_watermark(&self) {
         self.watermark_advanced.notify_waiters();
     }

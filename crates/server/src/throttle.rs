@@ -79,13 +79,28 @@ struct ThrottledFile {
     limiter: Arc<RateLimiter>,
 }
 
+impl ThrottledFile {
+    fn wait_for_capacity(&self, parts: &[&[u8]]) {
+        let byte_count = parts.iter().map(|part| part.len()).sum();
+        std::thread::sleep(self.limiter.reserve_bytes(byte_count, Instant::now()));
+    }
+}
+
 // A default method that is not forwarded would silently disable the inner file's override.
 #[deny(clippy::missing_trait_methods)]
 impl File for ThrottledFile {
     fn write_all_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        let byte_count = parts.iter().map(|part| part.len()).sum();
-        std::thread::sleep(self.limiter.reserve_bytes(byte_count, Instant::now()));
+        self.wait_for_capacity(parts);
         self.inner.write_all_at(parts, offset)
+    }
+
+    fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.wait_for_capacity(parts);
+        self.inner.write_uncached_at(parts, offset)
+    }
+
+    fn read_uncached_at(&self, offset: u64, byte_count: usize) -> io::Result<Bytes> {
+        self.inner.read_uncached_at(offset, byte_count)
     }
 
     fn get_length(&self) -> io::Result<u64> {

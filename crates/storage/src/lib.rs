@@ -8,7 +8,7 @@ mod run;
 mod staged_file;
 mod volume;
 
-pub use disk::{Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk};
+pub use disk::{CachePolicy, Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk};
 pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
     LogReader, LogSummary, LogWriter, RewrittenSegment, SalvageFile, SegmentRewriter, StoredForm,

@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, LogRange, StorageError, StorageResult, Volume};
+use crate::{CachePolicy, Directory, File, LogRange, StorageError, StorageResult, Volume};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const BUFFER_BYTES: usize = 512 << 10;
+/// Larger, because each uncached write waits for the device.
+const UNCACHED_BUFFER_BYTES: usize = 4 << 20;
 /// Bounds the dirty pages of one file, because a log sync can wait for their write-back.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 
 /// Dropping it before `publish_file` removes the temporary file.
 pub(crate) struct StagedFile {
+    pub cache_policy: CachePolicy,
     volume: Volume,
     directory: Directory,
     temporary_name: Option<String>,
@@ -25,6 +28,7 @@ impl StagedFile {
     pub fn create(volume: &Volume, directory: Directory, range: LogRange) -> StorageResult<Self> {
         let temporary_name = format!("{range}{TEMPORARY_SUFFIX}");
         let staged = Self {
+            cache_policy: CachePolicy::Cached,
             volume: volume.clone(),
             directory,
             file: volume.disk.create_file(directory, &temporary_name)?,
@@ -44,7 +48,11 @@ impl StagedFile {
     /// Appends `parts`, and returns their concatenation.
     #[inline]
     pub fn append_parts(&mut self, parts: &[&[u8]]) -> StorageResult<&[u8]> {
-        if self.buffer.len() >= BUFFER_BYTES {
+        let buffer_bytes = match self.cache_policy {
+            CachePolicy::Cached => BUFFER_BYTES,
+            CachePolicy::Uncached => UNCACHED_BUFFER_BYTES,
+        };
+        if self.buffer.len() >= buffer_bytes {
             self.write_buffer()?;
         }
         let start = self.buffer.len();
@@ -73,7 +81,7 @@ impl StagedFile {
             self.file.sync_data()?;
             self.synced_bytes = self.written_bytes;
         }
-        self.file.write_all_at(&[&self.buffer], self.written_bytes)?;
+        self.cache_policy.write_all_at(&*self.file, &[&self.buffer], self.written_bytes)?;
         self.written_bytes = self.byte_count();
         self.buffer.clear();
         Ok(())

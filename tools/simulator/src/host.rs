@@ -77,6 +77,12 @@ impl Host for SimulatedHost {
         self.push_output(Output::WakeWorker(worker));
     }
 
+    /// Uses the order that does not occur without concurrency.
+    fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send)) {
+        second();
+        first();
+    }
+
     fn notify_watermark(&self) {
         self.push_output(Output::WatermarkChanged);
     }

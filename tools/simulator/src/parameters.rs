@@ -131,6 +131,7 @@ fn draw_settings(rng: &mut Rng) -> Settings {
     Settings {
         protocol: ProtocolSettings {
             stream_window_bytes: rng.draw_item(&[512, 4096, 65_536]),
+            replay_entry_count: 20,
             recent_frame_bytes: rng.draw_item(&[0, 2048, 65_536]),
             token_origin_count: rng.draw_item(&[1, 1, 8]),
             ..ProtocolSettings::default()

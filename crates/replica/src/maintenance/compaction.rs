@@ -144,7 +144,7 @@ impl Replica {
             let max_age = (settings.erasure_deadline / ERASURES_PER_DEADLINE).as_nanos() as u64;
             let cutoff = if is_requested { u64::MAX } else { started_at.0.saturating_sub(max_age) };
             (log.end(), Some(Erasure { started_at, watermark, content_cutoff: Timestamp(cutoff) }))
-        } else if has_grown || now >= state.last_pass_at + interval {
+        } else if !self.is_replaying() && (has_grown || now >= state.last_pass_at + interval) {
             (find_rewritable_end(&snapshot), None)
         } else {
             return false;

@@ -17,10 +17,15 @@ impl Replica {
         let range = LogRange { start: rows.start(), end: next.start() };
         let create_writer = |directory| {
             RunWriter::create(&self.volume, directory, snapshot.log.get_coverage(range))
+                .map(|writer| writer.with_cache_policy(self.select_cache_policy()))
         };
         // The index first: after a crash in between, recovery derives the rows and leaves no gap.
-        let index_run = Arc::new(index.write_run(create_writer(Directory::Index)?)?);
-        let row_run = Arc::new(rows.write_run(create_writer(Directory::Rows)?)?);
+        // The other order only costs a rebuild of this range.
+        let (index_run, row_run) = self.overlap_steps(
+            || index.write_run(create_writer(Directory::Index)?),
+            || rows.write_run(create_writer(Directory::Rows)?),
+        )?;
+        let (index_run, row_run) = (Arc::new(index_run), Arc::new(row_run?));
         self.publish_layout(|layout| {
             layout.row_runs = layout.row_runs.replace_range(range, Some(row_run));
             layout.index_runs = layout.index_runs.replace_range(range, Some(index_run));

@@ -11,6 +11,10 @@ use recallstore_storage::{
 use crate::snapshot::Layout;
 use crate::{Replica, Worker};
 
+/// During a replay or rebuild, merges wait for this many runs. They are then wider, so each byte is
+/// rewritten less often.
+const DEFERRED_RUN_COUNT: usize = 20;
+
 impl Replica {
     pub(crate) fn merge_runs(&self) -> StorageResult<bool> {
         let busy_ranges = &self.maintenance.busy_row_ranges;
@@ -35,8 +39,14 @@ impl Replica {
         let Some((claim, inputs)) = self.claim_range(busy_ranges, |snapshot, busy| {
             let mut layout = Layout::clone(&snapshot.layout);
             let (runs, unavailable) = (select_runs(&mut layout), [busy, &damaged].concat());
+            let is_bulk_load =
+                self.is_replaying() || !runs.list_gaps(snapshot.layout.flushed_range()).is_empty();
+            let idle_runs = runs
+                .iter()
+                .filter(|run| !busy.iter().any(|range| range.overlaps(run.file().range())));
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
+                None if is_bulk_load && idle_runs.count() < DEFERRED_RUN_COUNT => return None,
                 None => runs.plan_merge(&unavailable, &snapshot.log)?,
             };
             Some((range, inputs.to_vec()))

@@ -1,6 +1,6 @@
 //! Derives runs from the log again.
 //!
-//! The index is rebuilt one segment at a time, and each piece is a finished run, so several
+//! The index is rebuilt a few segments at a time, and each piece is a finished run, so several
 //! threads can share the work and a crash loses at most their current pieces.
 
 use std::sync::Arc;
@@ -13,6 +13,9 @@ use recallstore_storage::{
 
 use crate::write::IndexBacklog;
 use crate::{Replica, ReplicaConfig, Worker};
+
+/// Gives every thread work even if the log is short.
+const MIN_PIECE_COUNT: u64 = 16;
 
 impl Replica {
     /// Discards the index files and rebuilds them in the background. Searches stay exact.
@@ -45,9 +48,14 @@ impl Replica {
                         && !log_damage.iter().any(|position| piece.contains(*position))
                 };
                 let gaps = snapshot.layout.list_index_gaps().into_iter();
-                let piece =
-                    gaps.flat_map(|gap| snapshot.log.split_by_segment(gap)).find(is_available)?;
-                Some((piece, snapshot.log.clone()))
+                let log = &snapshot.log;
+                let segments = gaps.flat_map(|gap| log.split_by_segment(gap)).filter(is_available);
+                let piece_bytes = self
+                    .config
+                    .settings
+                    .rebuild_piece_bytes
+                    .min(log.count_stored_bytes(log.range()) / MIN_PIECE_COUNT);
+                Some((join_segments(log, segments, piece_bytes)?, log.to_uncached()))
             })
         else {
             return Ok(false);
@@ -109,6 +117,21 @@ impl Replica {
             .remove(&Damage::Run { directory: Directory::Rows, range });
         Ok(true)
     }
+}
+
+/// Joins the first of `segments` with its adjacent successors until they hold `min_bytes`.
+fn join_segments(
+    log: &LogReader,
+    mut segments: impl Iterator<Item = LogRange>,
+    min_bytes: u64,
+) -> Option<LogRange> {
+    let mut joined = segments.next()?;
+    while log.count_stored_bytes(joined) < min_bytes
+        && let Some(next) = segments.next().filter(|next| next.start == joined.end)
+    {
+        joined.end = next.end;
+    }
+    Some(joined)
 }
 
 pub(crate) fn derive_row_run(

@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use recallstore_model::{Entries, ErrorCode, Skip, Stamp, StoreError};
+use recallstore_model::{
+    Dependencies, Entries, ErrorCode, LogPosition, Skip, Stamp, StoreError, Timestamp,
+    VersionVector,
+};
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, StorageError, StorageResult};
 
@@ -15,6 +18,14 @@ use super::{IndexBacklog, PreparedWrite};
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
 use crate::{Replica, Worker, WriteCallback};
+
+/// The state after a group that is in the tails, but not yet visible.
+struct AppliedGroup {
+    end: LogPosition,
+    watermark: VersionVector,
+    max_timestamp: Timestamp,
+    missing: Dependencies,
+}
 
 impl Replica {
     /// Queues `write` for the next commit. It never blocks.
@@ -85,10 +96,14 @@ impl Replica {
             core.queue.restore_items(deferred, Vec::new());
             core.pending.insert_writes(pending, &core.replicator, now);
         });
-        let group: Vec<DerivedSpan> = local_span.into_iter().chain(foreign).collect();
-        if !group.is_empty() {
-            writer.append_frames(group.iter().map(|(span, _)| span.frames()))?;
-            let spans = self.publish_group(group, &snapshot, writer);
+        let (spans, batches): (Vec<_>, Vec<_>) = local_span.into_iter().chain(foreign).unzip();
+        if !spans.is_empty() {
+            let frames = spans.iter().map(FrameSpan::frames);
+            let ((), applied) = self.overlap_steps(
+                || writer.append_frames(frames, self.select_cache_policy()),
+                || apply_group(&spans, batches, &snapshot),
+            )?;
+            self.publish_group(applied, &snapshot, writer);
             self.update_core(|core, now| core.replicator.handle_commit(spans, now));
         }
         Ok(true)
@@ -177,49 +192,51 @@ impl Replica {
         (span, pending)
     }
 
-    /// Applies a synced group to the tails, then publishes it together with the watermark.
-    fn publish_group(
-        &self,
-        group: Vec<DerivedSpan>,
-        previous: &Snapshot,
-        writer: &LogWriter,
-    ) -> Vec<FrameSpan> {
-        let (mut position, mut max_timestamp) = (previous.log.end(), previous.max_timestamp);
-        let mut watermark = previous.watermark.clone();
-        let mut missing = previous.missing_dependencies.clone();
-        let mut spans = Vec::with_capacity(group.len());
-        for (span, derived) in group {
-            let expected = watermark.get(span.origin().incarnation).next();
-            assert_eq!(span.first(), expected, "frames of {} are out of order", span.origin());
-            previous.layout.append_batch(derived, span.frames(), position);
-            position = position + span.frames().byte_count();
-            watermark.advance_to(span.origin(), span.last());
-            for entry in span.frames().iter() {
-                max_timestamp = max_timestamp.max(entry.timestamp());
-                if let Some(skip) = Skip::from_entry(entry) {
-                    missing.add_all(&skip.dependencies);
-                }
-            }
-            spans.push(span);
-        }
-        missing.remove_satisfied(&watermark);
+    /// Makes a synced and applied group visible, together with the watermark.
+    fn publish_group(&self, group: AppliedGroup, previous: &Snapshot, writer: &LogWriter) {
+        let AppliedGroup { end, watermark, max_timestamp, missing } = group;
         self.clock.observe_timestamp(max_timestamp);
         let is_tail_full =
-            position - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
+            end - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
         self.publish_snapshot(|next| {
             writer.extend_reader(&mut next.log);
             (next.watermark, next.max_timestamp) = (watermark, max_timestamp);
             next.missing_dependencies = missing;
             if is_tail_full {
-                Arc::make_mut(&mut next.layout).start_tail(position, &self.config);
+                Arc::make_mut(&mut next.layout).start_tail(end, &self.config);
             }
         });
         self.host.notify_watermark();
         if is_tail_full {
             self.host.wake_worker(Worker::Flush);
         }
-        spans
     }
+}
+
+/// Readers ignore what lies beyond their snapshot's end, so this need not wait for the sync.
+fn apply_group(
+    spans: &[FrameSpan],
+    batches: Vec<DerivedBatch>,
+    previous: &Snapshot,
+) -> AppliedGroup {
+    let (mut position, mut max_timestamp) = (previous.log.end(), previous.max_timestamp);
+    let mut watermark = previous.watermark.clone();
+    let mut missing = previous.missing_dependencies.clone();
+    for (span, derived) in spans.iter().zip(batches) {
+        let expected = watermark.get(span.origin().incarnation).next();
+        assert_eq!(span.first(), expected, "frames of {} are out of order", span.origin());
+        previous.layout.append_batch(derived, span.frames(), position);
+        position = position + span.frames().byte_count();
+        watermark.advance_to(span.origin(), span.last());
+        for entry in span.frames().iter() {
+            max_timestamp = max_timestamp.max(entry.timestamp());
+            if let Some(skip) = Skip::from_entry(entry) {
+                missing.add_all(&skip.dependencies);
+            }
+        }
+    }
+    missing.remove_satisfied(&watermark);
+    AppliedGroup { end: position, watermark, max_timestamp, missing }
 }
 
 fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {

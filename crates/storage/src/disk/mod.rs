@@ -1,5 +1,7 @@
 //! The interface through which all stored data is read and written.
 
+#[cfg(target_os = "linux")]
+mod direct;
 mod memory;
 mod system;
 
@@ -40,6 +42,29 @@ pub enum ReadMode {
     NonBlocking,
 }
 
+/// Whether large transfers use the page cache.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum CachePolicy {
+    #[default]
+    Cached,
+    /// For bulk data that is not read again soon. It saves allocating pages, and evicts nothing.
+    Uncached,
+}
+
+impl CachePolicy {
+    pub(crate) fn write_all_at(
+        self,
+        file: &dyn File,
+        parts: &[&[u8]],
+        offset: u64,
+    ) -> io::Result<()> {
+        match self {
+            Self::Cached => file.write_all_at(parts, offset),
+            Self::Uncached => file.write_uncached_at(parts, offset),
+        }
+    }
+}
+
 /// A file system. A create, rename or remove survives a power loss only after `sync_directory`,
 /// and a rename is atomic. An open file stays readable after it is removed or replaced.
 pub trait Disk: Send + Sync {
@@ -75,5 +100,15 @@ pub trait File: Send + Sync {
         let mut buffer = vec![0; byte_count];
         self.read_exact_at(&mut buffer, offset, mode)?;
         Ok(buffer.into())
+    }
+
+    /// Bypasses the page cache if it can. It still sees all earlier writes.
+    fn read_uncached_at(&self, offset: u64, byte_count: usize) -> io::Result<Bytes> {
+        self.read_bytes_at(offset, byte_count, ReadMode::Blocking)
+    }
+
+    /// Bypasses the page cache if it can. It still needs `sync_data`.
+    fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        self.write_all_at(parts, offset)
     }
 }

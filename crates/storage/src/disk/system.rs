@@ -6,6 +6,8 @@ use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+#[cfg(target_os = "linux")]
+use super::direct::DirectFile;
 use super::{Directory, Disk, File, ReadMode};
 
 /// A data directory, locked against other processes while this value exists.
@@ -129,6 +131,21 @@ impl File for SystemFile {
             IoSlice::advance_slices(&mut remaining, written_bytes);
         }
         Ok(())
+    }
+
+    #[cfg(target_os = "linux")]
+    fn read_uncached_at(&self, offset: u64, byte_count: usize) -> io::Result<bytes::Bytes> {
+        let direct = DirectFile::open(&self.0, byte_count);
+        let bytes = direct.and_then(|direct| direct.read_bytes_at(offset, byte_count));
+        bytes.map_or_else(|| self.read_bytes_at(offset, byte_count, ReadMode::Blocking), Ok)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        match DirectFile::open(&self.0, parts.iter().map(|part| part.len()).sum()) {
+            Some(direct) => direct.write_all_at(parts, offset),
+            None => self.write_all_at(parts, offset),
+        }
     }
 
     #[cfg(target_os = "linux")]

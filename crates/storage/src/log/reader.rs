@@ -10,13 +10,15 @@ use recallstore_model::{
 use super::map::SegmentMap;
 use super::segment::Segment;
 use crate::{
-    Coverage, Damage, LogRange, ReadMode, RewrittenSegment, Row, StorageError, StorageResult,
-    StoredForm, Volume,
+    CachePolicy, Coverage, Damage, LogRange, ReadMode, RewrittenSegment, Row, StorageError,
+    StorageResult, StoredForm, Volume,
 };
 
 /// Size of a sequential read. It fits a core's cache, so parsing does not read memory again.
 const SCAN_BYTES: u64 = 512 << 10;
 const PREFETCH_BYTES: u64 = 4 * SCAN_BYTES;
+/// Larger, because nothing reads ahead of an uncached read.
+const UNCACHED_SCAN_BYTES: u64 = 8 << 20;
 /// The first read of an entry whose size is unknown.
 const ENTRY_PROBE_BYTES: u64 = 4 << 10;
 
@@ -26,9 +28,15 @@ pub struct LogReader {
     pub(super) segments: Arc<[Segment]>,
     pub(super) end: LogPosition,
     pub(super) closed_end: LogPosition,
+    pub(super) cache_policy: CachePolicy,
 }
 
 impl LogReader {
+    /// Returns a reader for long, blocking scans, which bypass the page cache.
+    pub fn to_uncached(&self) -> Self {
+        Self { cache_policy: CachePolicy::Uncached, ..self.clone() }
+    }
+
     pub fn end(&self) -> LogPosition {
         self.end
     }
@@ -152,7 +160,10 @@ impl LogReader {
     /// Reads frames from the start of a non-empty `range`; their `log_byte_count` is not zero.
     /// If the first frame is damaged, the error names `range.start`.
     pub fn read_frames(&self, range: LogRange) -> StorageResult<Entries> {
-        let mut max_bytes = SCAN_BYTES;
+        let mut max_bytes = match self.cache_policy {
+            CachePolicy::Cached => SCAN_BYTES,
+            CachePolicy::Uncached => UNCACHED_SCAN_BYTES,
+        };
         let frames = loop {
             let bytes = self.read_stored_bytes(range, max_bytes, ReadMode::Blocking)?;
             let has_more = bytes.len() as u64 == max_bytes;
@@ -184,7 +195,9 @@ impl LogReader {
             let position = Some(range.start).filter(|start| *start < range.end)?;
             let (segment, offsets) = self.locate_bytes(range);
             let (_, start) = prefetched.max((segment.start, offsets.start));
-            if start < offsets.end.min(offsets.start + PREFETCH_BYTES) {
+            if self.cache_policy == CachePolicy::Cached
+                && start < offsets.end.min(offsets.start + PREFETCH_BYTES)
+            {
                 prefetched = (segment.start, offsets.end.min(start + PREFETCH_BYTES));
                 segment.file.prefetch_range(start, prefetched.1 - start);
             }
@@ -193,6 +206,12 @@ impl LogReader {
                 result.as_ref().map_or(range.end, |frames| position + frames.log_byte_count());
             Some(result.map(|frames| (position, frames)))
         })
+    }
+
+    /// Starts reading the frames that follow `position` in its segment.
+    pub fn prefetch_frames(&self, position: LogPosition) {
+        let (segment, _) = self.find_segment(position);
+        segment.file.prefetch_range(segment.to_file_offset(position), 2 * PREFETCH_BYTES);
     }
 
     pub fn prefetch_entry(&self, location: LogLocation) {
@@ -229,7 +248,10 @@ impl LogReader {
     ) -> StorageResult<Bytes> {
         let (segment, offsets) = self.locate_bytes(range);
         let byte_count = max_bytes.min(offsets.end - offsets.start) as usize;
-        let result = segment.file.read_bytes_at(offsets.start, byte_count, mode);
+        let result = match self.cache_policy {
+            CachePolicy::Cached => segment.file.read_bytes_at(offsets.start, byte_count, mode),
+            CachePolicy::Uncached => segment.file.read_uncached_at(offsets.start, byte_count),
+        };
         result.map_err(|error| StorageError::from_read(error, Damage::LogEntry(range.start)))
     }
 

@@ -3,7 +3,7 @@
 use recallstore_model::{Entries, Incarnation, LogPosition};
 
 use super::segment::{Segment, SegmentKind};
-use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
+use crate::{CachePolicy, Directory, LogReader, StorageError, StorageResult, Volume};
 
 /// Space is reserved in steps of this fraction of a segment, so most commits need no call.
 const RESERVATIONS_PER_SEGMENT: u64 = 32;
@@ -63,11 +63,12 @@ impl LogWriter {
     pub fn append_frames<'a>(
         &mut self,
         groups: impl IntoIterator<Item = &'a Entries>,
+        cache_policy: CachePolicy,
     ) -> StorageResult<()> {
         let (segment, _) = self.active.as_ref().expect("reserve_space precedes append_frames");
         let parts: Vec<&[u8]> = groups.into_iter().map(|frames| &**frames.as_bytes()).collect();
         let offset = segment.to_file_offset(self.end);
-        segment.file.write_all_at(&parts, offset).map_err(StorageError::Io)?;
+        cache_policy.write_all_at(&*segment.file, &parts, offset).map_err(StorageError::Io)?;
         segment.file.sync_data().map_err(StorageError::Io)?;
         self.end = self.end + parts.iter().map(|part| part.len()).sum::<usize>();
         Ok(())

@@ -3,7 +3,7 @@
 use super::file::{BlockHandle, RunFile, Trailer};
 use super::{Coverage, Run};
 use crate::staged_file::StagedFile;
-use crate::{Directory, StorageResult, Volume};
+use crate::{CachePolicy, Directory, StorageResult, Volume};
 
 /// Dropping an unfinished writer removes its file.
 pub struct RunWriter {
@@ -23,6 +23,11 @@ impl RunWriter {
             directory,
             coverage,
         })
+    }
+
+    pub fn with_cache_policy(mut self, cache_policy: CachePolicy) -> Self {
+        self.staged.cache_policy = cache_policy;
+        self
     }
 
     /// Appends the concatenation of `parts` as one block.

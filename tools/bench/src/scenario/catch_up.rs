@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use recallstore_testkit::{Cluster, ReplicaProcess};
 
+use super::recovery::{Loss, measure_restarts};
 use super::{BulkMeter, compare_digests, count_entries, fetch_status, wait_for_status};
 use crate::driver::RecallstoreTarget;
 use crate::figures::Figures;
@@ -22,6 +23,9 @@ pub struct CatchUpOptions {
     /// Memories that are written while the last region is cut off
     #[arg(long = "backlog", value_name = "COUNT", default_value = "450000")]
     backlog_count: NonZero<u64>,
+    /// What the last replica loses afterwards, as in the restart command
+    #[arg(long = "then-lose", value_name = "LOSS,...", value_delimiter = ',')]
+    losses: Vec<Loss>,
     #[command(flatten)]
     traffic: TrafficOptions,
 }
@@ -42,6 +46,7 @@ pub fn run_catch_up(
 
     job.recorder = backlog;
     job.measure_during(BACKLOG_VERIFICATION_TIME, || Ok(Figures::new("traffic on the backlog")))?;
+    measure_restarts(target, &mut job, &options.losses)?;
     compare_digests(target)
 }
 

@@ -11,7 +11,7 @@ use recallstore_model::{
     ClusterId, Content, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, Sequence,
     Stamp, Timestamp,
 };
-use recallstore_storage::{LogWriter, SystemDisk, Volume, open_log};
+use recallstore_storage::{CachePolicy, LogWriter, SystemDisk, Volume, open_log};
 use recallstore_testkit::{Cluster, ReplicaProcess};
 
 use super::{compare_digests, fetch_status};
@@ -82,7 +82,7 @@ fn append_origins(cluster: &Cluster, replica: &ReplicaProcess, origin_count: usi
     let byte_count: usize = frames.iter().map(|frame| frame.byte_count()).sum();
     let mut writer = LogWriter::new(volume, log.end(), incarnation, byte_count as u64);
     writer.reserve_space(byte_count)?;
-    Ok(writer.append_frames(&frames)?)
+    Ok(writer.append_frames(&frames, CachePolicy::Cached)?)
 }
 
 fn measure_idle_costs(target: &RecallstoreTarget) -> Result<Figures> {

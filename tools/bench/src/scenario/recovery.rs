@@ -17,7 +17,7 @@ use crate::threads::run_on_threads;
 use crate::workload::{Operation, OperationKind, Query};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Loss {
+pub enum Loss {
     /// Only the process and its page cache
     Memory,
     /// Also the index, which is rebuilt
@@ -50,11 +50,20 @@ pub fn run_restart(
     options: &RestartOptions,
 ) -> Result<()> {
     let mut job = MainJob::load(target, common, &options.traffic)?;
+    measure_restarts(target, &mut job, &options.losses)?;
+    compare_digests(target)
+}
+
+pub fn measure_restarts(
+    target: &RecallstoreTarget,
+    job: &mut MainJob<'_, RecallstoreTarget>,
+    losses: &[Loss],
+) -> Result<()> {
     let recorder = Arc::clone(&job.recorder);
-    for &loss in &options.losses {
+    for &loss in losses {
         job.measure_during(Duration::ZERO, || measure_recovery(target, &recorder, loss))?;
     }
-    compare_digests(target)
+    Ok(())
 }
 
 fn measure_recovery(

@@ -1,0 +1,38 @@
+//! What a replica does differently while it replays a long backlog.
+
+use std::sync::atomic::Ordering;
+
+use recallstore_storage::{CachePolicy, StorageResult};
+
+use crate::Replica;
+
+impl Replica {
+    pub(crate) fn is_replaying(&self) -> bool {
+        self.is_replaying.load(Ordering::Relaxed)
+    }
+
+    /// A backlog would push the data that requests use out of the page cache.
+    pub(crate) fn select_cache_policy(&self) -> CachePolicy {
+        if self.is_replaying() { CachePolicy::Uncached } else { CachePolicy::Cached }
+    }
+
+    /// Runs both steps, concurrently during a replay. Otherwise `second` follows a successful
+    /// `first`, because short steps are not worth a thread.
+    pub(crate) fn overlap_steps<A, B: Send>(
+        &self,
+        first: impl FnOnce() -> StorageResult<A>,
+        second: impl FnOnce() -> B + Send,
+    ) -> StorageResult<(A, B)> {
+        if !self.is_replaying() {
+            return Ok((first()?, second()));
+        }
+        let (mut first, mut second) = (Some(first), Some(second));
+        let (mut first_output, mut second_output) = (None, None);
+        let mut run_first = || first_output = first.take().map(|step| step());
+        let mut run_second = || second_output = second.take().map(|step| step());
+        self.host.run_concurrently(&mut run_first, &mut run_second);
+        let (first, second) =
+            first_output.zip(second_output).expect("the host calls each task once");
+        Ok((first?, second))
+    }
+}

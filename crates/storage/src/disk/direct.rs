@@ -1,0 +1,107 @@
+//! Large reads and writes that bypass the page cache, on a file that is open for cached access.
+
+use std::fs;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use bytes::Bytes;
+use rustix::fs::{Mode, OFlags};
+
+/// Below this size, waiting for the device once more costs more than the page cache does.
+const MIN_DIRECT_BYTES: usize = 256 << 10;
+/// Requests' small reads queue behind one read of this size for each scanning thread.
+const MAX_READ_BYTES: usize = 512 << 10;
+
+/// A second descriptor of a file, with `O_DIRECT`.
+pub(super) struct DirectFile<'a> {
+    cached: &'a fs::File,
+    direct: fs::File,
+    /// The page size, so that no page is written through both descriptors.
+    alignment: usize,
+}
+
+impl<'a> DirectFile<'a> {
+    /// Returns `None` if a transfer of `byte_count` bytes should or must use the page cache.
+    pub fn open(cached: &'a fs::File, byte_count: usize) -> Option<Self> {
+        if byte_count < MIN_DIRECT_BYTES {
+            return None;
+        }
+        // This path also reaches a file that has been renamed or removed.
+        let path = format!("/proc/self/fd/{}", cached.as_raw_fd());
+        let flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
+        let direct = rustix::fs::open(path, flags, Mode::empty()).ok()?.into();
+        Some(Self { cached, direct, alignment: rustix::param::page_size() })
+    }
+
+    /// The partial pages at both ends go through the page cache.
+    pub fn write_all_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
+        let mut buffer = self.allocate_buffer(offset, parts.iter().map(|part| part.len()).sum());
+        let padding_bytes = buffer.len();
+        parts.iter().for_each(|part| buffer.extend_from_slice(part));
+        let pages_offset = offset.next_multiple_of(self.alignment as u64);
+        let (prefix, rest) = buffer[padding_bytes..].split_at((pages_offset - offset) as usize);
+        let (pages, suffix) = rest.split_at(rest.len() - rest.len() % self.alignment);
+        self.cached.write_all_at(prefix, offset)?;
+        self.direct.write_all_at(pages, pages_offset).or_else(|error| match error.kind() {
+            // The file system needs a larger alignment.
+            io::ErrorKind::InvalidInput => self.cached.write_all_at(pages, pages_offset),
+            _ => Err(error),
+        })?;
+        self.cached.write_all_at(suffix, pages_offset + pages.len() as u64)
+    }
+
+    /// Returns `None` after any failure, which a cached read of the same range then reports.
+    pub fn read_bytes_at(&self, offset: u64, byte_count: usize) -> Option<Bytes> {
+        let skipped_bytes = offset as usize % self.alignment;
+        let pages_offset = offset - skipped_bytes as u64;
+        let page_bytes = (skipped_bytes + byte_count).next_multiple_of(self.alignment);
+        let mut buffer = self.allocate_buffer(pages_offset, page_bytes);
+        let padding_bytes = buffer.len();
+        buffer.resize(padding_bytes + page_bytes, 0);
+        let mut read_bytes = 0;
+        for chunk in buffer[padding_bytes..].chunks_mut(MAX_READ_BYTES) {
+            let chunk_bytes = self.direct.read_at(chunk, pages_offset + read_bytes as u64).ok()?;
+            read_bytes += chunk_bytes;
+            if chunk_bytes < chunk.len() {
+                break;
+            }
+        }
+        let start = padding_bytes + skipped_bytes;
+        (read_bytes >= skipped_bytes + byte_count)
+            .then(|| Bytes::from(buffer).slice(start..start + byte_count))
+    }
+
+    /// Returns a buffer with capacity for `byte_count` more bytes, padded so that the next one has
+    /// the same position in its page as `offset`.
+    fn allocate_buffer(&self, offset: u64, byte_count: usize) -> Vec<u8> {
+        let mut buffer = Vec::<u8>::with_capacity(self.alignment + byte_count);
+        buffer.resize((offset as usize).wrapping_sub(buffer.as_ptr().addr()) % self.alignment, 0);
+        buffer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::MIN_DIRECT_BYTES;
+    use crate::{Directory, Disk, ReadMode, SystemDisk};
+
+    #[test]
+    fn cached_and_uncached_access_agree_at_every_alignment() {
+        let root = tempfile::tempdir().unwrap();
+        let file = SystemDisk::open(root.path()).unwrap().create_file(Directory::Log, "a").unwrap();
+        let mut offset = 0;
+        for extra_bytes in [0, 1, 4094, 1, 5000, 77] {
+            let byte_count = MIN_DIRECT_BYTES + extra_bytes;
+            let expected: Vec<u8> = (offset..).take(byte_count).map(|i| (i % 251) as u8).collect();
+            file.write_uncached_at(&[&expected[..9], &expected[9..]], offset).unwrap();
+            assert!(file.read_uncached_at(offset, byte_count).unwrap() == expected);
+            assert!(
+                file.read_bytes_at(offset, byte_count, ReadMode::Blocking).unwrap() == expected
+            );
+            assert!(file.read_uncached_at(offset, byte_count + 1).is_err());
+            offset += byte_count as u64;
+            assert_eq!(file.get_length().unwrap(), offset);
+        }
+    }
+}
