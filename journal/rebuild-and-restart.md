@@ -1,0 +1,46 @@
+# Rebuild and restart
+
+## Problem
+
+A lost index must be rebuilt at 500,000 vectors a second with exact answers throughout, a crash must cost time in proportion
+to the unflushed tail, and past restarts must cost nothing. The setup is that of `catch-up.md`. The replica's files are
+dropped from the page cache before each start. Each figure is one run.
+
+## Rebuild
+
+| Build | Entries | Entries/s | CPU µs per entry | Read / written MB/s | Search p99 ms |
+|---|---|---|---|---|---|
+| Cached reads, one run per segment, eager merges | 3.0 million | 820,000 | 6.1 | 1,588 / 1,050 | 22 |
+| Direct reads of 8 MiB, runs of several segments, deferred merges | 3.0 million | 883,000 | 4.7 | 1,967 / 506 | 106 |
+| The same, with each read split into 512 KiB | 10.5 million | 616,000 | 7.5 | 1,523 / 369 | 23 |
+
+The first design already met the target at 3 million, but it wrote the index twice, and each further merge level would
+add to that. With runs of up to 1 GiB of log and deferred merges it is written once. These two changes and the direct reads
+were measured only together.
+
+Large direct reads reach 89% of the disk's 2.2 GB/s, but searches on the rebuilding replica read single entries from the same
+device, and their p99 rose fivefold. Splitting the reads restored it and was chosen, at a cost in throughput.
+
+## Restart
+
+| Entries | Unflushed MB | Start to ready, s | First search, ms |
+|---|---|---|---|
+| 3.0 million | 183 | 0.37 | 3.3 |
+| 10.5 million | 111 | 0.66 | 3.3 |
+
+Nothing was changed. The time has a part that grows with the data, since every segment is opened and every run's directory
+and filter are read. Even if all of it grew, 400 million entries would take 25 s (extrapolated).
+
+## Many restarts
+
+Real restarts are too slow for this, so `many-restarts` appends one entry for each invented origin to a stopped replica's log.
+Three replicas ran on tmpfs at 21,000 operations a second. Another benchmark shared the machine, so latency is not reported.
+
+| Origins | Token B | Response B | Idle link B/s | Operations/s per core |
+|---|---|---|---|---|
+| 4 | 36 | 463 | 720 | 3,940 |
+| 1,004 | 36 | 508 | 720 | 5,475 |
+| 10,005 | 36 | 511 | 684 | 5,600 |
+
+One cost does grow: a replica that lacks finished origins fetches about 500 of them a second, because it has a limited
+number of streams and starts new ones at a tick. So 10,000 origins add 20 s to a refill, which is allowed 30 minutes.
