@@ -107,7 +107,9 @@ impl Replica {
             },
         };
         let report = &mut *self.maintenance.compaction.report.lock();
-        let progress = state.pass.as_ref().map(|Pass { end, jobs, .. }| {
+        // Normal passes can follow each other without a pause, which would hide the end of a request.
+        let erasure = state.pass.as_ref().filter(|pass| pass.erasure.is_some());
+        let progress = erasure.map(|Pass { end, jobs, .. }| {
             let done = jobs.as_ref().map(|jobs| jobs.last().map_or(*end, |next| next.range.start));
             Progress { done_bytes: done.unwrap_or_default().0, total_bytes: end.0 }
         });
