@@ -54,7 +54,7 @@ impl Replicator {
     /// `stream` is `None` for frames from a salvage file.
     pub fn accept_frames(&mut self, stream: Option<Stream>, span: &FrameSpan) -> bool {
         let origin = span.origin();
-        if origin.incarnation == self.origin.incarnation {
+        if origin.incarnation == self.origin.incarnation || self.has_other_name(origin) {
             return false;
         }
         let inbound = self.get_inbound(origin);
@@ -93,7 +93,7 @@ impl Replicator {
     /// backlog is not urgent, so that replaying it leaves index capacity for local writes.
     pub fn is_urgent(&self, origin: Origin) -> bool {
         let backlog_start =
-            Sequence(self.durable.get(origin.incarnation).0 + MAX_URGENT_ENTRY_COUNT);
+            Sequence(self.durable.get(origin.incarnation).0.saturating_add(MAX_URGENT_ENTRY_COUNT));
         self.find_owner(origin).is_some_and(|owner| {
             owner.is_same_region && !owner.has_entries_after(origin, backlog_start)
         })
@@ -226,6 +226,13 @@ impl Replicator {
         if let Some(link) = source {
             self.send_control(link, Message::Subscribe { stream, after, credit });
         }
+    }
+
+    /// Sequences count by incarnation, so a second name would let one be accepted twice.
+    fn has_other_name(&self, origin: Origin) -> bool {
+        let queued = self.inbound.iter().filter(|(_, inbound)| inbound.queued_bytes > 0);
+        (queued.map(|(known, _)| *known).chain(self.durable.find_origin(origin.incarnation)))
+            .any(|known| known.incarnation == origin.incarnation && known != origin)
     }
 
     fn is_behind(&self, origin: Origin) -> bool {

@@ -54,9 +54,11 @@ impl<'a> Entry<'a> {
             && [Field::Assistant, Field::Id, Field::Text, Field::Metadata]
                 .into_iter()
                 .all(|field| decode_text(field).is_ok())
-            && if operation == OperationKind::Skip {
-                (1..=header.sequence.0).contains(&{ header.generation.0 })
-            } else {
+            // The greatest integer has no successor, so it would be next again and again.
+            && (1..u64::MAX).contains(&{ header.sequence.0 })
+            && (header.flags & FLAG_BARE == 0 || operation.has_content())
+            && (header.assistant_bytes == 0) == (operation == OperationKind::Skip)
+            && if operation == OperationKind::Skip { header.id_bytes == 0 && (1..=header.sequence.0).contains(&{ header.generation.0 }) } else {
                 (header.id_bytes == 0) == (operation == OperationKind::Erase)
                     && (header.embedding_bytes == 0) == (embedding_kind == EmbeddingKind::None)
                     && header.embedding_bytes.is_multiple_of(4)
