@@ -194,6 +194,10 @@ impl Simulation {
                     let directories = this.rng.draw_item(&[&single[..], &Directory::ALL]);
                     this.crash_and_restart(node);
                     this.restore_directories(node, &backup, directories);
+                    // The replica can then be ready before it learns what it has lost.
+                    if this.rng.bool() {
+                        this.partition_nodes(&this.list_region(node), Duration::from_secs(4));
+                    }
                 });
             }
             Fault::EmptyDisk => {
