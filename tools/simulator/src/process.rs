@@ -76,6 +76,8 @@ pub struct Process {
     pub has_had_compaction_request: bool,
     /// The last bare or removed entry of the commit that is in progress.
     pub compacted_append: Option<EntryId>,
+    /// The entries that arrived as skips, until a greater version has arrived too.
+    pub skipped_winners: Vec<EntryId>,
 }
 
 /// The events that fell due during a pause.
@@ -126,6 +128,7 @@ impl Simulation {
                     compaction_request: None,
                     has_had_compaction_request: false,
                     compacted_append: None,
+                    skipped_winners: Vec::new(),
                 });
                 checkers::observe_start(self, node);
                 self.schedule_on_process(node, Duration::ZERO, move |this| this.run_tick(node));

@@ -64,6 +64,21 @@ pub fn check_rewritten_entry(simulation: &mut Simulation, node: usize, entry: En
     require!("E1", is_known_form(simulation, entry), "node {node} rewrote {entry:?} wrongly");
 }
 
+/// While a skipped entry is a winner, the version that it replaced would come back to life.
+pub fn check_skipped_winners(simulation: &mut Simulation, node: usize, is_serving: bool) {
+    let mut winners = std::mem::take(&mut simulation.get_process_mut(node).skipped_winners);
+    let watermark = &simulation.get_process(node).watermark;
+    winners.retain(|id| {
+        simulation
+            .model
+            .iter_greater_versions(get_record(simulation, *id), watermark)
+            .next()
+            .is_none()
+    });
+    require!("E1", !is_serving || winners.is_empty(), "node {node} serves without {winners:?}");
+    simulation.get_process_mut(node).skipped_winners = winners;
+}
+
 fn depends_on_superseder(simulation: &Simulation, skip: &Skip, id: EntryId) -> bool {
     let written = &simulation.observations.written;
     simulation.model.iter_greater_versions(get_record(simulation, id), written).any(|greater| {

@@ -45,7 +45,7 @@ pub use w4_availability::check_exit_cause;
 
 use crate::clients::{Answer, Query, Session};
 use crate::disk::scan_entries;
-use crate::model::{Record, get_entry_id};
+use crate::model::{Record, get_entry_id, list_entry_ids};
 use crate::{AttemptIndex, Simulation};
 
 /// What the checkers remember across replicas and restarts.
@@ -114,6 +114,7 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
         process.logged.advance_to(entry.origin(), entry.sequence());
         if entry.is_bare() || entry.is_skip() {
             process.compacted_append = Some(get_entry_id(entry));
+            process.skipped_winners.extend(list_entry_ids(entry).filter(|_| entry.is_skip()));
         }
     }
     require!("W3", frame_bytes.is_empty(), "node {node} appended part of a frame");
@@ -169,7 +170,9 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     w5_backpressure::check_memory_bounds(simulation, node, &status);
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
     simulation.get_process_mut(node).watermark = status.watermark;
-    e3_service::check_service(simulation, node, status.state == ReplicaState::Ready);
+    let is_serving = status.state == ReplicaState::Ready;
+    e1_retention::check_skipped_winners(simulation, node, is_serving);
+    e3_service::check_service(simulation, node, is_serving);
     if r4_catch_up::may_serve(simulation, node) {
         w1_durability::record_ready_copy(simulation, node);
     }
