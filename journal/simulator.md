@@ -52,7 +52,8 @@ excludes different damage on every replica, which is what salvage exists for.
 **Compaction is checked where it is written.** E1 sees each entry of a rewritten segment, and demands a
 reason from the model when one first becomes bare or a skip. The other checkers accept a smaller form
 only for those entries. Random reads never met a bare winner in 400 seeds, so a read now follows each
-commit of a compacted entry.
+commit of a compacted entry. No fixed seed gives a skip to a ready replica before what superseded it,
+although restored disks are cut off for that purpose. Only a scenario covers this.
 
 ## What is faked
 
