@@ -79,6 +79,9 @@ Debug build on the same shared cores. The tests assert only the relations.
 Comparing the latencies of refusals and successes in a burst was rejected: both were 200 to 500 ms, of the order of the
 whole burst, so the Python client's own queue hid the difference.
 
+The memory test sends one request at a time. With eight senders it ran faster, but memory grew by 31 MiB instead of 9 to
+16. That is within the documented budget plus 96 MiB, and too near the test's limit to tell buffers from a leak.
+
 Random runs set a history retention of 20 s, so that entries are dropped within a run. Only past that age may a trace
 omit a dead entry, or a key be forgotten.
 

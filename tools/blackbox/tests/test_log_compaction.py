@@ -204,9 +204,11 @@ async def test_both_sides_of_a_partition_compact_and_serve_through_the_heal(tmp_
         # The replay stops between a put that has lost its body and the delete that follows it.
         receiver, session = cluster.replicas[-1], create_session(cluster)
 
-        def advance_replay_and_read():
+        async def advance_replay_and_read():
             cluster.network.silence_links(links, after_bytes=16 * KIB)
-            return session.send_read("get", receiver.name, [ASSISTANT], {"id": "r1"})
+            event = await session.send_read("get", receiver.name, [ASSISTANT], {"id": "r1"})
+            assert event["status"] != 200, f"{receiver.name} received an erased body"
+            return event
 
         await repeat_until(cluster, "catching_up", advance_replay_and_read)
         await repeat_until(
