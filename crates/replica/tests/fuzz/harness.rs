@@ -63,6 +63,11 @@ impl Host for FakeHost {
     fn wake_worker(&self, _: Worker) {}
 
     fn notify_watermark(&self) {}
+
+    fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send)) {
+        first();
+        second();
+    }
 }
 
 pub struct Harness {
