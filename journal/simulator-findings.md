@@ -91,6 +91,7 @@ have made one. Recovery now ends a full tail itself.
 - Frames of one incarnation under two replica names were both "next", and the commit thread panicked.
 - An entry with sequence 0 parsed, but its skip did not. The parser now also rejects the greatest sequence, names
   in a skip, and a bare tombstone.
+- Very large sequences in a heartbeat overflowed the count of missing entries.
 
 ## False alarms
 

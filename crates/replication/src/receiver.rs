@@ -153,7 +153,7 @@ impl Replicator {
             held.unwrap_or(0).saturating_sub(self.durable.get(incarnation).0)
         };
         let missing_counts: Vec<u64> = self.inbound.keys().map(count_missing).collect();
-        let total_count: u64 = missing_counts.iter().sum();
+        let total_count = missing_counts.iter().copied().fold(0, u64::saturating_add);
         self.is_replaying = total_count > self.settings.replay_entry_count;
         let shared_bytes = if self.is_replaying { self.settings.replay_window_bytes } else { 0 };
         for (inbound, missing_count) in self.inbound.values_mut().zip(missing_counts) {
