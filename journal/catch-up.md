@@ -59,3 +59,12 @@ Two changes rest on arithmetic, and their own gain was not measured:
 - A window of 32 MiB carries 0.4 GB/s over a round trip of 80 ms. During a replay the origins share up to 248 MiB more, in
   proportion to their missing entries, so one origin can fill the link and many cannot exhaust the memory.
 - A stream has one log read at a time, so the sender now prefetches the next 4 MiB. Senders on tmpfs cannot show this.
+
+## The miss at 10 million entries
+
+With all changes, 10 million entries took 44.6 s: 224,000 a second, at 7.8 µs of CPU each and 688 MB/s of writes. No local
+write was refused, and 1.01 bytes crossed between regions for each byte of log.
+
+CPU was not the limit: the commit, flush and merge threads used 0.31, 0.21 and 0.22 cores, and 22 cores were idle. The likely
+cause is that this virtual disk sustains less than the 1.9 GB/s of a 4 GB `dd`. That is not confirmed, and waiting for merges
+at the limit on runs is not excluded. A `dd` of 30 GB beside the same run would decide it.

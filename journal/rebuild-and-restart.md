@@ -19,7 +19,8 @@ add to that. With runs of up to 1 GiB of log and deferred merges it is written o
 were measured only together.
 
 Large direct reads reach 89% of the disk's 2.2 GB/s, but searches on the rebuilding replica read single entries from the same
-device, and their p99 rose fivefold. Splitting the reads restored it and was chosen, at a cost in throughput.
+device, and their p99 rose fivefold. With split reads it was back at 23 ms, so they were chosen. That row also differs in size
+and machine, so the cost of splitting in throughput is not isolated.
 
 ## Restart
 
