@@ -111,3 +111,20 @@ have made one. Recovery now ends a full tail itself.
 | 1003851 | The latest attempt of a request had been compacted, and hid an earlier one that was still stored. | The lookup tries each attempt. |
 | 1011101, 1013511, 1019549 | The checker expected a truncated trace although compaction had left fewer than 1,000 versions. The product also applied its limit before dropping removed versions. | Both apply the limit last. |
 | 1018723 | The checker knew no cause for damage when only `log/` was restored from a copy with a torn tail. The replica repaired it correctly. | The checker accepts exactly that cause. |
+
+## Independent review of the checkers for compaction
+
+A model that did not write them compared the checker and fault changes of "Simulate log compaction and fix what that
+exposed" and "Fix four faults that fresh simulator seeds found" with `docs/guarantees.md`.
+
+| Change | Verdict |
+|---|---|
+| E1, retention | Too weak: one compaction request waived the retention until the process ended. The waiver now ends with the request. |
+| E1, peers | The checker requires two holders of the superseder, not all peers in contact. A new scenario checks the latter; seeds do not. |
+| R3 | Too weak: it ignored compacted entries in every answer. It now does so only in the history of a trace. |
+| C1, R1, R4, S1, S6, T1, W1 | As strict. Each accepts a bare or removed entry only after E1 has checked its rewrite. |
+| E2 to E4 | Correct but partial. Only scenarios check the erasure deadline, reads of other assistants during a heal, and the factor of two. |
+| Destructive faults | As strict. A restored log with a torn tail is real damage. Like a flipped bit, it excuses every later damage report of that node, but the repair and the final audit are still required. |
+
+Each of the five product fixes from the 20,000 fresh seeds has a scenario in `compaction.rs` or `damage.rs`. All five
+scenarios failed with the fixes reverted.

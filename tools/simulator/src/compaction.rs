@@ -15,7 +15,6 @@ impl Simulation {
         self.call_replica(node, Replica::start_compaction);
         let process = self.get_process_mut(node);
         process.compaction_request = Some(process.watermark.clone());
-        process.has_had_compaction_request = true;
     }
 
     /// Requests a compaction on each of `nodes`, and waits until all have finished.

@@ -73,7 +73,6 @@ pub struct Process {
     pub catching_up_since: Option<Duration>,
     /// The watermark at the latest request for a compaction, until that has finished.
     pub compaction_request: Option<VersionVector>,
-    pub has_had_compaction_request: bool,
     /// The last bare or removed entry of the commit that is in progress.
     pub compacted_append: Option<EntryId>,
     /// The entries that arrived as skips, until a greater version has arrived too.
@@ -126,7 +125,6 @@ impl Simulation {
                     watermark,
                     catching_up_since: Some(self.now),
                     compaction_request: None,
-                    has_had_compaction_request: false,
                     compacted_append: None,
                     skipped_winners: Vec::new(),
                 });

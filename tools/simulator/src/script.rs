@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use recallstore_model::ErrorCode;
 use recallstore_replica::{
-    Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction, WriteResponse,
+    Directory, Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction,
+    WriteResponse,
 };
 
 use crate::clients::{RetryStyle, WriteInput};
@@ -73,6 +74,11 @@ impl Simulation {
     pub fn put_memory(&mut self, node: usize, id: &str, text: &str) -> Result<(), ErrorCode> {
         let write = self.begin_put(id, text);
         self.complete_write(write, node)
+    }
+
+    /// Returns the file names in ascending order.
+    pub fn list_files(&self, node: usize, directory: Directory) -> Vec<String> {
+        self.nodes[node].disk.lock().image.get_names(directory).keys().cloned().collect()
     }
 
     pub fn get_text(&mut self, node: usize, id: &str) -> Result<String, ErrorCode> {

@@ -102,7 +102,7 @@ fn may_remove_content(simulation: &Simulation, node: usize, id: EntryId) -> bool
     let settings = &simulation.parameters.settings;
     let retention = settings.history_retention.min(settings.erasure_deadline / 3);
     let is_due =
-        |record| process.has_had_compaction_request || is_older(simulation, record, retention);
+        |record| process.compaction_request.is_some() || is_older(simulation, record, retention);
     is_due(record)
         && (simulation.model.iter_superseders(record, &process.logged))
             .any(|superseder| is_due(superseder) && count_holders(simulation, superseder) >= 2)

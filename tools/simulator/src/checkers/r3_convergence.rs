@@ -103,9 +103,12 @@ pub fn check_answers(simulation: &mut Simulation) {
             require!("R3", !is_waiting, "node {node} has converged, but refused {query:?}");
             answers.push(result.map(|ReadResponse { mut value, .. }| {
                 // Each replica compacts the history of a trace at its own time.
-                value
-                    .entries
-                    .retain(|entry| !simulation.observations.compacted.contains(entry.as_entry()));
+                if matches!(query, Query::Trace { .. }) && !value.entries.is_empty() {
+                    let compacted = &simulation.observations.compacted;
+                    let mut history = value.entries.split_off(1);
+                    history.retain(|entry| !compacted.contains(entry.as_entry()));
+                    value.entries.extend(history);
+                }
                 value
             }));
         }

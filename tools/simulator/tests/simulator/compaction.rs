@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use recallstore_model::ErrorCode;
-use recallstore_replica::{Directory, Operation, Worker};
+use recallstore_model::{ErrorCode, Token};
+use recallstore_replica::{Directory, MemoryInput, Operation, ReadMode, RequestError, Worker};
 use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, put_memories};
@@ -197,4 +197,90 @@ fn damage_anywhere_in_a_compacted_segment_is_repaired() {
         assert!(get_count(message) > 0, "{message}");
     }
     cluster.check_recovery();
+}
+
+#[test]
+fn content_stays_while_a_peer_in_contact_lacks_its_superseder() {
+    let mut cluster = start_without_history(&[3]);
+    cluster.put_memory(0, "door", SECRET).unwrap();
+    cluster.wait_for_convergence();
+    cluster.starve_worker(2, Worker::Commit, UNTIL_HEALED);
+    delete_memory(&mut cluster, 0, "door");
+    cluster.start_compaction(0);
+    cluster.run_for(SECOND * 3 / 2);
+    assert!(cluster.is_stored(0, SECRET));
+    assert_eq!(get_count("compaction: made an entry bare"), 0);
+    cluster.check_recovery();
+    assert!(!cluster.is_stored(0, SECRET));
+}
+
+/// The audit counted no row for a bare winner, so equal watermarks gave different digests.
+#[test]
+fn an_audit_is_refused_between_a_bare_entry_and_its_superseder() {
+    let mut cluster = start_without_history(&[2, 1]);
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    cluster.put_memory(0, "door", SECRET).unwrap();
+    // These entries separate the two versions by several stream windows.
+    put_memories(&mut cluster, 0, 50);
+    cluster.put_memory(0, "door", "changed").unwrap();
+    cluster.compact_nodes(0..2);
+    cluster.heal_faults();
+    let is_served = |cluster: &Simulation, assistant| {
+        let replica = cluster.get_replica(2);
+        replica.get_memory(assistant, "door", &Token::default(), ReadMode::Blocking).is_ok()
+    };
+    assert!(cluster.run_until(10 * SECOND, |cluster| !is_served(cluster, "user")));
+    assert!(is_served(&cluster, "other"));
+
+    let audit = cluster.get_replica(2).run_audit();
+    assert!(
+        matches!(&audit, Err(RequestError::Failed(error)) if error.code == ErrorCode::CatchingUp),
+        "expected catching_up, got {audit:?}"
+    );
+    cluster.check_recovery();
+}
+
+/// The lookup of the key ended at the latest attempt, even if compaction had removed that one.
+#[test]
+fn a_removed_attempt_does_not_hide_an_earlier_stored_one() {
+    // The add with the greater incarnation wins, so one order removes the later attempt.
+    for nodes in [[0, 2], [2, 0]] {
+        let mut cluster = start_without_history(&[2, 2]);
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        let session = cluster.create_session();
+        let memory = MemoryInput { text: "tea".to_owned(), ..MemoryInput::default() };
+        let add = cluster.begin_write(session, Operation::Add { memory });
+        let delayed = cluster.create_attempt(add, 0);
+        for node in nodes {
+            let attempt = cluster.create_attempt(add, node);
+            assert!(!cluster.execute_attempt(attempt, node).unwrap().is_replay);
+        }
+        cluster.check_recovery();
+        cluster.run_for(SECOND);
+        cluster.compact_nodes([0]);
+        assert!(get_count("compaction: removed an entry") > 0);
+        assert!(cluster.execute_attempt(delayed, 0).unwrap().is_replay);
+    }
+}
+
+/// The rows of removed versions counted toward the limit of 1,000, and hid older stored versions.
+#[test]
+fn removed_versions_do_not_count_toward_the_trace_limit() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    cluster.put_memory(0, "door", SECRET).unwrap();
+    // The first segment has too little garbage for a rewrite, so the first version stays.
+    put_memories(&mut cluster, 0, 40);
+    (0..1010).for_each(|_| cluster.put_memory(0, "door", "changed").unwrap());
+    cluster.heal_faults();
+    // A merge would drop the rows of the removed versions.
+    cluster.starve_worker(0, Worker::Merge, UNTIL_HEALED);
+    cluster.run_for(5 * SECOND);
+
+    let replica = cluster.get_replica(0);
+    let response = replica.trace_memory("user", "door", &Token::default(), ReadMode::Blocking);
+    let trace = response.unwrap().value.unwrap();
+    assert!(!trace.is_truncated);
+    assert_eq!(trace.history.last().map(|entry| entry.as_entry().text()), Some(SECRET));
 }

@@ -3,7 +3,7 @@
 use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::{DiskFaults, Simulation, get_count};
 
-use crate::{SECOND, put_memories};
+use crate::{SECOND, UNTIL_HEALED, put_memories};
 
 /// The scrub skipped file headers, and read the footers of runs from the page cache.
 #[test]
@@ -41,5 +41,54 @@ fn a_repair_does_not_hide_a_failed_sync_from_a_commit() {
         cluster.deliver_attempt(attempt, 0);
         assert!(cluster.run_until(SECOND, |_| get_count("disk: failed a sync") > round as u64));
         cluster.wait_for_convergence();
+    }
+}
+
+/// Checking a peer's bare copy needed the damaged row run, whose rebuild waited for the log repair.
+#[test]
+fn a_log_repair_and_a_row_rebuild_do_not_deadlock() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "m0", "likes coffee").unwrap();
+    put_memories(&mut cluster, 0, 15);
+    cluster.wait_for_convergence();
+    cluster.compact_nodes([1]);
+    // The partition delays the copy until the repair has read the rows and they are damaged too.
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    for (directory, expected_count) in [(Directory::Log, 1), (Directory::Rows, 2)] {
+        cluster.flip_bit(0, directory, 0, 100);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(get_count("found damaged data"), expected_count);
+    }
+    assert_eq!(get_count("process: exited after an error"), 0);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(0, "m0").unwrap(), "likes tea");
+}
+
+/// A merged run stayed on disk after its directory sync failed, in no layout and never scrubbed.
+#[test]
+fn a_failed_sync_in_a_merge_leaves_no_orphaned_run() {
+    for sync_count in 0..4 {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        cluster.starve_worker(0, Worker::Merge, UNTIL_HEALED);
+        put_memories(&mut cluster, 0, 70);
+        cluster.run_for(SECOND);
+        cluster.heal_faults();
+        let faults = DiskFaults { syncs_until_failure: Some(sync_count), ..DiskFaults::default() };
+        cluster.set_disk_faults(0, faults);
+        let has_failed = (0..5000).any(|_| {
+            cluster.run_for(SECOND / 1000);
+            get_count("disk: failed a sync") > 0
+        });
+        assert!(has_failed, "the merges made at most {sync_count} syncs");
+        // A retry of the same range would replace the orphaned file.
+        cluster.starve_worker(0, Worker::Merge, UNTIL_HEALED);
+        cluster.run_for(SECOND);
+        for directory in [Directory::Rows, Directory::Index] {
+            let names = cluster.list_files(0, directory);
+            let mut starts: Vec<_> = names.iter().map(|name| name.split('-').next()).collect();
+            starts.dedup();
+            assert_eq!(starts.len(), names.len(), "{directory:?} has overlapping runs: {names:?}");
+        }
+        cluster.check_recovery();
     }
 }
