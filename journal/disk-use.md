@@ -22,7 +22,8 @@ The data was overwritten about five times, and after 4 s the samples lay between
 about 0.2 (computed), so the mean misses the target by about 10%, and the peaks by more.
 
 In the second half of the smaller run, the log was 1.6 times the live data, the index 0.4 to 0.7, and the rows 0.26 to 0.37.
-The rows were still growing, by about 105 B for each write, so 45 s do not show that they level off.
+The rows were still growing, by about 105 B for each write: the 80 B row of an idempotency key stays for two hours, whatever
+the history retention is.
 
 Headers, rows and the index make the ratio 1.46 before there is any garbage. A segment is rewritten when a third of it is dead,
 the oldest index run is merged after 40% of growth, and a merge keeps its inputs until its output is complete. Lower thresholds would
