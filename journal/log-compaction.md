@@ -40,3 +40,8 @@ simpler, but with batches of 100 and random overwrites, about five dead headers 
 Overwriting a damaged entry in place stopped working: a peer may hold it in another form, and no peer has this replica's
 skips. A repair now rewrites the segment with the compactor's writer, taking a peer's copy for a live entry, and making a new
 skip for one that a peer says it has removed.
+
+## Erased content came back
+
+The black-box check wiped a replica after every replica had confirmed an erasure, and found the deleted text in its new log. Peers
+had served it from the in-memory cache of recent frames, which a rewrite did not touch. A rewrite now empties that cache.

@@ -128,3 +128,7 @@ exposed" and "Fix four faults that fresh simulator seeds found" with `docs/guara
 
 Each of the five product fixes from the 20,000 fresh seeds has a scenario in `compaction.rs` or `damage.rs`. All five
 scenarios failed with the fixes reverted.
+
+The fix for 1012083 was too narrow. In seed 1049045, the only failure of the next 50,000, two replicas each had damaged rows and a
+damaged log, so neither could look up the entry that the other asked for. The rule is now that any repair which stays unanswered
+while a damaged row run waits for it ends in recovery.

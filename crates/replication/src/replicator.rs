@@ -184,6 +184,11 @@ impl Replicator {
         self.send_frames(now);
     }
 
+    /// Call after the log was rewritten, so that erased content is not shipped from the cache.
+    pub fn discard_recent_frames(&mut self) {
+        self.recent = RecentFrames::default();
+    }
+
     pub fn handle_tick(&mut self, now: Duration, wall_time: Timestamp) {
         let is_silent = |connection: &&Connection| {
             now.saturating_sub(connection.last_received_at) > self.settings.peer_timeout

@@ -18,7 +18,6 @@ use tokio::runtime::{Builder, Runtime};
 pub use cgroup::find_block_device;
 pub use cluster::{Cluster, ClusterBuilder};
 pub use process::ReplicaProcess;
-pub use ports::PortBlock;
 pub use request::{Request, Response};
 pub use wait::{DEFAULT_TIMEOUT, try_wait_until, wait_until};
 

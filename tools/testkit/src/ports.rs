@@ -4,12 +4,12 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 
-const BLOCK_SIZE: u16 = 128;
+const BLOCK_SIZE: u16 = 64;
 /// Below the ephemeral range, so that no outgoing connection takes a stopped replica's port.
-const BLOCKS: std::ops::Range<u16> = 12_000 / BLOCK_SIZE..32_000 / BLOCK_SIZE;
+const BLOCKS: std::ops::Range<u16> = 9_000 / BLOCK_SIZE..16_384 / BLOCK_SIZE;
 
 /// A block of ports. A listener on its first port is the lock, which ends with the process.
-pub struct PortBlock {
+pub(crate) struct PortBlock {
     pub base_port: u16,
     _lock: TcpListener,
 }

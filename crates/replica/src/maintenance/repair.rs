@@ -8,8 +8,8 @@ use bytes::Bytes;
 use recallstore_model::{Incarnation, LogPosition, OwnedEntry, Sequence, Version};
 use recallstore_replication::{Channel, Message};
 use recallstore_storage::{
-    Damage, Directory, LogRange, Row, Run, SegmentRewriter, StorageError, StorageResult,
-    StoredForm, remove_run_file,
+    Damage, Directory, LogRange, Row, Run, SegmentRewriter, StorageResult, StoredForm,
+    remove_run_file,
 };
 
 use super::replacement::Replacement;
@@ -55,7 +55,7 @@ impl Replica {
         }
         let mut did_work = false;
         for mut repair in std::mem::take(repairs) {
-            if !self.collect_replacements(&mut repair)? {
+            if !self.collect_replacements(&mut repair) {
                 repairs.push(repair);
             } else if self.finish_repair(&repair)? {
                 let is_repaired = |damage: &Damage| matches!(damage, Damage::LogEntry(at) if repair.range.contains(*at));
@@ -118,7 +118,7 @@ impl Replica {
     }
 
     /// Returns whether each damaged entry has a replacement.
-    fn collect_replacements(&self, repair: &mut SegmentRepair) -> StorageResult<bool> {
+    fn collect_replacements(&self, repair: &mut SegmentRepair) -> bool {
         let snapshot = self.snapshot.load_full();
         let registry = &self.maintenance.damage;
         for (id, damaged) in &mut repair.entries {
@@ -131,19 +131,10 @@ impl Replica {
                     damaged.replacement = replacement;
                     registry.lock().requested_copies.remove(id);
                 }
-                Err(error) => {
-                    self.report_storage_error(&error);
-                    let positions = registry.lock().list_damaged_positions();
-                    // These rows wait for the log's repair, which waits for them.
-                    if let StorageError::Damaged(Damage::Run { range, .. }) = error
-                        && let Some(position) = positions.into_iter().find(|at| range.contains(*at))
-                    {
-                        return self.discard_log_suffix(&snapshot, position);
-                    }
-                }
+                Err(error) => self.report_storage_error(&error),
             }
         }
-        Ok(repair.entries.values().all(|damaged| damaged.replacement.is_some()))
+        repair.entries.values().all(|damaged| damaged.replacement.is_some())
     }
 
     /// Returns whether the segment is intact now. If not, it is inspected again.
@@ -189,9 +180,12 @@ impl Replica {
     }
 
     /// Asks the holders of each damaged entry in turn. Returns the position of an entry that
-    /// certainly has no other copy.
+    /// certainly has no other copy, or whose repair fails while a damaged row run waits for it:
+    /// judging a copy, and answering a peer's own request, may need those rows.
     fn request_repair_copies(&self, repairs: &mut [SegmentRepair]) -> Option<LogPosition> {
-        let requested = &mut self.maintenance.damage.lock().requested_copies;
+        let registry = &mut *self.maintenance.damage.lock();
+        let damaged_rows = registry.list_damaged_runs(Directory::Rows);
+        let requested = &mut registry.requested_copies;
         self.update_core(|core, now| {
             for repair in repairs.iter_mut().filter(|repair| now >= repair.next_request_at) {
                 repair.next_request_at = now + REQUEST_INTERVAL;
@@ -200,7 +194,11 @@ impl Replica {
                 for damaged in unanswered.take(MAX_REQUESTS_PER_ROUND) {
                     let Version { incarnation, sequence, .. } = damaged.row.version;
                     let holders = core.replicator.list_holders(incarnation, sequence);
-                    if holders.is_empty() && core.replicator.is_in_contact_with_all() {
+                    let may_be_deadlocked = damaged.request_count > 2 * self.config.members.len()
+                        && damaged_rows.iter().any(|run| run.overlaps(repair.range));
+                    if may_be_deadlocked
+                        || holders.is_empty() && core.replicator.is_in_contact_with_all()
+                    {
                         return Some(damaged.row.position);
                     }
                     let mut links = holders.iter().filter_map(|(_, link)| *link).cycle();

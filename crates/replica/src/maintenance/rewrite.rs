@@ -59,6 +59,7 @@ impl Replica {
             self.maintenance.retired_logs.lock().push(next.log.clone());
             next.log.replace_segments(&segment);
         });
+        self.update_core(|core, _| core.replicator.discard_recent_frames());
         segment.remove_replaced_files(&self.volume)?;
         self.host.wake_worker(Worker::Scrub);
         tracing::debug!("replaced log segments");

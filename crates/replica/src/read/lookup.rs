@@ -23,9 +23,7 @@ impl Replica {
     ) -> RequestResult<ReadResponse<Option<OwnedEntry>>> {
         check_assistant(assistant)?;
         check_id(id)?;
-        self.execute_read(token, |attempt| {
-            Ok(attempt.snapshot.find_live_entry(assistant, id, mode)?)
-        })
+        self.execute_read(token, |attempt| attempt.snapshot.find_live_entry(assistant, id, mode))
     }
 
     pub fn trace_memory(
