@@ -1,7 +1,7 @@
 # HTTP server and peer transport
 
 The budgets: 35 µs of server CPU for a whole search, of which a loopback request alone costs about 11, and over 1 GB/s on a peer link
-during catch-up. Only the link throughput below is measured. The other choices are reasoned, and their alternatives were not built.
+during catch-up. Only the link throughput below is measured. The other choices are reasoned, and their alternatives were not built here; `main-job-cost.md` measures the threads.
 
 ## Threads
 
