@@ -85,6 +85,17 @@ The memory test sends one request at a time. With eight senders it ran faster, b
 Random runs set a history retention of 20 s, so that entries are dropped within a run. Only past that age may a trace
 omit a dead entry, or a key be forgotten.
 
+## Two violations with 12 replicas
+
+- **`created_at` of an update: the checker was wrong.** It expected the time of the add attempt that the client had read.
+  Attempts of one add share an ETag, so the update keeps the time of the attempt that wins on its replica. The checker
+  now accepts an attempt with an earlier timestamp than the update, unless the origin's own log or the process's previous
+  read shows that a greater attempt was applied. Accepting every attempt was rejected, as a known loser would pass.
+  Unit tests cover both outcomes; the three histories that failed were not checked again.
+- **Delete by filter: the product was wrong.** The filter matched at sequence 1765, the same origin erased the assistant
+  at 1766, and the request still wrote a tombstone at 1769, 4 microseconds later, and counted it. The API requires a skip.
+  The checker is unchanged.
+
 ## Not covered
 
 - Wrong clocks, torn sectors, failed syncs and malformed input.

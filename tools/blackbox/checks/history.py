@@ -101,6 +101,14 @@ class TenantHistory:
                 return later if is_known and later.process_start == read.process_start else None
         return None
 
+    def find_previous_read(self, attempt: Attempt, time: float) -> Read | None:
+        """Returns the latest read that the process of `attempt` answered before `time`."""
+        for index in reversed(range(bisect.bisect(self.reads, time, key=lambda each: each.start))):
+            if (read := self.reads[index]).replica == attempt.replica and read.end < time:
+                is_known = attempt.process_start is not None
+                return read if is_known and read.process_start == attempt.process_start else None
+        return None
+
     def _add_request(self, event: Json) -> None:
         kind, status, response = event["kind"], event["status"], event["response"]
         self.counts[kind, get_result_code(status, response)] += 1

@@ -235,6 +235,9 @@ def check_memory_times(history: TenantHistory) -> Iterator[str]:
     A replica may lack earlier attempts, so each one up to the entry can be the first that it knew.
     """
     versions: dict[EntryId, Memory] = {memory.entry_id: memory for memory in history.memories}
+    attempt_entries = defaultdict(list)
+    for each in history.entries.values():
+        attempt_entries[each.write_key, each.id].append(each)
     for memory in history.memories:
         if memory != versions[memory.entry_id]:
             yield f"{memory} was also returned as {versions[memory.entry_id]}"
@@ -243,13 +246,46 @@ def check_memory_times(history: TenantHistory) -> Iterator[str]:
         if memory.updated_at_us not in (times := history.list_attempt_times(entry)):
             yield f"{entry} has updated_at {memory.updated_at_us}, expected one of {times}"
         if entry.op != "update":
-            expected = memory.updated_at_us
+            expected = {memory.updated_at_us}
+        elif entry.base and entry.base.op == "add":
+            adds = attempt_entries[entry.base.write_key, entry.id]
+            expected = set()
+            # A retry can write an earlier attempt of the update again, with that attempt's times.
+            for update in attempt_entries[entry.write_key, entry.id]:
+                if update.timestamp > entry.timestamp:
+                    continue
+                for add in list_possible_winners(history, adds, update):
+                    if add.entry_id in versions:
+                        expected.add(versions[add.entry_id].created_at_us)
+                    else:
+                        expected.update(history.list_attempt_times(add))
         elif entry.base and entry.base.entry_id in versions:
-            expected = versions[entry.base.entry_id].created_at_us
+            expected = {versions[entry.base.entry_id].created_at_us}
         else:
             continue
-        if memory.created_at_us != expected:
-            yield f"{entry} has created_at {memory.created_at_us}, expected {expected}"
+        if memory.created_at_us not in expected:
+            yield f"{entry} has created_at {memory.created_at_us}, expected one of {expected}"
+
+
+def list_possible_winners(history: TenantHistory, adds: list[Entry], update: Entry) -> list[Entry]:
+    """Returns the `adds` that can have been the winner on the replica that committed `update`.
+
+    `adds` are the attempts of one add. They share an ETag, so `If-Match` does not select one.
+    """
+    if len(adds) == 1:
+        return adds
+    origin, sequence = update.entry_id
+    applied = history.origins.encode_watermark({origin: sequence - 1})
+    attempt = next((each for each in history.attempts if update in each.commit), None)
+    if attempt and (read := history.find_previous_read(attempt, update.request_start)):
+        applied = np.maximum(applied, read.watermark)
+    applied_adds = [add for add in adds if history.origins.is_covered(add.entry_id, applied)]
+    return [
+        add
+        for add in adds
+        if add.timestamp < update.timestamp
+        and all(add.version >= other.version for other in applied_adds)
+    ]
 
 
 def check_returned_embeddings(history: TenantHistory) -> Iterator[str]:

@@ -308,6 +308,51 @@ def test_compacted_logs_cause_no_violations(tmp_path):
     assert history.find_violations(tmp_path) == {}
 
 
+@pytest.mark.parametrize(
+    ("base_name", "time_source", "is_winner_applied", "is_valid"),
+    [
+        ("retry", "abandoned", True, True),
+        ("retry", "abandoned", False, True),
+        ("abandoned", "retry", False, True),
+        ("abandoned", "retry", True, False),
+        ("retry", "retry", True, False),
+        ("retry", "update", False, False),
+        ("retry", "batch", False, False),
+    ],
+)
+def test_update_keeps_created_at_of_the_winning_add_attempt(
+    tmp_path, base_name, time_source, is_winner_applied, is_valid
+):
+    """The attempt "abandoned" wins over "retry", which the update's origin committed."""
+    history = SampleHistory()
+    [base] = history.commits[base_name]
+    operations = [create_operation("update", "z", 8)]
+    history.add_write("update", "patch", operations, base=[base["origin"], base["sequence"]])
+    [update], [retry] = history.commits["update"], history.commits["retry"]
+    update["generation"] = 0
+    for event in history.control:
+        if event["type"] == "final":
+            event["watermark"][FIRST] = update["sequence"]
+    created_at = history.create_memory(time_source)["created_at"]
+    responses = {
+        "get loser": history.create_memory("retry") | {"watermark": {FIRST: retry["sequence"]}},
+        "get update": history.create_memory("update")
+        | {"created_at": created_at, "watermark": {FIRST: update["sequence"], SECOND: 1}},
+    }
+    for name, write_name in (("get loser", "retry"), ("get update", "update")):
+        time = history.requests[write_name]["end"]
+        history.requests[name] = history.requests["get"] | {
+            "query": {"id": "z"},
+            "start": time + 0.1,
+            "end": time + 0.2,
+            "response": responses[name],
+        }
+    if not is_winner_applied:
+        history.requests["update"]["start"] = history.requests["get loser"]["end"] + 0.1
+    violations = history.find_violations(tmp_path)
+    assert (reads.check_memory_times.__name__ not in violations) == is_valid
+
+
 @pytest.mark.parametrize(("plant_fault", "checker"), PLANTED_FAULTS)
 def test_checker_reports_planted_fault(tmp_path, plant_fault, checker):
     history = SampleHistory()
