@@ -31,7 +31,7 @@ Server CPU µs, unfiltered / 10% filter. Single runs of 1 s with two nodes on a 
 `TRUTH` exists to measure recall, but it is Redis's fastest search for most assistants. It also allows a minimal graph, which makes a
 write cheaper on every replica.
 
-## The main job
+## First trials of the main job
 
 Twelve nodes and 200,000 memories on a 32-core machine, single runs of 4 s. Search p99 is for assistants of up to 10,000 / 100,000 memories.
 
@@ -44,7 +44,89 @@ Twelve nodes and 200,000 memories on a 32-core machine, single runs of 4 s. Sear
 
 The Redis row is a lower bound. With two nodes and 3,000 memories at 400 operations/s, scans over a minimal graph gave 5,358 per core
 against the default graph's 3,307 (both with `WAITAOF`, so with few commits). In that trial PostgreSQL gave 1,291, 1,453 with `--late-fetch`,
-and 1,248 with `--vector-type=vector --rescore-factor=4` (recall 0.946). The drivers' defaults come from these small trials.
+and 1,248 with `--vector-type=vector --rescore-factor=4` (recall 0.946).
+
+## Choosing the configurations
+
+Twelve nodes and 200,000 memories on a 32-core machine without AVX-512 VNNI, single runs of 4 s with seed 1 (e74ccd4). A cell has
+operations/s per core, in bold if the latency limits held, and three p99s in ms: searches of up to 10,000 memories (limit 5), of up to
+100,000 (limit 25), and writes (limit 25).
+
+| Configuration | 5,000 operations/s | 10,000 | 20,000 | Lowest recall |
+|---|---|---|---|---|
+| PostgreSQL | 3,135 (2.5 / 23.7 / 59.4) | 2,808 (3.8 / 23.2 / 95.2) | 3,116 (4.0 / 25.1 / 21.9) | 1.000 |
+| `--late-fetch` | 3,075 (2.1 / 14.9 / 42.0) | 2,644 (3.5 / 16.8 / 44.0) | 2,791 (4.8 / 15.6 / 130) | 1.000 |
+| `--rescore-factor=4` | **2,860** (1.9 / 16.4 / 14.6) | 2,659 (3.6 / 13.9 / 29.2) | 2,755 (5.0 / 15.0 / 150) | 0.952 |
+| `wal_init_zero=off` (seed 2, on the comparison's machine) | **2,806** (2.3 / 24.4 / 14.7) | 2,938 (2.8 / 25.1 / 16.1) | 2,666 (5.1 / 26.8 / 18.7) | 1.000 |
+| Redis | **4,868** (1.7 / 6.7 / 14.7) | **4,390** (3.4 / 13.2 / 17.7) | 4,070 (6.4 / 8.2 / 27.1) | 0.995 |
+| `--scan-degree=8 --scan-ef=1` | **4,762** (1.8 / 7.9 / 14.8) | **4,270** (3.6 / 8.3 / 18.6) | 4,190 (6.4 / 7.5 / 28.8) | 0.995 |
+| `--scan-limit=100000 --commit-interval-ms=5` | **4,016** (1.7 / 13.9 / 9.5) | **4,125** (2.7 / 12.1 / 10.9) | **4,072** (5.0 / 15.9 / 21.4) | 0.996 |
+
+The defaults had the highest figure per core, so they stayed. Others have lower latency: the last Redis row holds the limits at twice
+the default's rate, `--late-fetch` shortens large searches, and `wal_init_zero=off` shortens writes at 20,000. No combination was tried.
+
+## The comparison
+
+Commit 4d0db38, 12 nodes and 200,000 memories on one 32-core VM (AMD EPYC Zen 3, AVX2, **no AVX-512 VNNI**, 128 GiB, one ext4 disk),
+which also ran the load generator. The systems ran in turn, once for each seed, each at the rates in the table. Cells are as above.
+
+```sh
+scripts/compare-peers --seed 2 --seconds 4 --warmup-seconds 1 --rates 5000,10000,20000,40000,60000,85000 \
+    --systems recallstore 'recallstore --memory-limit-mb=768' {redis,postgres}' --rate=5000,10000,20000,40000,60000'
+```
+
+| System | Offered operations/s | Seed 2 | Seed 3 | Seed 4 |
+|---|---|---|---|---|
+| recallstore | 5,000 | **1,383** (2.2 / 14.5 / 7.3) | | |
+| | 10,000 | **1,989** (3.9 / 1.9 / 11.8) | | |
+| | 20,000 | 2,827 (24.8 / 21.5 / 53.5) | **3,442** (1.8 / 13.8 / 10.7) | **3,433** (1.8 / 6.7 / 10.4) |
+| | 40,000 | 3,029 (174 / 140 / 245) | **4,801** (1.9 / 7.3 / 12.7) | **4,807** (2.0 / 4.4 / 12.3) |
+| | 60,000 | 4,248 (111 / 97.8 / 131) | 4,861 (59.1 / 62.2 / 121) | 4,528 (107 / 140 / 187) |
+| | 85,000 | 3,112 (2,785 / 2,851 / 2,982) | 4,506 (680 / 664 / 795) | 4,239 (1,147 / 1,147 / 1,262) |
+| recallstore, 768 MB limit | 5,000 | **1,560** (1.5 / 8.6 / 7.8) | | |
+| | 10,000 | **2,197** (1.7 / 1.1 / 9.0) | | |
+| | 20,000 | **3,497** (2.3 / 8.4 / 13.8) | **3,387** (1.8 / 11.5 / 12.7) | **3,137** (3.2 / 6.8 / 15.4) |
+| | 40,000 | 4,390 (2.9 / 11.1 / 27.6) | **4,621** (2.4 / 17.8 / 21.6) | 3,945 (39.4 / 49.9 / 73.7) |
+| | 60,000 | 4,468 (12.8 / 22.8 / 66.0) | 4,379 (124 / 126 / 177) | 3,864 (395 / 451 / 467) |
+| | 85,000 | 1,914 (10,551 / 10,486 / 10,092) | 2,343 (10,551 / 10,617 / 10,158) | 1,854 (10,682 / 11,010 / 10,224) |
+| Redis | 5,000 | **4,288** (2.1 / 4.9 / 15.4) | **3,908** (2.3 / 5.7 / 15.8) | **4,267** (2.1 / 6.0 / 15.3) |
+| | 10,000 | **4,074** (3.7 / 9.4 / 18.6) | **3,889** (3.8 / 6.8 / 18.4) | **4,005** (4.0 / 5.0 / 18.6) |
+| | 20,000 | 3,668 (6.8 / 7.1 / 24.4) | 4,011 (6.1 / 9.7 / 24.3) | 3,852 (6.5 / 8.8 / 25.2) |
+| | 40,000 | 3,881 (1,900 / 1,327 / 1,434) | | |
+| | 60,000 | 2,546 (10,289 / 9,044 / 8,913) | | |
+| PostgreSQL | 5,000 | 2,738 (2.4 / 28.4 / 15.7) | **2,977** (2.1 / 23.3 / 14.3) | 2,565 (2.4 / 25.2 / 15.7) |
+| | 10,000 | **2,936** (2.8 / 22.3 / 16.6) | **2,962** (3.1 / 23.4 / 17.3) | **2,828** (3.0 / 23.0 / 16.8) |
+| | 20,000 | 2,645 (5.1 / 26.2 / 32.0) | 2,887 (3.9 / 23.3 / 25.7) | 2,796 (4.4 / 23.9 / 38.1) |
+| | 40,000 | 2,228 (672 / 33.0 / 55.0) | | |
+| | 60,000 | 1,461 (8,323 / 6,160 / 6,128) | | |
+
+![Medians and ranges of the table](../docs/latency-against-load.svg)
+
+One answer in five was verified. recallstore had no wrong one. Redis's recall was 0.994 to 0.996. PostgreSQL's was 1.000, with up to
+0.04% stale answers. Offered 40,000 and 60,000, Redis completed 27,100 and 16,317 a second, and PostgreSQL 30,885 and 17,494. Offered
+60,000, recallstore completed 59,470 to 59,666 (54,267 to 59,675 with the memory limit); offered 85,000, it completed 47,921 to 68,454
+(19,723 to 20,284).
+
+- **The targets of 3 times the best peer and 8,000 per core are missed.** The medians of the best figures within the limits are 4,801
+  for recallstore, 3,497 with the memory limit, 4,267 for Redis and 2,936 for PostgreSQL. The ratio to Redis is 0.46, 1.23 and 1.13 by seed.
+  Redis reached 4,868 on the other machine, so the lead is within the variation.
+- **At equal rates up to 20,000, Redis uses less CPU**, and up to 10,000 so does PostgreSQL. recallstore gains with load, and held the
+  limits at 40,000 in two of three runs, against the peers' 10,000.
+- **recallstore's first run held the limits only up to 10,000.** It was the first on a new VM, where touching fresh page cache stalls.
+  That is the likely cause, but it was not isolated: the virtual CPUs also waited for the host for 85, 14 and 134 s in the three rounds.
+- **The memory limit was meant to avoid those stalls.** It was worse than the default in the later rounds, and at 85,000 throughput
+  collapsed to a third of that at 60,000. The cause was not investigated.
+- Runs of 4 s say little about compaction, vacuum or checkpoints. The data grows with each rate, so a rate's position in the list matters.
+
+Server CPU µs per search on the same machine, unfiltered / 10% filter, with two nodes, in single runs of 2 s:
+
+| System | 100 memories | 3,000 | 30,000 | Lowest recall |
+|---|---|---|---|---|
+| recallstore | 128 / 120 | 169 / 146 | 599 / 267 | 1 |
+| Redis | 68 / 82 | 227 / 555 | 238 / 2,495 | 0.833 |
+| PostgreSQL | 141 / 98 | 1,687 / 316 | 28,008 / 3,020 | 1.000 |
+
+Most assistants are small, so recallstore's fixed cost of about 120 µs per search matters more than its faster scan.
 
 ## What failed
 

@@ -2,8 +2,10 @@
 
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from statistics import median
 
 import matplotlib
+from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 from matplotlib.ticker import EngFormatter, LogLocator, NullFormatter
 
@@ -27,14 +29,25 @@ PANELS: list[tuple[str, Callable[[RateResult], float], float | None]] = [
 ]
 
 
+def draw_series(axes: Axes, label: str, points: Sequence[tuple[float, float]]) -> None:
+    """Draws the median value at each rate, and shades the range of repeated measurements."""
+    values_by_rate: dict[float, list[float]] = {}
+    for rate, value in sorted(points):
+        values_by_rate.setdefault(rate, []).append(value)
+    rates, groups = list(values_by_rate), values_by_rate.values()
+    (line,) = axes.plot(rates, [median(group) for group in groups], marker="o", label=label)
+    minimums, maximums = [min(group) for group in groups], [max(group) for group in groups]
+    axes.fill_between(rates, minimums, maximums, facecolor=line.get_color(), alpha=0.15)
+
+
 def write_plot(reports: Sequence[Report], svg_path: Path) -> None:
     figure = Figure(figsize=(12, 4), layout="constrained")
     for index, (title, get_value, limit) in enumerate(PANELS):
         axes = figure.add_subplot(1, len(PANELS), index + 1)
         axes.set(title=title, xlabel="Offered operations/s", xscale="log")
         for system, results in group_rate_results(reports).items():
-            points = sorted((result.offered_rate, get_value(result)) for result in results)
-            axes.plot(*zip(*points, strict=True), marker="o", label=system)
+            points = [(result.offered_rate, get_value(result)) for result in results]
+            draw_series(axes, system, points)
         if limit is None:
             axes.set_ylim(bottom=0)
         else:
@@ -45,7 +58,7 @@ def write_plot(reports: Sequence[Report], svg_path: Path) -> None:
         axes.xaxis.set_minor_formatter(NullFormatter())
         axes.yaxis.set_major_formatter("{x:g}")
         axes.grid(alpha=0.3)
-    figure.axes[0].legend()
+    figure.axes[0].legend(title="Median and range", fontsize="small")
     # Keeps the text selectable, and the file identical for identical reports.
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "recallstore"}):
         figure.savefig(svg_path, format="svg", metadata={"Date": None})
