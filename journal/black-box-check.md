@@ -105,3 +105,6 @@ omit a dead entry, or a key be forgotten.
 - Filters on timestamps, `GET /v1/assistants`, and whether a 412 or 422 was justified.
 - Ordering promises (S2, S3, C2) across tenants, and S3 for deletes by filter, which have no receipt.
 - That a delete by filter skips a match which another origin changed just before the commit.
+
+A 12-replica run found a product fault: a delete by filter counted a memory that an erase had hidden three entries earlier. It had not
+listed the assistant's erase among the keys that it read. It does now.

@@ -132,3 +132,11 @@ scenarios failed with the fixes reverted.
 The fix for 1012083 was too narrow. In seed 1049045, the only failure of the next 50,000, two replicas each had damaged rows and a
 damaged log, so neither could look up the entry that the other asked for. The rule is now that any repair which stays unanswered
 while a damaged row run waits for it ends in recovery.
+
+## The first 100,000 fresh seeds
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2015226, 2087256 | A dead version's direct superseder was removed, and the final one lay after the erasure's end. An index that was rebuilt meanwhile kept the version as a winner of that range. | The erasure merges the index up to the end of the rows that it scanned. |
+| 2010168 | Both copies of one batch were damaged, in different entries. The fault model forbids that, but took a salvage file that lacked the batch's first entry for an intact copy. | The model checks that sequences continue. The product could in principle join the two halves, and does not. |
+| 2046691, 2058560 | The probe write came milliseconds after the heal, while an earlier write still filled a queue of 512 bytes. | After `overloaded` only, the probe is repeated once, a second later. |

@@ -54,6 +54,9 @@ struct Erasure {
     /// Whatever these entries superseded is erased.
     watermark: VersionVector,
     content_cutoff: Timestamp,
+    /// The end of the rows that the pass has scanned. A removed entry's superseder may lie after
+    /// the pass's own end, and an index that was rebuilt meanwhile has no other record of it.
+    index_end: LogPosition,
 }
 
 impl Compaction {
@@ -145,7 +148,15 @@ impl Replica {
             // The deadline takes precedence over a longer history retention.
             let max_age = (settings.erasure_deadline / ERASURES_PER_DEADLINE).as_nanos() as u64;
             let cutoff = if is_requested { u64::MAX } else { started_at.0.saturating_sub(max_age) };
-            (log.end(), Some(Erasure { started_at, watermark, content_cutoff: Timestamp(cutoff) }))
+            (
+                log.end(),
+                Some(Erasure {
+                    started_at,
+                    watermark,
+                    content_cutoff: Timestamp(cutoff),
+                    index_end: log.end(),
+                }),
+            )
         } else if !self.is_replaying() && (has_grown || now >= state.last_pass_at + interval) {
             (find_rewritable_end(&snapshot), None)
         } else {
@@ -163,8 +174,7 @@ impl Replica {
         else {
             return Ok(false);
         };
-        let mut required = pass.erasure.iter().flat_map(|erasure| erasure.watermark.iter());
-        let is_replicated = required
+        let is_replicated = (pass.erasure.iter().flat_map(|erasure| erasure.watermark.iter()))
             .all(|(origin, sequence)| held_by_contacts.contains(origin.incarnation, sequence));
         if !is_replicated || find_rewritable_end(&snapshot) < pass.end {
             return Ok(false);
@@ -185,6 +195,9 @@ impl Replica {
             find_garbage(&snapshot, LogRange { start: LogPosition(0), end: pass.end }, &policy)?;
         let jobs =
             select_jobs(segments, self.config.settings.segment_bytes, pass.erasure.is_some());
+        if let Some(erasure) = &mut pass.erasure {
+            erasure.index_end = snapshot.layout.flushed_range().end;
+        }
         pass.jobs = Some(jobs.into_iter().rev().collect());
         Ok(true)
     }
@@ -199,7 +212,9 @@ impl Replica {
     }
 
     fn finish_pass(&self, state: &mut CompactionState) -> StorageResult<bool> {
-        if let Some(Pass { end, erasure: Some(erasure), .. }) = &state.pass {
+        if let Some(Pass { erasure: Some(erasure @ Erasure { index_end: end, .. }), .. }) =
+            &state.pass
+        {
             // A run holds no dead content of its own range, so one run must cover everything.
             let first_run =
                 self.snapshot.load().layout.index_runs.first().map(|run| run.file().range());

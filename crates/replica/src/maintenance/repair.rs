@@ -196,8 +196,8 @@ impl Replica {
                     let holders = core.replicator.list_holders(incarnation, sequence);
                     let may_be_deadlocked = damaged.request_count > 2 * self.config.members.len()
                         && damaged_rows.iter().any(|run| run.overlaps(repair.range));
-                    if may_be_deadlocked
-                        || holders.is_empty() && core.replicator.is_in_contact_with_all()
+                    if (may_be_deadlocked || holders.is_empty())
+                        && core.replicator.is_in_contact_with_all()
                     {
                         return Some(damaged.row.position);
                     }

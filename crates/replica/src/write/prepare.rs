@@ -11,7 +11,7 @@ use recallstore_model::filter::Filter;
 use recallstore_model::limits::MAX_DELETE_MATCHES;
 use recallstore_model::{
     Entries, ErrorCode, FrameBuilder, LogPosition, OperationKind, RequestIdentity, RequestKey,
-    StoreError, Timestamp, Version,
+    StoreError, Timestamp, Version, is_erased,
 };
 use recallstore_storage::{ReadMode, RowKey};
 
@@ -189,6 +189,7 @@ impl Replica {
                     draft.push_tombstone(OperationKind::Delete, assistant, id);
                 }
                 draft.read_keys.clone_from(&draft.written_keys);
+                draft.read_keys.push(RowKey::for_erase(assistant));
             }
         }
         Ok(Plan::Commit(draft))
@@ -247,11 +248,12 @@ impl FilterMatches {
         snapshot: &Snapshot,
         assistant: &str,
     ) -> Result<(), Failure> {
+        let find_winner = |key| snapshot.rows().find_winner(key, ReadMode::Blocking);
+        let erase =
+            find_winner(RowKey::for_erase(assistant))?.map_or(Timestamp(0), |row| row.timestamp());
         for (id, version) in std::mem::take(&mut self.versions) {
-            let winner = snapshot
-                .rows()
-                .find_winner(RowKey::for_memory(assistant, &id), ReadMode::Blocking)?;
-            if winner.is_some_and(|row| row.version == version) {
+            let winner = find_winner(RowKey::for_memory(assistant, &id))?;
+            if winner.is_some_and(|row| row.version == version && !is_erased(row.creation, erase)) {
                 self.versions.push((id, version));
             } else {
                 self.has_more = true;

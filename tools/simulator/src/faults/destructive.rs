@@ -160,8 +160,9 @@ fn list_frames(model: &Model, bytes: &[u8]) -> BTreeSet<EntryId> {
     for entry in scan_entries(bytes) {
         let range = entry.as_bytes().as_ptr_range();
         let previous = (entry.incarnation(), Sequence(entry.first_sequence().0 - 1));
-        if intact_end == Some(range.start) || ends_frame(&previous) {
-            intact_end = Some(range.end);
+        // A salvage file has no hole where an entry is missing, so the sequence must continue too.
+        if intact_end == Some((range.start, previous)) || ends_frame(&previous) {
+            intact_end = Some((range.end, (entry.incarnation(), entry.sequence())));
             frames.extend(list_entry_ids(entry).filter(ends_frame));
         }
     }
