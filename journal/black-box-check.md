@@ -96,6 +96,9 @@ omit a dead entry, or a key be forgotten.
   at 1766, and the request still wrote a tombstone at 1769, 4 microseconds later, and counted it. The API requires a skip.
   The checker is unchanged.
 
+A model that did not write the `created_at` change reviewed it: as strict as the API for an update with one attempt. For a retried
+update it is slightly weak, since it accepts `created_at` from one of the update's attempts with `updated_at` from another.
+
 ## Not covered
 
 - Wrong clocks, torn sectors, failed syncs and malformed input.

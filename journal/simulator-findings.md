@@ -140,3 +140,13 @@ while a damaged row run waits for it ends in recovery.
 | 2015226, 2087256 | A dead version's direct superseder was removed, and the final one lay after the erasure's end. An index that was rebuilt meanwhile kept the version as a winner of that range. | The erasure merges the index up to the end of the rows that it scanned. |
 | 2010168 | Both copies of one batch were damaged, in different entries. The fault model forbids that, but took a salvage file that lacked the batch's first entry for an intact copy. | The model checks that sequences continue. The product could in principle join the two halves, and does not. |
 | 2046691, 2058560 | The probe write came milliseconds after the heal, while an earlier write still filled a queue of 512 bytes. | After `overloaded` only, the probe is repeated once, a second later. |
+
+A model that did not write the last two changes compared them with `docs/guarantees.md`.
+
+- **`list_frames`: as strict.** It counts fewer frames as intact, which tightens the W1 and R2 checks that use it. The fault that it
+  newly excludes, damage to both copies of one batch, exceeds W1's one disk. The same commit added it to the documented limits.
+- **W4 probe: as strict after a heal, too weak elsewhere.** A full queue may refuse a write, and the repeat must succeed. But
+  `check_partitioned_writes` and `check_region_crossings` share the repeat, although their idle cluster has no cause for `overloaded`.
+
+The fixes for the erasure and for the delete by filter after an erase have scenarios in `compaction.rs` and `conflicts.rs`. Both
+failed with the fixes reverted. The W3 checker accepts the tombstone of an erased match, so seeds do not cover the second fix.

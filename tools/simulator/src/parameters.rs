@@ -16,7 +16,7 @@ pub struct Parameters {
     pub settings: Settings,
     /// How long the other threads keep running after a worker's fatal error.
     pub(crate) exit_delay: Duration,
-    pub(crate) dimension: usize,
+    pub dimension: usize,
     pub(crate) tick_interval: Duration,
     pub(crate) disk: DiskParameters,
     pub(crate) max_local_delay_micros: u64,

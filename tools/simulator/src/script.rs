@@ -8,7 +8,7 @@ use recallstore_replica::{
     WriteResponse,
 };
 
-use crate::clients::{RetryStyle, WriteInput};
+use crate::clients::{Condition, RetryStyle, WriteInput};
 use crate::{AttemptIndex, Parameters, Simulation, WriteIndex};
 
 const ASSISTANT: &str = "user";
@@ -24,10 +24,31 @@ impl Simulation {
 
     /// Begins a write without sending it.
     pub fn begin_write(&mut self, session: usize, operation: Operation) -> WriteIndex {
+        self.begin_action(session, WriteAction::Batch(vec![operation]), None)
+    }
+
+    pub fn begin_erase(&mut self) -> WriteIndex {
+        let session = self.create_session();
+        self.begin_action(session, WriteAction::Erase, None)
+    }
+
+    /// Begins a delete of the memories whose text contains `substring`.
+    pub fn begin_delete_by_filter(&mut self, substring: &'static str) -> WriteIndex {
+        let (session, condition) = (self.create_session(), Condition::TextContains(substring));
+        let action = WriteAction::DeleteMatching(condition.to_filter());
+        self.begin_action(session, action, Some(condition))
+    }
+
+    fn begin_action(
+        &mut self,
+        session: usize,
+        action: WriteAction,
+        condition: Option<Condition>,
+    ) -> WriteIndex {
         let input = WriteInput {
             assistant: ASSISTANT.to_owned(),
-            action: WriteAction::Batch(vec![operation]),
-            condition: None,
+            action,
+            condition,
             style: RetryStyle::Windows,
             durability: Durability::Replica,
         };

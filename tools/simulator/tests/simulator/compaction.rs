@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use recallstore_model::{ErrorCode, Token};
-use recallstore_replica::{Directory, MemoryInput, Operation, ReadMode, RequestError, Worker};
+use recallstore_replica::{
+    Directory, EmbeddingInput, MemoryInput, Operation, ReadMode, RequestError, Worker,
+};
 use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, put_memories};
@@ -283,4 +285,47 @@ fn removed_versions_do_not_count_toward_the_trace_limit() {
     let trace = response.unwrap().value.unwrap();
     assert!(!trace.is_truncated);
     assert_eq!(trace.history.last().map(|entry| entry.as_entry().text()), Some(SECRET));
+}
+
+/// The merge ended before the third version, and the rebuilt run lacked the removed second one, so
+/// the index kept the first version as a winner.
+#[test]
+fn an_erasure_covers_an_index_run_that_was_rebuilt_without_the_superseder() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = Duration::ZERO;
+    // At this dimension the E2 checker also searches the files for the vector's index code.
+    parameters.dimension = 32;
+    let mut cluster = start_with(parameters);
+    let embedding = EmbeddingInput::Client((1..=32u8).map(f32::from).collect());
+    let memory = MemoryInput { text: SECRET.to_owned(), embedding, ..MemoryInput::default() };
+    let session = cluster.create_session();
+    let put = cluster.begin_write(session, Operation::Put { id: "door".to_owned(), memory });
+    cluster.complete_write(put, 0).unwrap();
+    // Each request seals the tail, so the first two versions get one index run each.
+    cluster.compact_nodes([0]);
+    for worker in [Worker::Flush, Worker::Merge, Worker::Rebuild] {
+        cluster.starve_worker(0, worker, UNTIL_HEALED);
+    }
+    cluster.put_memory(0, "door", "second").unwrap();
+    cluster.start_compaction(0);
+    cluster.run_for(SECOND);
+
+    // The third version is flushed after the pass has started, and before it scans the rows.
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    cluster.put_memory(0, "door", "third").unwrap();
+    cluster.starve_worker(0, Worker::Flush, Duration::ZERO);
+    put_memories(&mut cluster, 0, 20);
+    cluster.run_for(SECOND);
+    cluster.flip_bit(0, Directory::Index, 1, 0);
+    cluster.run_for(5 * SECOND);
+    cluster.starve_worker(0, Worker::Compact, Duration::ZERO);
+    cluster.run_for(SECOND);
+
+    assert_eq!(get_count("rebuilt a piece of the index"), 0);
+    cluster.starve_worker(0, Worker::Rebuild, Duration::ZERO);
+    cluster.run_for(2 * SECOND);
+    assert!(get_count("rebuilt a piece of the index") > 0);
+    assert!(cluster.get_replica(0).get_status().compaction.is_none());
+    assert!(!cluster.is_stored(0, SECRET));
+    cluster.check_recovery();
 }

@@ -2,6 +2,7 @@
 
 mod backpressure;
 mod compaction;
+mod conflicts;
 mod damage;
 mod readiness;
 mod retries;
