@@ -1,7 +1,8 @@
 # The baseline
 
 Commit `9cbdb1f5b517be73bf0448a820827c7607d3b487` is the first that ran the main job end to end with no wrong answer. Later versions
-are timed against it: build its binary, and pass that to today's load generator with `--binary`. Its parent-but-one failed one run
+are timed against it: build its binary, and pass that to today's load generator with `--binary`. The generator then warns that it cannot read the older
+status, and does not wait for that replica to converge. Its parent-but-one failed one run
 in three at 40,000 operations a second (see `retries-and-clocks.md`). It has the demo and test scripts but no README yet, and it
 does not pass the formatters and linters; the commits that fixed this also contain speed work, so they could not serve as a baseline.
 

@@ -131,7 +131,7 @@ scenarios failed with the fixes reverted.
 
 The fix for 1012083 was too narrow. In seed 1049045, the only failure of the next 50,000, two replicas each had damaged rows and a
 damaged log, so neither could look up the entry that the other asked for. The rule is now that any repair which stays unanswered
-while a damaged row run waits for it ends in recovery.
+while a damaged row run waits for it ends in recovery, if all members are in contact; without that condition, a scenario showed a cut-off replica stopping.
 
 ## The first 100,000 fresh seeds
 
@@ -150,3 +150,5 @@ A model that did not write the last two changes compared them with `docs/guarant
 
 The fixes for the erasure and for the delete by filter after an erase have scenarios in `compaction.rs` and `conflicts.rs`. Both
 failed with the fixes reverted. The W3 checker accepts the tombstone of an erased match, so seeds do not cover the second fix.
+
+Following that review, the probe is repeated only directly after the heal.

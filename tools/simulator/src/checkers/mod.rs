@@ -236,7 +236,7 @@ impl Simulation {
     pub fn check_recovery(&mut self) {
         self.heal_faults();
         self.wait_for_convergence();
-        w4_availability::check_writes(self, self.list_nodes());
+        w4_availability::check_writes_after_heal(self, self.list_nodes());
         self.wait_for_convergence();
         for node in self.list_nodes() {
             w1_durability::check_final_state(self, node);

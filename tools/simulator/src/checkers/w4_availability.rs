@@ -12,13 +12,24 @@ const DETECTION_DURATION: Duration = Duration::from_millis(2300);
 
 pub fn check_writes(simulation: &mut Simulation, nodes: impl IntoIterator<Item = usize>) {
     for node in nodes {
-        let mut result = simulation.put_memory(node, "probe", "written after the heal");
-        if result == Err(ErrorCode::Overloaded) {
-            // Writes from before the heal may fill the queue, which holds none for over a second.
-            simulation.run_for(Duration::from_secs(1));
-            result = simulation.put_memory(node, "probe", "written after the heal");
-        }
+        let result = simulation.put_memory(node, "probe", "written after the heal");
         require!("W4", result.is_ok(), "node {node} reaches a ready peer, but answered {result:?}");
+    }
+}
+
+/// Writes from before the heal may fill a queue, which holds none for over a second.
+pub fn check_writes_after_heal(
+    simulation: &mut Simulation,
+    nodes: impl IntoIterator<Item = usize>,
+) {
+    for node in nodes {
+        let result = simulation.put_memory(node, "probe", "written after the heal");
+        if result == Err(ErrorCode::Overloaded) {
+            simulation.run_for(Duration::from_secs(1));
+            check_writes(simulation, [node]);
+        } else {
+            require!("W4", result.is_ok(), "node {node} answered {result:?} after the heal");
+        }
     }
 }
 
