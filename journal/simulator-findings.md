@@ -152,3 +152,6 @@ The fixes for the erasure and for the delete by filter after an erase have scena
 failed with the fixes reverted. The W3 checker accepts the tombstone of an erased match, so seeds do not cover the second fix.
 
 Following that review, the probe is repeated only directly after the heal.
+
+The next 100,000 seeds had one failure, 3079632: another row run that was in no layout, so the scrub never saw its flipped bit. Removing
+such files at each failure site had been too narrow. Each scrub pass now removes every run that is neither published nor being written.

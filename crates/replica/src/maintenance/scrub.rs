@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use recallstore_model::LogPosition;
-use recallstore_storage::{LogRange, Run, RunSet, StorageResult, Volume};
+use recallstore_storage::{
+    Directory, LogRange, Run, RunSet, StorageResult, Volume, remove_run_file,
+};
 
+use super::Maintenance;
 use crate::Replica;
 use crate::snapshot::Snapshot;
 
@@ -68,6 +71,9 @@ impl Replica {
             }
             (Ok(None), Cursor::Index(_)) => {
                 state.cursor = Cursor::Log(snapshot.log.range());
+                if let Err(error) = self.remove_orphaned_runs() {
+                    self.report_storage_error(&error);
+                }
                 self.update_core(|core, _| core.counters.scrub_pass_count += 1);
                 PASS_OVERHEAD_BYTES
             }
@@ -76,6 +82,34 @@ impl Replica {
         state.next_step_at = state.next_step_at.max(now.saturating_sub(MAX_BURST))
             + Duration::from_secs_f64(seconds);
         true
+    }
+}
+
+impl Replica {
+    /// A job that fails midway can leave finished runs that are in no layout.
+    fn remove_orphaned_runs(&self) -> StorageResult<()> {
+        let Maintenance { busy_row_ranges, busy_index_ranges, .. } = &self.maintenance;
+        for (directory, busy_ranges) in
+            [(Directory::Rows, busy_row_ranges), (Directory::Index, busy_index_ranges)]
+        {
+            let names = self.volume.disk.list_files(directory)?;
+            // A job publishes its runs before it releases its range, and a flush writes past the flushed range.
+            let busy_ranges = busy_ranges.lock();
+            let layout = self.snapshot.load().layout.clone();
+            for range in names.iter().filter_map(|name| LogRange::from_file_name(name)) {
+                let is_published = match directory {
+                    Directory::Rows => layout.row_runs.has_run(range),
+                    _ => layout.index_runs.has_run(range),
+                };
+                let is_pending = range.end > layout.flushed_range().end
+                    || busy_ranges.iter().any(|busy| busy.overlaps(range));
+                if !is_published && !is_pending {
+                    tracing::debug!(directory = directory.as_str(), %range, "removing an orphaned run");
+                    remove_run_file(&self.volume, directory, range);
+                }
+            }
+        }
+        Ok(())
     }
 }
 
