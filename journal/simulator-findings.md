@@ -155,3 +155,8 @@ Following that review, the probe is repeated only directly after the heal.
 
 The next 100,000 seeds had one failure, 3079632: another row run that was in no layout, so the scrub never saw its flipped bit. Removing
 such files at each failure site had been too narrow. Each scrub pass now removes every run that is neither published nor being written.
+
+The third 100,000 had two. In 4004960 only `log/` was restored, from a copy that had diverged and been rewritten equally often, so the
+rows seemed to match it and the audit failed. A run now also records a hash of the rewritten segments' shapes; a diverged copy with more
+rewrites can still pass. In 4006031 the simulator's one request thread was still working through its queue on a 40 ms disk. The 60 s limit
+now covers the replicas' state, and the queue must keep shrinking afterwards.

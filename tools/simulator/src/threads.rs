@@ -52,6 +52,11 @@ impl Simulation {
             || threads.last_resume_at > self.now + max_latency
     }
 
+    pub(crate) fn count_waiting_requests(&self) -> usize {
+        let processes = self.nodes.iter().filter_map(|node| node.process.as_ref());
+        processes.map(|process| process.threads.waiting_requests.len()).sum()
+    }
+
     pub(crate) fn wake_worker(&mut self, node: usize, worker: Worker) {
         let pool = self.get_pool(node, worker);
         if pool.awake_count == worker.get_thread_count(CORE_COUNT) {

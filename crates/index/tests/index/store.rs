@@ -99,6 +99,7 @@ impl Store {
             range: LogRange { start, end },
             log_writer: Incarnation(1),
             rewrite_count: 0,
+            rewrite_hash: 0,
         };
         RunWriter::create(&self.volume, Directory::Index, coverage).unwrap()
     }

@@ -67,7 +67,11 @@ impl LogReader {
     pub fn get_coverage(&self, range: LogRange) -> Coverage {
         let writers = self.find_segment(LogPosition(range.end.0 - 1)).0.list_writers();
         let (_, log_writer) = writers[writers.partition_point(|(start, _)| *start < range.end) - 1];
-        Coverage { range, log_writer, rewrite_count: self.count_rewrites(range) }
+        let rewrite_hash = self.iter_maps(range).fold(0, |hash, map| {
+            let shape = [map.end.0, map.rewrite_count, map.frame_bytes, map.extents.len() as u64];
+            xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&shape), hash)
+        });
+        Coverage { range, log_writer, rewrite_count: self.count_rewrites(range), rewrite_hash }
     }
 
     pub fn get_segment_range(&self, position: LogPosition) -> LogRange {

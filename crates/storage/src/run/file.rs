@@ -120,8 +120,14 @@ impl RunFile {
     fn read_trailer(&self) -> StorageResult<Trailer> {
         let (mut trailer, offset) = (Trailer::zeroed(), self.get_trailer_offset());
         self.read_unverified(bytemuck::bytes_of_mut(&mut trailer), offset, ReadMode::Blocking)?;
-        let rewrite_count = trailer.coverage.rewrite_count.min(self.coverage.rewrite_count);
-        if trailer != Trailer::new(Coverage { rewrite_count, ..self.coverage }, trailer.footer) {
+        let Coverage { rewrite_count, rewrite_hash, .. } = trailer.coverage;
+        let is_older = rewrite_count < self.coverage.rewrite_count;
+        let expected = if is_older {
+            Coverage { rewrite_count, rewrite_hash, ..self.coverage }
+        } else {
+            self.coverage
+        };
+        if trailer != Trailer::new(expected, trailer.footer) {
             return Err(self.to_damage().into());
         }
         Ok(trailer)

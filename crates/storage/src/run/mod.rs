@@ -72,6 +72,8 @@ pub struct Coverage {
     /// How often the segments of `range` had been rewritten. A run lacks the entries that were
     /// removed by then, so it does not match an older copy of the log.
     pub rewrite_count: u64,
+    /// Tells apart two restored copies of a log that were then rewritten equally often.
+    pub rewrite_hash: u64,
 }
 
 /// What the maintenance jobs need from a run of either kind.

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use recallstore_model::{Incarnation, LogPosition};
 use recallstore_storage::{
-    Coverage, Directory, LogRange, LogReader, ReadMode, RowKey, RowRun, RowTable, RowTail, Run, RunSet,
-    RunWriter, SystemDisk, Volume, remove_run_file,
+    Coverage, Directory, LogRange, LogReader, ReadMode, RowKey, RowRun, RowTable, RowTail, Run,
+    RunSet, RunWriter, SystemDisk, Volume, remove_run_file,
 };
 
 use super::Engine;
@@ -36,7 +36,8 @@ impl RunEngine {
     }
 
     fn create_writer(&self, range: LogRange) -> Result<RunWriter> {
-        let coverage = Coverage { range, log_writer: Incarnation(1), rewrite_count: 0 };
+        let coverage =
+            Coverage { range, log_writer: Incarnation(1), rewrite_count: 0, rewrite_hash: 0 };
         Ok(RunWriter::create(&self.volume, Directory::Rows, coverage)?)
     }
 }
@@ -54,7 +55,8 @@ impl Engine for RunEngine {
         self.runs = self.runs.replace_range(range, Some(Arc::new(run)));
         self.tail = Arc::new(RowTail::new(self.end, HASH_SEED));
         while let Some((range, inputs)) = self.runs.plan_merge(&[]) {
-            let run = RowRun::merge_runs(inputs, self.create_writer(range)?, &LogReader::default())?;
+            let run =
+                RowRun::merge_runs(inputs, self.create_writer(range)?, &LogReader::default())?;
             for input in inputs {
                 remove_run_file(&self.volume, Directory::Rows, input.file().range());
             }

@@ -23,6 +23,21 @@ impl Simulation {
             let (promise, cause) = find_pending_work(self).expect("the wait timed out");
             panic!("violation {promise}: after {CONVERGENCE_TIMEOUT:?}, {cause}");
         }
+        // Simulated blocking requests run one at a time, so on a slow disk they can outlast convergence.
+        let is_idle = |this: &Self| {
+            find_pending_work(this).is_none()
+                && !this.list_nodes().any(|node| this.has_busy_thread(node))
+        };
+        let mut waiting_count = self.count_waiting_requests();
+        while !self.run_until(CONVERGENCE_TIMEOUT, is_idle) {
+            let previous_count =
+                std::mem::replace(&mut waiting_count, self.count_waiting_requests());
+            let is_draining = waiting_count < previous_count && find_pending_work(self).is_none();
+            assert!(
+                is_draining,
+                "violation R3: no progress {CONVERGENCE_TIMEOUT:?} after convergence"
+            );
+        }
     }
 }
 
@@ -53,8 +68,6 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
         } else if simulation.now < simulation.get_process(node).pause_ends_at + STALL_DRAIN_DURATION
         {
             ("R3", "has just resumed from a pause".to_owned())
-        } else if simulation.has_busy_thread(node) {
-            ("R3", "has a busy thread".to_owned())
         } else if status.index.backlog >= WRITE_DELAY_BACKLOG {
             ("W5", format!("still delays writes: {:?}", status.index))
         } else {
