@@ -178,6 +178,8 @@ mod tests {
         let echo_with_loop_index = async move {
             let mut stream = MovableStream::new(TcpStream::connect(address).await.unwrap());
             while let Ok(byte) = stream.read_u8().await {
+                // A task moves only between polls, and a fast client would never let it wait.
+                tokio::task::yield_now().await;
                 stream.write_all(&[byte, LOOP_INDEX.get().unwrap() as u8]).await.unwrap();
             }
         };
