@@ -160,3 +160,6 @@ The third 100,000 had two. In 4004960 only `log/` was restored, from a copy that
 rows seemed to match it and the audit failed. A run now also records a hash of the rewritten segments' shapes; a diverged copy with more
 rewrites can still pass. In 4006031 the simulator's one request thread was still working through its queue on a 40 ms disk. The 60 s limit
 now covers the replicas' state, and the queue must keep shrinking afterwards.
+
+The fourth 100,000 had one failure, 5024014, which was that remaining case. Counts and hashes cannot express descent. A segment now lists
+each process's last rewrite among its ancestors, and a run names the latest rewrite that it reflects.

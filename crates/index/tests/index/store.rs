@@ -98,8 +98,8 @@ impl Store {
         let coverage = Coverage {
             range: LogRange { start, end },
             log_writer: Incarnation(1),
-            rewrite_count: 0,
-            rewrite_hash: 0,
+            rewriter: Default::default(),
+            rewrite_number: 0,
         };
         RunWriter::create(&self.volume, Directory::Index, coverage).unwrap()
     }

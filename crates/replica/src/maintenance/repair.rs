@@ -161,7 +161,8 @@ impl Replica {
         let (log, range) = (&snapshot.log, repair.range);
         let damaged: BTreeMap<_, _> =
             repair.entries.values().map(|entry| (entry.row.position, entry)).collect();
-        let mut rewriter = SegmentRewriter::create(&self.volume, log, range)?;
+        let mut rewriter =
+            SegmentRewriter::create(&self.volume, log, range, self.config.origin.incarnation)?;
         let mut position = log.find_first_position(range.start);
         while position < range.end {
             let (byte_count, entry) = match damaged.get(&position) {

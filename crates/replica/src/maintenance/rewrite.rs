@@ -14,7 +14,12 @@ use crate::{Replica, Worker};
 impl Replica {
     pub(super) fn copy_live_entries(&self, mut job: RewriteJob) -> StorageResult<SegmentRewriter> {
         let snapshot = self.snapshot.load_full();
-        let mut rewriter = SegmentRewriter::create(&self.volume, &snapshot.log, job.range)?;
+        let mut rewriter = SegmentRewriter::create(
+            &self.volume,
+            &snapshot.log,
+            job.range,
+            self.config.origin.incarnation,
+        )?;
         job.dead_entries.sort_unstable_by_key(|dead| dead.position);
         let mut dead_entries = job.dead_entries.into_iter().peekable();
         for result in snapshot.log.scan_frames(job.range) {

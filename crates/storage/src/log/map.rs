@@ -60,6 +60,8 @@ pub(super) struct SegmentMap {
     pub skip_dependencies: Dependencies,
     /// One more than the sum for the replaced segments, so it orders the states of a range.
     pub rewrite_count: u64,
+    /// The number of each process's last rewrite that this segment descends from.
+    pub rewrites: BTreeMap<Incarnation, u64>,
     /// Lets a repair tell which range a damaged skip stood for.
     pub first_sequences: BTreeMap<Incarnation, Sequence>,
 }

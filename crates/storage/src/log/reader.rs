@@ -1,5 +1,6 @@
 //! Verified reads from a fixed prefix of the log.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -67,11 +68,19 @@ impl LogReader {
     pub fn get_coverage(&self, range: LogRange) -> Coverage {
         let writers = self.find_segment(LogPosition(range.end.0 - 1)).0.list_writers();
         let (_, log_writer) = writers[writers.partition_point(|(start, _)| *start < range.end) - 1];
-        let rewrite_hash = self.iter_maps(range).fold(0, |hash, map| {
-            let shape = [map.end.0, map.rewrite_count, map.frame_bytes, map.extents.len() as u64];
-            xxhash_rust::xxh3::xxh3_64_with_seed(bytemuck::bytes_of(&shape), hash)
-        });
-        Coverage { range, log_writer, rewrite_count: self.count_rewrites(range), rewrite_hash }
+        let latest = self.collect_rewrites(range).into_iter().max_by_key(|(_, number)| *number);
+        let (rewriter, rewrite_number) = latest.unwrap_or_default();
+        Coverage { range, log_writer, rewriter, rewrite_number }
+    }
+
+    /// The number of each process's last rewrite that the segments of `range` descend from.
+    pub(crate) fn collect_rewrites(&self, range: LogRange) -> BTreeMap<Incarnation, u64> {
+        let mut rewrites = BTreeMap::new();
+        for (&rewriter, &number) in self.iter_maps(range).flat_map(|map| &map.rewrites) {
+            let last = rewrites.entry(rewriter).or_default();
+            *last = number.max(*last);
+        }
+        rewrites
     }
 
     pub fn get_segment_range(&self, position: LogPosition) -> LogRange {

@@ -52,7 +52,14 @@ impl RewrittenSegment {
 
 impl SegmentRewriter {
     /// `range` consists of whole segments that no longer grow.
-    pub fn create(volume: &Volume, log: &LogReader, range: LogRange) -> StorageResult<Self> {
+    pub fn create(
+        volume: &Volume,
+        log: &LogReader,
+        range: LogRange,
+        rewriter: Incarnation,
+    ) -> StorageResult<Self> {
+        let mut rewrites = log.collect_rewrites(range);
+        rewrites.insert(rewriter, log.count_rewrites(log.range()) + 1);
         let iter_inputs = || log.split_by_segment(range).map(|part| log.find_segment(part.start).0);
         let mut writers: Vec<_> = iter_inputs().flat_map(Segment::list_writers).collect();
         writers.dedup_by_key(|(_, writer)| *writer);
@@ -62,6 +69,7 @@ impl SegmentRewriter {
             dependencies: log.collect_dependencies(range),
             skip_dependencies: log.collect_skip_dependencies(range),
             rewrite_count: log.count_rewrites(range) + 1,
+            rewrites,
             ..SegmentMap::default()
         };
         Ok(Self {

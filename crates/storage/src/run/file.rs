@@ -113,6 +113,13 @@ impl RunFile {
         self.verify_stored_blocks(&[self.read_trailer()?.footer])
     }
 
+    /// Fails unless `log` descends from the rewrite that this run reflects.
+    pub(super) fn check_lineage(&self, log: &crate::LogReader) -> StorageResult<()> {
+        let Coverage { rewriter, rewrite_number, range, .. } = self.read_trailer()?.coverage;
+        let last_number = log.collect_rewrites(range).get(&rewriter).copied().unwrap_or(0);
+        if rewrite_number <= last_number { Ok(()) } else { Err(self.to_damage().into()) }
+    }
+
     fn get_trailer_offset(&self) -> u64 {
         self.byte_count.saturating_sub(size_of::<Trailer>() as u64)
     }
@@ -120,13 +127,8 @@ impl RunFile {
     fn read_trailer(&self) -> StorageResult<Trailer> {
         let (mut trailer, offset) = (Trailer::zeroed(), self.get_trailer_offset());
         self.read_unverified(bytemuck::bytes_of_mut(&mut trailer), offset, ReadMode::Blocking)?;
-        let Coverage { rewrite_count, rewrite_hash, .. } = trailer.coverage;
-        let is_older = rewrite_count < self.coverage.rewrite_count;
-        let expected = if is_older {
-            Coverage { rewrite_count, rewrite_hash, ..self.coverage }
-        } else {
-            self.coverage
-        };
+        let Coverage { rewriter, rewrite_number, .. } = trailer.coverage;
+        let expected = Coverage { rewriter, rewrite_number, ..self.coverage };
         if trailer != Trailer::new(expected, trailer.footer) {
             return Err(self.to_damage().into());
         }

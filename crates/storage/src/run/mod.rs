@@ -69,11 +69,10 @@ pub struct Coverage {
     /// The process that appended the last byte of `range`. A process appends to one log and
     /// never truncates it, so this identifies the whole log prefix, as a hash of it would.
     pub log_writer: Incarnation,
-    /// How often the segments of `range` had been rewritten. A run lacks the entries that were
-    /// removed by then, so it does not match an older copy of the log.
-    pub rewrite_count: u64,
-    /// Tells apart two restored copies of a log that were then rewritten equally often.
-    pub rewrite_hash: u64,
+    /// The latest rewrite in `range`, or zero. A run may omit what compaction removed, so it
+    /// matches only a log that descends from that rewrite, and not an older or diverged copy.
+    pub rewriter: Incarnation,
+    pub rewrite_number: u64,
 }
 
 /// What the maintenance jobs need from a run of either kind.

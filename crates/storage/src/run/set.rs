@@ -149,7 +149,11 @@ fn open_run<R: Run>(
     }
     let (coverage, byte_count) = (log.get_coverage(range), file.get_length()?);
     let file = RunFile { file, directory, coverage, byte_count };
-    match file.read_footer().and_then(|footer| R::from_file(file, &footer)) {
+    match file
+        .check_lineage(log)
+        .and_then(|()| file.read_footer())
+        .and_then(|footer| R::from_file(file, &footer))
+    {
         Err(StorageError::Damaged(_)) => Ok(None),
         result => result.map(Some),
     }

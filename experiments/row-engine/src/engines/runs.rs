@@ -36,8 +36,12 @@ impl RunEngine {
     }
 
     fn create_writer(&self, range: LogRange) -> Result<RunWriter> {
-        let coverage =
-            Coverage { range, log_writer: Incarnation(1), rewrite_count: 0, rewrite_hash: 0 };
+        let coverage = Coverage {
+            range,
+            log_writer: Incarnation(1),
+            rewriter: Default::default(),
+            rewrite_number: 0,
+        };
         Ok(RunWriter::create(&self.volume, Directory::Rows, coverage)?)
     }
 }
