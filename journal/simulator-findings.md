@@ -163,3 +163,6 @@ now covers the replicas' state, and the queue must keep shrinking afterwards.
 
 The fourth 100,000 had one failure, 5024014, which was that remaining case. Counts and hashes cannot express descent. A segment now lists
 each process's last rewrite among its ancestors, and a run names the latest rewrite that it reflects.
+
+The fifth 100,000 (from 6000000) had no failure. An independent review found the new convergence wait as strict as R3, and noted that it
+does not bound how slowly the request queue drains.
