@@ -111,3 +111,11 @@ update it is slightly weak, since it accepts `created_at` from one of the update
 
 A 12-replica run found a product fault: a delete by filter counted a memory that an erase had hidden three entries earlier. It had not
 listed the assistant's erase among the keys that it read. It does now.
+
+## Open: an update loses to a version that its session had seen
+
+Seed 13 on 3 x 4 replicas (`--region-delay-ms 40 --rate 2000 --clients 8 --sessions 96 --tenants 128 --retention 60 --dimension 64
+--duration 120 --fault-interval 1.5 --tail-kib 2048 --disk-gib 1`) failed C2 twice among 149,759 entries. Each time an update lost to a
+version from another region. The likely cause, not confirmed because the history was not kept: a read adds only a timestamp to the token.
+That orders a later put or delete, but an update inherits the generation that its own replica holds. The token would have to carry the
+position of what was read.
