@@ -12,5 +12,7 @@ pub const NOT_AFTER: &str = "recall-not-after";
 pub const REPLAY_AFTER: &str = "recall-replay-after";
 /// Request: `replica` or `region`.
 pub const DURABILITY: &str = "recall-durability";
+/// Request and response: identifies the request in the replica's log.
+pub const REQUEST_ID: &str = "x-request-id";
 /// Response: the replica's time, from which clients derive the timestamp bounds.
 pub const TIME: &str = "recall-time";

@@ -4,6 +4,7 @@
 //! server. A response type with a lifetime borrows from log entries when it is serialized, and
 //! owns its data (`'static`) when it is deserialized.
 
+mod cluster;
 mod embedding;
 mod error;
 pub mod headers;
@@ -13,6 +14,11 @@ mod serde_adapters;
 mod status;
 mod write;
 
+pub use cluster::{
+    AuditFinding, AuditState, AuditSummary, ClusterAuditRequest, ClusterAuditResponse,
+    ClusterResponse, DEFAULT_AUDIT_BYTES_PER_SECOND, DEFAULT_MEMBER_TIMEOUT_SECONDS, MemberReport,
+    MemberStatus, ReplicaGroup, RequestTotals, ResourceStatus, SkippedMember,
+};
 pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
 pub use memory::{LogEntry, Memory};

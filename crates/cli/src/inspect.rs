@@ -5,8 +5,17 @@ use recallstore_client::api::{AuditResponse, PeerState, ReplicaState, StatusResp
 use serde::Serialize;
 
 use crate::answers::{Answer, print_answers, query_replicas};
+use crate::cluster_audit::{ClusterAuditArguments, run_cluster_audit};
 use crate::connection::ClientArguments;
 use crate::output::{format_progress, print_diagnostic};
+
+#[derive(clap::Args)]
+pub struct AuditArguments {
+    #[command(flatten)]
+    comparison: ClusterAuditArguments,
+    #[command(flatten)]
+    client: ClientArguments,
+}
 
 #[derive(Serialize)]
 struct NamedAudit {
@@ -30,7 +39,15 @@ pub async fn run_status(arguments: ClientArguments) -> Result<()> {
     Ok(())
 }
 
-pub async fn run_audit(arguments: ClientArguments) -> Result<()> {
+pub async fn run_audit(AuditArguments { comparison, client }: AuditArguments) -> Result<()> {
+    if comparison.cluster {
+        run_cluster_audit(&comparison, &client).await
+    } else {
+        audit_replicas(client).await
+    }
+}
+
+async fn audit_replicas(arguments: ClientArguments) -> Result<()> {
     let replicas = arguments.create_client()?.list_replicas();
     let answers = query_replicas(replicas, async |replica| {
         // Unlike the audit, this has a timeout, so a paused replica cannot block the command.

@@ -2,6 +2,7 @@
 
 mod answers;
 mod cluster;
+mod cluster_audit;
 mod compact;
 mod connection;
 mod inspect;
@@ -49,8 +50,8 @@ enum Command {
     Trace(read::MemoryArguments),
     /// Show the state of each replica
     Status(connection::ClientArguments),
-    /// Check that rows, index and log agree on each replica
-    Audit(connection::ClientArguments),
+    /// Check that rows, index and log agree on each replica, or compare all replicas
+    Audit(inspect::AuditArguments),
     /// Remove deleted and overwritten content from the files
     Compact(compact::CompactArguments),
 }

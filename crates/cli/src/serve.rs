@@ -15,15 +15,38 @@ pub struct ServeArguments {
     /// off, error, warn, info, debug or trace
     #[arg(long, env = "RECALLSTORE_LOG", value_name = "LEVEL", default_value = "info")]
     log_level: LevelFilter,
+    /// The form of each log line
+    #[arg(long, env = "RECALLSTORE_LOG_FORMAT", value_name = "FORMAT", default_value = "text")]
+    log_format: LogFormat,
     /// Set by `cluster up`, so that its replicas end even if it gets SIGKILL
     #[arg(long, hide = true)]
     exit_on_stdin_close: bool,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
 pub fn run_serve(arguments: &ServeArguments) -> Result<()> {
     // Reporting a failed log write would panic when standard error is a closed pipe.
     let subscriber = tracing_subscriber::fmt().with_writer(io::stderr).log_internal_errors(false);
-    subscriber.with_max_level(arguments.log_level).with_target(false).init();
+    let subscriber = subscriber.with_max_level(arguments.log_level).with_target(false);
+    match arguments.log_format {
+        LogFormat::Text => subscriber.init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
+    let result = run_replica(arguments);
+    if let (Err(error), LogFormat::Json) = (&result, arguments.log_format) {
+        // `main` would print a line that a log collector cannot parse.
+        tracing::error!("{error:#}");
+        std::process::exit(1);
+    }
+    result
+}
+
+fn run_replica(arguments: &ServeArguments) -> Result<()> {
     let config = ServerConfig::load(&arguments.config)?;
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {

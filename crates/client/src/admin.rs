@@ -3,13 +3,18 @@
 use std::sync::Arc;
 
 use http::{Method, StatusCode};
-use recallstore_api::{AuditResponse, LogResponse, OkResponse, StatusResponse};
+use recallstore_api::{
+    AuditResponse, ClusterAuditRequest, ClusterAuditResponse, LogResponse, OkResponse,
+    StatusResponse,
+};
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
 
 use crate::client::{Cluster, parse_body};
 use crate::request::Request;
 use crate::{Error, Failure};
+
+const CLUSTER_AUDIT_PATH: &str = "/v1/cluster/audit";
 
 #[derive(Clone)]
 pub struct ReplicaClient {
@@ -34,6 +39,24 @@ impl ReplicaClient {
     pub async fn run_audit(&self) -> Result<AuditResponse, Error> {
         let request = Request::new(Method::POST, "/v1/audit".to_owned())?;
         self.send_request(request).await.map_err(Error::from_definite_failure)
+    }
+
+    /// Starts a throttled comparison of all members, unless this replica is coordinating one.
+    pub async fn start_cluster_audit(
+        &self,
+        options: &ClusterAuditRequest,
+    ) -> Result<ClusterAuditResponse, Error> {
+        let request = Request::new(Method::POST, CLUSTER_AUDIT_PATH.to_owned())?;
+        self.send_with_timeout(request.with_body(options)?).await
+    }
+
+    /// Returns the running or the latest audit that this replica coordinated.
+    pub async fn get_cluster_audit(&self) -> Result<ClusterAuditResponse, Error> {
+        self.send_with_timeout(Request::new(Method::GET, CLUSTER_AUDIT_PATH.to_owned())?).await
+    }
+
+    pub async fn cancel_cluster_audit(&self) -> Result<ClusterAuditResponse, Error> {
+        self.send_with_timeout(Request::new(Method::DELETE, CLUSTER_AUDIT_PATH.to_owned())?).await
     }
 
     /// Starts an online rebuild of the index. The status shows its progress.

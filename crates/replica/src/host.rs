@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use recallstore_model::Timestamp;
-use recallstore_replication::{Channel, Link, Message};
+use recallstore_replication::{Call, Channel, Link, Message};
 
 /// A kind of blocking work. The host calls `Replica::run_worker` for each kind until it returns
 /// `false`, and again after each `Host::wake_worker`.
@@ -57,6 +57,8 @@ pub trait Host: Send + Sync {
     /// Queues `message` for in-order delivery on one channel, or drops it if `link` is closed.
     /// The protocol's flow control bounds the queue.
     fn send_message(&self, link: Link, channel: Channel, message: Message);
+    /// Receives what the host of a peer sent as `Message::Call`.
+    fn handle_call(&self, _link: Link, _call: Call) {}
     /// Closes both channels. The host then establishes a new link to the same peer.
     fn close_link(&self, link: Link);
     /// Makes at least one thread of this kind call `Replica::run_worker` again.

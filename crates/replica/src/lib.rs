@@ -6,6 +6,7 @@
 mod audit;
 mod clock;
 mod config;
+mod digest;
 mod error;
 mod host;
 mod maintenance;
@@ -20,6 +21,7 @@ mod write;
 
 pub use audit::AuditReport;
 pub use config::{ReplicaConfig, Settings};
+pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};
 pub use read::request::{
@@ -28,7 +30,7 @@ pub use read::request::{
 };
 pub use recallstore_index::{ListCursor, ListOrder, ListPage, SearchHit, SearchResults};
 pub use recallstore_replication::{
-    Channel, ClusterView, Durability, Link, MAX_MESSAGE_BYTES, Member, Message, MessageError,
+    Call, Channel, ClusterView, Durability, Link, MAX_MESSAGE_BYTES, Member, Message, MessageError,
     PeerStatus, ProtocolSettings, ReplicaState,
 };
 pub use recallstore_storage::{

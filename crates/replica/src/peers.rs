@@ -59,6 +59,7 @@ impl Replica {
                 }
             },
             Message::RepairResponse { payload } => self.accept_repair_copy(payload),
+            Message::Call(call) => self.host.handle_call(link, call),
             _ => {}
         }
     }

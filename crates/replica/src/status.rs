@@ -1,7 +1,7 @@
 //! The replica's report on itself.
 
 use recallstore_model::VersionVector;
-use recallstore_replication::{PeerStatus, ReplicaState};
+use recallstore_replication::{Link, PeerStatus, ReplicaState};
 use recallstore_storage::Run;
 
 use crate::Replica;
@@ -19,6 +19,8 @@ pub struct Status {
     pub is_safe_to_wipe: bool,
     /// Entries that reachable peers hold and this replica lacks.
     pub lag: u64,
+    /// Entries that no other region is known to hold. `None` if there is no other region.
+    pub single_region_entry_count: Option<u64>,
     pub peers: Vec<PeerStatus>,
     pub rebuild: Option<Progress>,
     pub compaction: Option<Progress>,
@@ -55,6 +57,14 @@ pub struct Counters {
 }
 
 impl Replica {
+    pub fn list_links(&self) -> Vec<Link> {
+        self.update_core(|core, _| core.replicator.list_links())
+    }
+
+    pub fn get_free_disk_bytes(&self) -> std::io::Result<u64> {
+        self.volume.disk.get_free_bytes()
+    }
+
     pub fn get_status(&self) -> Status {
         let is_ready = self.check_ready().is_ok();
         let snapshot = self.snapshot.load_full();
@@ -87,6 +97,7 @@ impl Replica {
             index_checkpoint,
             is_safe_to_wipe: core.replicator.is_safe_to_wipe() && damage_pending_count == 0,
             lag: core.replicator.count_missing_entries(),
+            single_region_entry_count: core.replicator.count_single_region_entries(),
             peers: core.replicator.list_peer_statuses(),
             compaction,
             rebuild: (!gaps.is_empty()).then_some(Progress { done_bytes, total_bytes }),

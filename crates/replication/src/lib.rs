@@ -16,7 +16,9 @@ mod view;
 
 pub use clock::PeerClocks;
 pub use config::{Durability, Member, ProtocolSettings};
-pub use message::{Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, Stream};
+pub use message::{
+    Call, Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, Stream,
+};
 pub use recent::FrameSpan;
 pub use replicator::{Action, Replicator};
 pub use sender::{LogRead, TARGET_MESSAGE_BYTES};

@@ -89,6 +89,16 @@ pub enum Message {
         #[serde(skip)]
         payload: Bytes,
     },
+    Call(Call),
+}
+
+/// A request or response between the hosts of two replicas. The protocol ignores it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Call {
+    pub id: u64,
+    pub is_response: bool,
+    #[serde(skip)]
+    pub payload: Bytes,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -100,16 +110,19 @@ impl Message {
     pub fn encode(&self) -> (Vec<u8>, Bytes) {
         let head = postcard::to_stdvec(self).expect("a message always serializes");
         match self {
-            Self::Frames { payload, .. } | Self::RepairResponse { payload } => {
-                (head, payload.clone())
-            }
+            Self::Frames { payload, .. }
+            | Self::RepairResponse { payload }
+            | Self::Call(Call { payload, .. }) => (head, payload.clone()),
             _ => (head, Bytes::new()),
         }
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, MessageError> {
         let (mut message, remainder) = postcard::take_from_bytes(&bytes)?;
-        if let Self::Frames { payload, .. } | Self::RepairResponse { payload } = &mut message {
+        if let Self::Frames { payload, .. }
+        | Self::RepairResponse { payload }
+        | Self::Call(Call { payload, .. }) = &mut message
+        {
             *payload = bytes.slice_ref(remainder);
         }
         Ok(message)

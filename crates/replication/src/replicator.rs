@@ -160,6 +160,7 @@ impl Replicator {
             }
             Message::Unsubscribe { stream } => self.handle_unsubscribe(link, stream),
             Message::Frames { .. }
+            | Message::Call(_)
             | Message::RepairRequest { .. }
             | Message::RepairResponse { .. } => {}
         }
@@ -209,7 +210,7 @@ impl Replicator {
         self.send_frames(now);
     }
 
-    pub(crate) fn list_links(&self) -> Vec<Link> {
+    pub fn list_links(&self) -> Vec<Link> {
         self.peers.iter().filter_map(Peer::link).collect()
     }
 

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::{Condvar, Mutex};
 use recallstore_model::Timestamp;
 use recallstore_replica::{
-    Channel, Host, Link, Message, Replica, StorageError, TICK_INTERVAL, Worker,
+    Call, Channel, Host, Link, Message, Replica, StorageError, TICK_INTERVAL, Worker,
 };
 use tokio::sync::{Notify, mpsc};
 
 use crate::peer::LinkTable;
+use crate::peer_calls::PeerCalls;
 
 /// A gap between ticks that may be a process pause. It is below the replica's own threshold.
 const SUSPECTED_STALL: Duration = Duration::from_millis(500);
@@ -47,6 +48,7 @@ struct TickHistory {
 
 pub(crate) struct ProcessHost {
     pub links: LinkTable,
+    pub calls: PeerCalls,
     pub watermark_advanced: Notify,
     start: Instant,
     /// Indexed by `Worker as usize`.
@@ -59,6 +61,7 @@ impl ProcessHost {
         let start = Instant::now();
         Self {
             links: LinkTable::default(),
+            calls: PeerCalls::new(),
             watermark_advanced: Notify::new(),
             start,
             signals: Worker::ALL.map(|worker| WakeSignal {
@@ -135,6 +138,10 @@ impl Host for ProcessHost {
 
     fn send_message(&self, link: Link, channel: Channel, message: Message) {
         self.links.send_message(link, channel, message);
+    }
+
+    fn handle_call(&self, link: Link, call: Call) {
+        self.calls.deliver_call(link, call);
     }
 
     fn close_link(&self, link: Link) {

@@ -1,13 +1,16 @@
 //! The process around a replica: configuration, the HTTP server, the peer transport and the
 //! worker threads.
 
+mod cluster_audit;
 mod config;
 mod event_loops;
 mod host;
 mod http;
 mod init;
 mod listener;
+mod metrics;
 mod peer;
+mod peer_calls;
 mod resources;
 mod server;
 mod throttle;

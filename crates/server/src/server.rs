@@ -58,6 +58,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     let client_listener = Listener::bind(client_address, max_connections, client_runtime)?;
     let peer_listener = Listener::bind(peer_address, MAX_CONCURRENT_HANDSHAKES, &peer_runtime)?;
 
+    client_runtime.spawn(api.serve_peer_requests());
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     host.start_threads(&replica, &failure_sender)?;
     tracing::info!(

@@ -141,6 +141,7 @@ A first request:
     -H "Authorization: Bearer $(cat {key_path})" \
     -H 'Content-Type: application/json' -d '{{"text": "Prefers a window seat"}}'
 
+The console is at {url}/ui and takes the same key.
 The cluster is ready. Ctrl-C stops it."#,
         key_path = quote_path(&cluster.admin_key_path),
     ))

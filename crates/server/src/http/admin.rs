@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
+use http::HeaderValue;
+use http::header::CONTENT_TYPE;
 use recallstore_api::{
-    self as api, AuditResponse, DEFAULT_LIMIT, LogResponse, PeerState, StatusResponse,
+    self as api, AuditResponse, DEFAULT_LIMIT, LogResponse, MemberReport, PeerState, StatusResponse,
 };
 use recallstore_model::{Origin, ReplicaName, Sequence};
-use recallstore_replica::{PeerStatus, Progress, ReplicaState};
+use recallstore_replica::{Host, PeerStatus, Progress, ReplicaState, Status};
 
 use super::execution::Workload;
 use super::response::{estimate_bytes, render_json, render_small_json};
 use super::route::Parameters;
 use super::{Api, ApiResult, Response};
+use crate::metrics::{MetricsSample, Operation, ProcessUsage};
 
 impl Api {
     pub(super) async fn handle_log(
@@ -43,9 +46,49 @@ impl Api {
     }
 
     pub(super) fn handle_status(&self) -> Response {
-        let (config, status) = (self.replica.config(), self.replica.get_status());
-        let (index, counters) = (status.index, status.counters);
-        render_small_json(&StatusResponse {
+        render_small_json(&self.convert_status(self.replica.get_status()))
+    }
+
+    pub(super) fn handle_metrics(&'static self) -> Response {
+        let (region, report) = (self.region.clone(), self.build_member_report());
+        let text = MetricsSample { region, report, requests: &self.metrics }.into_text();
+        let mut response = Response::new(text.into());
+        let content_type = HeaderValue::from_static(MetricsSample::CONTENT_TYPE);
+        response.headers_mut().insert(CONTENT_TYPE, content_type);
+        response
+    }
+
+    pub(super) fn build_member_report(&self) -> MemberReport {
+        let status = self.replica.get_status();
+        let single_region_entry_count = status.single_region_entry_count;
+        let status = self.convert_status(status);
+        MemberReport {
+            origin: status.origin,
+            state: status.state,
+            uptime_seconds: self.host.get_monotonic_time().as_secs_f64(),
+            entry_count: status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum(),
+            lag: status.lag,
+            single_region_entry_count,
+            peers: status.peers,
+            rebuild: status.rebuild,
+            compaction: status.compaction,
+            index: status.index,
+            counters: status.counters,
+            resources: api::ResourceStatus {
+                disk_free_bytes: self.replica.get_free_disk_bytes().ok(),
+                disk_reserved_bytes: self.replica.config().settings.reserved_disk_bytes,
+                resident_bytes: ProcessUsage::read().map(|usage| usage.resident_bytes),
+                memory_budget_bytes: self.memory_budget_bytes,
+            },
+            reads: self.metrics.compute_totals(Operation::READS),
+            writes: self.metrics.compute_totals(Operation::WRITES),
+            audit: self.auditor.get_summary(),
+        }
+    }
+
+    fn convert_status(&self, status: Status) -> StatusResponse {
+        let (config, index, counters) = (self.replica.config(), status.index, status.counters);
+        StatusResponse {
             name: config.origin.replica,
             region: self.region.clone(),
             state: match status.state {
@@ -77,7 +120,7 @@ impl Api {
                 damage_found_count: counters.damage_found_count,
                 damage_pending_count: counters.damage_pending_count,
             },
-        })
+        }
     }
 }
 

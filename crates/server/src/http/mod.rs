@@ -2,11 +2,15 @@
 
 mod admin;
 mod body;
+mod cluster;
 mod connection;
+mod console;
 mod cursor;
 mod execution;
 mod headers;
+mod observation;
 mod read;
+mod request_id;
 mod response;
 mod route;
 mod write;
@@ -26,16 +30,24 @@ use tokio::sync::Semaphore;
 pub(crate) use connection::serve_clients;
 
 use self::body::RequestBody;
+use self::cluster::OverviewCache;
 use self::execution::BlockingPool;
+use self::observation::Observation;
 use self::response::{Response, render_error, render_small_json};
 use self::route::{Parameters, Route};
 use crate::ServerConfig;
+use crate::cluster_audit::ClusterAuditor;
 use crate::host::ProcessHost;
+use crate::metrics::RequestMetrics;
 use crate::resources::Resources;
 
 type ApiResult<T = Response> = Result<T, StoreError>;
 
 pub(crate) struct Api {
+    metrics: RequestMetrics,
+    memory_budget_bytes: u64,
+    overview_cache: OverviewCache,
+    auditor: ClusterAuditor,
     replica: Arc<Replica>,
     host: Arc<ProcessHost>,
     region: String,
@@ -61,6 +73,10 @@ impl Api {
     ) -> anyhow::Result<&'static Self> {
         let body_bytes = (resources.memory_budget_bytes as usize / 8).max(4 * MAX_BODY_BYTES);
         Ok(Box::leak(Box::new(Self {
+            metrics: RequestMetrics::default(),
+            memory_budget_bytes: resources.memory_budget_bytes,
+            overview_cache: OverviewCache::default(),
+            auditor: ClusterAuditor::new(replica.clone(), host.clone()),
             replica,
             host,
             region: config.get_own_member()?.region.clone(),
@@ -84,7 +100,9 @@ impl Api {
         let mut body = RequestBody::new(self, body);
         let path = head.uri.path();
         let is_versioned = path.starts_with("/v1/") || path == "/v1";
-        let result = self.dispatch_request(&head, &mut body, is_versioned).await;
+        let mut observation = Observation::start(&self.metrics, &head.headers);
+        let result = self.dispatch_request(&mut observation, &head, &mut body, is_versioned).await;
+        let error_code = result.as_ref().err().map(|error| error.code);
         let mut response = result.unwrap_or_else(|error| render_error(error, None));
         if response.status() == http::StatusCode::METHOD_NOT_ALLOWED {
             response.headers_mut().insert(http::header::ALLOW, route::list_allowed_methods(path));
@@ -93,11 +111,13 @@ impl Api {
             response.headers_mut().insert(headers::TIME, self.replica.get_time().0.into());
         }
         body.discard_remainder();
+        observation.finish(error_code, &mut response);
         response
     }
 
     async fn dispatch_request(
         &'static self,
+        observation: &mut Observation<'_>,
         head: &Parts,
         body: &mut RequestBody,
         needs_key: bool,
@@ -107,6 +127,7 @@ impl Api {
             headers::check_key(headers, self.admin_key_hash)?;
         }
         let route = Route::parse(head.method.as_str(), head.uri.path())?;
+        observation.set_route(&route);
         let query = head.uri.query().unwrap_or_default();
         let parameters = Parameters::parse(query, route.list_parameter_names())?;
         if !route.has_body() {
@@ -129,6 +150,9 @@ impl Api {
                 self.replica.start_compaction();
                 Ok(render_ok())
             }
+            Route::Cluster(route) => Box::pin(self.handle_cluster(route, body)).await,
+            Route::Metrics => Ok(self.handle_metrics()),
+            Route::Console(file) => Ok(file.to_response()),
             Route::Health => Ok(render_ok()),
             Route::Readiness => self.replica.check_ready().map(|()| render_ok()),
         }

@@ -8,6 +8,7 @@ use recallstore_model::{ErrorCode, Origin, StoreError};
 use smallvec::SmallVec;
 
 use super::ApiResult;
+use super::console::ConsoleFile;
 
 /// One more than the longest route has, so that a longer path matches none.
 const MAX_SEGMENTS: usize = 7;
@@ -20,8 +21,18 @@ pub(super) enum Route {
     Audit,
     Rebuild,
     Compact,
+    Cluster(ClusterRoute),
+    Metrics,
+    Console(&'static ConsoleFile),
     Health,
     Readiness,
+}
+
+pub(super) enum ClusterRoute {
+    Overview,
+    StartAudit,
+    GetAudit,
+    CancelAudit,
 }
 
 pub(super) enum ReadRoute {
@@ -61,6 +72,7 @@ impl Route {
             Self::Write { route, .. } => {
                 !matches!(route, WriteRoute::Delete { .. } | WriteRoute::Erase)
             }
+            Self::Cluster(route) => matches!(route, ClusterRoute::StartAudit),
             _ => false,
         }
     }
@@ -101,6 +113,15 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("POST", ["v1", "audit"]) => Route::Audit,
         ("POST", ["v1", "index", "rebuild"]) => Route::Rebuild,
         ("POST", ["v1", "compact"]) => Route::Compact,
+        ("GET", ["v1", "cluster"]) => Route::Cluster(ClusterRoute::Overview),
+        ("POST", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::StartAudit),
+        ("GET", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::GetAudit),
+        ("DELETE", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::CancelAudit),
+        ("GET", ["metrics"]) => Route::Metrics,
+        ("GET", ["ui"] | ["ui", ""]) => {
+            return Ok(ConsoleFile::find("index.html").map(Route::Console));
+        }
+        ("GET", ["ui", name]) => return Ok(ConsoleFile::find(name).map(Route::Console)),
         ("GET" | "HEAD", ["healthz"]) => Route::Health,
         ("GET" | "HEAD", ["readyz"]) => Route::Readiness,
         _ => return Ok(None),

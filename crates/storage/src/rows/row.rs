@@ -40,6 +40,10 @@ impl RowKey {
         Self::new(assistant, [0; 16], true)
     }
 
+    pub(super) fn for_assistant_hash(assistant_hash: u64) -> Self {
+        Self { assistant_hash, hash: [0; 2] }
+    }
+
     fn new(assistant: &str, hash: [u8; 16], is_erase: bool) -> Self {
         let assistant_hash = xxhash_rust::xxh3::xxh3_64(assistant.as_bytes());
         let [first, second]: [u64; 2] = bytemuck::cast(hash);

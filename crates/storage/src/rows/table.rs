@@ -1,5 +1,6 @@
 //! Lookups across the runs and tails of one snapshot.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -102,6 +103,23 @@ impl<'a> RowTable<'a> {
             self.tails.iter().map(|tail| tail.summary().locate_sequence(incarnation, sequence));
         let (range, last) = in_runs.chain(in_tails).flatten().next()?;
         (range.start < self.end).then(|| (LogRange { end: range.end.min(self.end), ..range }, last))
+    }
+
+    /// Yields, in order, the rows whose `assistant_hash` is in `hashes`.
+    pub fn scan_hash_range(
+        self,
+        hashes: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = StorageResult<Row>> + 'a {
+        let is_selected =
+            |row: &Row| hashes.contains(&row.key.assistant_hash) && row.position < self.end;
+        let in_tails = self.tails.iter().flat_map(|tail| tail.collect_rows(is_selected));
+        let (start, last_hash) = (RowKey::for_assistant_hash(*hashes.start()), *hashes.end());
+        (self.runs.iter().map(|run| run.scan_from(start, ReadMode::Blocking)))
+            .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
+            .take_while(move |row| !matches!(row, Ok(row) if row.key.assistant_hash > last_hash))
+            .merge_by(in_tails.sorted_unstable().map(Ok), |left, right| {
+                left.as_ref().ok() < right.as_ref().ok()
+            })
     }
 
     pub fn visit_summaries(self, mut visit: impl FnMut(&LogSummary)) {

@@ -1,0 +1,148 @@
+//! Bodies of the routes under `/v1/cluster`, for which one replica consults all members.
+
+use recallstore_model::{DateTime, Origin, ReplicaName};
+use serde::{Deserialize, Serialize};
+
+use crate::serde_adapters::text;
+use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState};
+
+pub const DEFAULT_AUDIT_BYTES_PER_SECOND: u64 = 16 << 20;
+pub const DEFAULT_MEMBER_TIMEOUT_SECONDS: u64 = 60;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterResponse {
+    /// The replica that answered.
+    pub replica: ReplicaName,
+    /// The upper bounds of the buckets of `latency_counts`, whose last bucket has none.
+    pub latency_bounds_seconds: Vec<f64>,
+    pub members: Vec<MemberStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub name: ReplicaName,
+    pub region: String,
+    /// Null if the member is unreachable or did not answer within a second.
+    pub report: Option<MemberReport>,
+}
+
+/// A member's status, with sums in place of the watermarks, which grow with every restart.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberReport {
+    #[serde(with = "text")]
+    pub origin: Origin,
+    pub state: ReplicaState,
+    pub uptime_seconds: f64,
+    /// The sum of the watermark.
+    pub entry_count: u64,
+    pub lag: u64,
+    /// Entries that no other region is known to hold. Null if there is no other region.
+    pub single_region_entry_count: Option<u64>,
+    pub peers: Vec<PeerStatus>,
+    pub rebuild: Option<Progress>,
+    pub compaction: Option<Progress>,
+    pub index: IndexStatus,
+    pub counters: Counters,
+    pub resources: ResourceStatus,
+    pub reads: RequestTotals,
+    pub writes: RequestTotals,
+    /// The latest cluster audit that this member coordinated.
+    pub audit: Option<AuditSummary>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ResourceStatus {
+    pub disk_free_bytes: Option<u64>,
+    /// Free space below which writes are refused.
+    pub disk_reserved_bytes: u64,
+    /// Null outside Linux.
+    pub resident_bytes: Option<u64>,
+    pub memory_budget_bytes: u64,
+}
+
+/// Requests since the process started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RequestTotals {
+    pub request_count: u64,
+    /// Those answered with 429, 503 or 504.
+    pub failure_count: u64,
+    /// The number in each latency bucket, without the refused ones.
+    pub latency_counts: Vec<u64>,
+}
+
+/// The body of `POST /v1/cluster/audit`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ClusterAuditRequest {
+    /// The rate at which each member reads its data.
+    pub bytes_per_second: u64,
+    /// How long a member may be unreachable or behind before the audit continues without it.
+    pub member_timeout_seconds: u64,
+}
+
+impl Default for ClusterAuditRequest {
+    fn default() -> Self {
+        Self {
+            bytes_per_second: DEFAULT_AUDIT_BYTES_PER_SECOND,
+            member_timeout_seconds: DEFAULT_MEMBER_TIMEOUT_SECONDS,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterAuditResponse {
+    #[serde(flatten)]
+    pub summary: AuditSummary,
+    /// The first 1,000 of `finding_count`.
+    pub findings: Vec<AuditFinding>,
+    /// The members that were left out from some point on.
+    pub skipped_members: Vec<SkippedMember>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AuditSummary {
+    pub state: AuditState,
+    #[serde(with = "text")]
+    pub started_at: DateTime,
+    /// The fraction of the assistants that is done.
+    pub progress: f64,
+    pub assistant_count: u64,
+    pub memory_count: u64,
+    /// The number of assistants that differ.
+    pub finding_count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditState {
+    Running,
+    /// All members agree on every assistant.
+    Passed,
+    /// At least one assistant differs.
+    Failed,
+    /// No difference was found, but a member was skipped.
+    Incomplete,
+    Cancelled,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditFinding {
+    pub assistant: String,
+    /// The replicas, grouped by equal memories, largest group first.
+    pub groups: Vec<ReplicaGroup>,
+    /// The replicas whose index disagrees with their own rows and log.
+    pub index_mismatches: Vec<ReplicaName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaGroup {
+    pub replicas: Vec<ReplicaName>,
+    pub memory_count: u64,
+    pub digest: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkippedMember {
+    pub name: ReplicaName,
+    pub cause: String,
+}

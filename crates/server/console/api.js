@@ -1,0 +1,96 @@
+// Requests to the replica that served the page, and the fields of docs/api.md that the console uses.
+
+/** @typedef {{done_bytes: number, total_bytes: number}} Progress */
+/** @typedef {"ready" | "catching_up" | "unreachable"} State */
+/** @typedef {{name: string, state: State, entries_behind: number, entries_ahead: number}} Peer */
+/** @typedef {{request_count: number, failure_count: number, latency_counts: number[]}} RequestTotals */
+/**
+ * @typedef {object} Report
+ * @property {string} origin
+ * @property {State} state
+ * @property {number} uptime_seconds
+ * @property {number} entry_count
+ * @property {number} lag
+ * @property {number | null} single_region_entry_count
+ * @property {Peer[]} peers
+ * @property {Progress | null} rebuild
+ * @property {Progress | null} compaction
+ * @property {{backlog: number}} index
+ * @property {{log_bytes: number, damage_pending_count: number}} counters
+ * @property {{disk_free_bytes: number | null, disk_reserved_bytes: number, resident_bytes: number | null}} resources
+ * @property {RequestTotals} reads
+ * @property {RequestTotals} writes
+ * @property {{state: string, progress: number, finding_count: number} | null} audit
+ */
+/** @typedef {{name: string, region: string, report: Report | null}} Member */
+/** @typedef {{replica: string, latency_bounds_seconds: number[], members: Member[]}} Cluster */
+/** @typedef {{id: string, text: string, metadata: object, updated_at: string, score?: number}} Memory */
+/** @typedef {{origin: string, sequence: number, op: string, timestamp: string, text?: string, metadata?: object}} Entry */
+/** @typedef {{current: Entry, history: Entry[], history_truncated?: boolean, held_by: string[]}} Trace */
+
+const KEY_ITEM = "recallstore-api-key";
+
+export class ApiError extends Error {
+  /** @param {{code: string, message: string}} detail */
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export function hasApiKey() {
+  return sessionStorage.getItem(KEY_ITEM) !== null;
+}
+
+/** @param {string} key */
+export function storeApiKey(key) {
+  sessionStorage.setItem(KEY_ITEM, key);
+}
+
+export function removeApiKey() {
+  sessionStorage.removeItem(KEY_ITEM);
+}
+
+/**
+ * Keeps integers beyond 2^53 as raw JSON, so that metadata and filters are not rounded.
+ * @param {string} text
+ */
+export function parseJson(text) {
+  /** @type {(key: string, value: unknown, context?: {source: string}) => unknown} */
+  const reviveValue = (_key, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value)
+      ? Reflect.get(JSON, "rawJSON")(context?.source)
+      : value;
+  return JSON.parse(text, reviveValue);
+}
+
+/**
+ * Sends a GET, or a POST if there is a `body`, and returns the parsed response.
+ * @param {string} path
+ * @param {AbortSignal} signal
+ * @param {object} [body]
+ */
+export async function sendRequest(path, signal, body) {
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    headers: { authorization: `Bearer ${sessionStorage.getItem(KEY_ITEM)}` },
+    body: JSON.stringify(body),
+    cache: "no-store",
+    signal,
+  });
+  if (response.headers.get("content-type") !== "application/json") {
+    throw new Error(`the response has status ${response.status} and is not JSON`);
+  }
+  const json = parseJson(await response.text());
+  if (!response.ok) throw new ApiError(json.error);
+  return json;
+}
+
+/** @param {string} segment */
+export function encodePathSegment(segment) {
+  // A browser resolves these as relative paths, even if they are percent-encoded.
+  if (segment === "." || segment === "..") {
+    throw new Error(`A browser cannot send "${segment}" in a path. Use \`recallstore trace\`.`);
+  }
+  return encodeURIComponent(segment);
+}
