@@ -112,10 +112,21 @@ update it is slightly weak, since it accepts `created_at` from one of the update
 A 12-replica run found a product fault: a delete by filter counted a memory that an erase had hidden three entries earlier. It had not
 listed the assistant's erase among the keys that it read. It does now.
 
-## Open: an update loses to a version that its session had seen
+## An update lost to a version that its session had read
 
 Seed 13 on 3 x 4 replicas (`--region-delay-ms 40 --rate 2000 --clients 8 --sessions 96 --tenants 128 --retention 60 --dimension 64
 --duration 120 --fault-interval 1.5 --tail-kib 2048 --disk-gib 1`) failed C2 twice among 149,759 entries. Each time an update lost to a
-version from another region. The likely cause, not confirmed because the history was not kept: a read adds only a timestamp to the token.
-That orders a later put or delete, but an update inherits the generation that its own replica holds. The token would have to carry the
-position of what was read.
+version from another region. That history was not kept, and a second run of the unfixed code, made to capture one, passed. The cause was
+therefore found by reading, and reproduced as a simulator scenario: a read added only a timestamp to the token. That orders a later put or
+delete, but an update inherits the generation that its own replica holds. The simulator had missed it because its checker compared only timestamps.
+
+| Option | Verdict |
+|---|---|
+| Promise only "wrote", not "read" | An acknowledged update would still vanish after a failover. |
+| Give the update the greatest generation that the session read | It would then beat a concurrent delete, against C3. |
+| Put the read's whole watermark into the token | Every token grows, and a dead replica's last entries block unrelated updates. |
+| List the returned versions that some member may lack (chosen) | Usually an empty list. Adds need no position, since their generation is the lowest. |
+
+Two cases needed more. A read can return an unacknowledged entry whose only disk is then lost, so an update must stop waiting once all members
+report that they lack it. And while a member is down nothing becomes "held by all", so the list is capped at the 24 newest origins. Marking a
+capped token, as for omitted writes, was rejected: it would refuse ordinary updates during any long outage of one member.

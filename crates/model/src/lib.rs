@@ -22,7 +22,7 @@ pub use ids::{
     ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
     Timestamp, VectorId, hash_parts,
 };
-pub use token::{Token, TokenKey};
+pub use token::{ReadPosition, Token, TokenKey};
 pub use version::{EntityTag, Version, is_erased};
 pub use version_vector::VersionVector;
 

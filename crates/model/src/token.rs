@@ -1,11 +1,14 @@
-//! Session tokens: what a client has written, signed so that every replica can trust it.
+//! Session tokens: what a client has written and read, signed so that every replica can trust it.
 
 use base64_simd::URL_SAFE_NO_PAD;
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ErrorCode, Incarnation, Sequence, StoreError, Timestamp, VersionVector};
+use crate::{ErrorCode, Incarnation, Sequence, StoreError, Timestamp, Version, VersionVector};
 
 const SIGNATURE_BYTES: usize = 16;
+/// Reads accumulate only while a member is unreachable. This bounds them to about 700 characters.
+const MAX_READ_ORIGIN_COUNT: usize = 24;
 
 /// The cluster-wide secret that signs tokens.
 #[derive(Clone)]
@@ -27,6 +30,24 @@ pub struct Token {
     writes: SmallVec<[(Incarnation, Sequence); 4]>,
     /// Whether `writes` omits older writes that every member held.
     is_pruned: bool,
+    /// The newest version that the session read from each origin, while some member may lack it.
+    reads: Vec<ReadPosition>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadPosition {
+    pub incarnation: Incarnation,
+    pub sequence: Sequence,
+    pub timestamp: Timestamp,
+}
+
+impl ReadPosition {
+    /// An update inherits its generation, so a later timestamp alone does not make it supersede
+    /// `version`. Returns `None` for the generation of adds, which is the lowest.
+    pub fn from_version(version: Version) -> Option<Self> {
+        let Version { generation, revision: timestamp, incarnation, sequence } = version;
+        (generation > Timestamp(0)).then_some(Self { incarnation, sequence, timestamp })
+    }
 }
 
 impl Token {
@@ -37,12 +58,36 @@ impl Token {
         self.writes.push((incarnation, sequence));
     }
 
+    pub fn record_read(&mut self, read: ReadPosition) {
+        if !self.includes_read(&read) {
+            self.reads.retain(|own| own.incarnation != read.incarnation);
+            let index = self.reads.partition_point(|own| own.timestamp >= read.timestamp);
+            self.reads.insert(index, read);
+            self.reads.truncate(MAX_READ_ORIGIN_COUNT);
+        }
+    }
+
+    pub fn retain_reads(&mut self, predicate: impl Fn(&ReadPosition) -> bool) {
+        self.reads.retain(predicate);
+    }
+
+    pub fn reads(&self) -> &[ReadPosition] {
+        &self.reads
+    }
+
+    fn includes_read(&self, read: &ReadPosition) -> bool {
+        let reads = self.reads.iter().map(|own| (own.incarnation, own.sequence));
+        (self.writes.iter().copied().chain(reads))
+            .any(|own| own.0 == read.incarnation && own.1 >= read.sequence)
+    }
+
     pub fn merge_token(&mut self, other: &Self) {
         self.timestamp = self.timestamp.max(other.timestamp);
         self.is_pruned |= other.is_pruned;
         for &(incarnation, sequence) in &other.writes {
             self.record_write(incarnation, sequence);
         }
+        other.reads.iter().for_each(|read| self.record_read(*read));
     }
 
     /// Whether merging `other` into this token would add nothing.
@@ -53,6 +98,7 @@ impl Token {
         self.timestamp >= other.timestamp
             && self.is_pruned >= other.is_pruned
             && other.writes.iter().all(includes_write)
+            && other.reads.iter().all(|read| self.includes_read(read))
     }
 
     /// Returns a write of the session that `watermark` lacks.
@@ -75,7 +121,7 @@ impl Token {
     }
 
     pub fn encode(&self, key: &TokenKey) -> String {
-        let content = (self.timestamp, self.writes.as_slice(), self.is_pruned);
+        let content = (self.timestamp, self.writes.as_slice(), self.is_pruned, &self.reads);
         let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
         bytes.extend(key.sign_payload(&bytes));
@@ -111,7 +157,8 @@ impl Token {
     }
 
     fn decode_payload(payload: &[u8]) -> Option<Self> {
-        let (timestamp, writes, is_pruned): (_, Vec<_>, _) = postcard::from_bytes(payload).ok()?;
-        Some(Self { timestamp, writes: writes.into(), is_pruned })
+        let (timestamp, writes, is_pruned, reads): (_, Vec<_>, _, _) =
+            postcard::from_bytes(payload).ok()?;
+        Some(Self { timestamp, writes: writes.into(), is_pruned, reads })
     }
 }

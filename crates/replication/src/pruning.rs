@@ -81,7 +81,7 @@ impl Replicator {
         Some(union)
     }
 
-    fn find_agreed_digest(&self) -> Option<u64> {
+    pub(crate) fn find_agreed_digest(&self) -> Option<u64> {
         let get_digest = |peer: &Peer| peer.report()?.membership_digest;
         let own = self.compute_membership_digest();
         own.filter(|_| self.peers.iter().all(|peer| get_digest(peer) == own))

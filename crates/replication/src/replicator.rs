@@ -67,6 +67,8 @@ pub struct Replicator {
     /// Whether the state, the contacts or the active origins changed since the last view.
     pub(crate) is_view_stale: bool,
     next_heartbeat_at: Duration,
+    /// The monotonic time and the wall time of the last tick.
+    pub(crate) last_tick: (Duration, Timestamp),
 }
 
 impl Replicator {
@@ -108,6 +110,7 @@ impl Replicator {
             actions: VecDeque::new(),
             is_view_stale: true,
             next_heartbeat_at: now,
+            last_tick: (now, Timestamp(0)),
         }
     }
 
@@ -191,6 +194,7 @@ impl Replicator {
     }
 
     pub fn handle_tick(&mut self, now: Duration, wall_time: Timestamp) {
+        self.last_tick = (now, wall_time);
         let is_silent = |connection: &&Connection| {
             now.saturating_sub(connection.last_received_at) > self.settings.peer_timeout
         };

@@ -1,8 +1,11 @@
 //! What the rest of the replica learns from the protocol: who is reachable and who holds what.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, Token, VersionVector};
+use recallstore_model::{
+    Incarnation, Origin, ReadPosition, ReplicaName, Sequence, Timestamp, Token, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -10,6 +13,8 @@ use crate::{Action, Durability, Link, PeerClocks, Replicator};
 
 /// A peer that lacks more of this replica's entries cannot confirm a new write in time.
 const MAX_SECOND_COPY_LAG: u64 = 100_000;
+/// The link to a member's previous process can hide a new origin until the peer timeout.
+const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -29,6 +34,8 @@ pub struct ClusterView {
     /// Entries that every member has held at some time.
     pub held_by_all: VersionVector,
     token_origin_count: usize,
+    /// Every member has reported the earlier entries that it holds. Zero while one is unreachable.
+    reported_before: Timestamp,
     /// Whether this replica is certain to hold every write that any token omits.
     pub holds_pruned_writes: bool,
     pub clocks: PeerClocks,
@@ -37,6 +44,16 @@ pub struct ClusterView {
 impl ClusterView {
     pub fn prune_token(&self, token: &mut Token) {
         token.prune_writes(&self.held_by_all, self.token_origin_count);
+        token.retain_reads(|read| self.is_replicating(read));
+    }
+
+    /// False if every member holds the entry, or none does: a read can return an unacknowledged
+    /// entry, which a session must not wait for after its only disk is lost.
+    pub fn is_replicating(&self, read: &ReadPosition) -> bool {
+        let is_own_origin = |origin: &Origin| origin.incarnation == read.incarnation;
+        !self.held_by_all.contains(read.incarnation, read.sequence)
+            && (read.timestamp >= self.reported_before
+                || self.active_origins.iter().any(is_own_origin))
     }
 }
 
@@ -174,6 +191,12 @@ impl Replicator {
         let clock_peers =
             self.peers.iter().filter(|peer| needs_stale_clocks || peer.is_in_contact());
         let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
+        let clocks = PeerClocks::new(clock_peers.filter_map(|peer| peer.clock_offset).collect());
+        let physical_time = clocks.correct_wall_time(self.last_tick.1, self.last_tick.0);
+        let reported_before = match self.find_agreed_digest() {
+            Some(_) => physical_time.0.saturating_sub(MAX_ANNOUNCEMENT_DELAY.as_nanos() as u64),
+            None => 0,
+        };
         let view = ClusterView {
             state: self.state,
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
@@ -181,7 +204,8 @@ impl Replicator {
             held_by_all: self.pruning.held_by_all.clone(),
             token_origin_count: self.settings.token_origin_count,
             holds_pruned_writes: self.pruning.holds_pruned_writes,
-            clocks: PeerClocks::new(clock_peers.filter_map(|peer| peer.clock_offset).collect()),
+            reported_before: Timestamp(reported_before),
+            clocks,
         };
         self.actions.push_back(Action::PublishView(Arc::new(view)));
         self.is_view_stale = false;

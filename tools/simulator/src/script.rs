@@ -118,6 +118,8 @@ impl Simulation {
             replica.get_memory(ASSISTANT, id, &token, ReadMode::Blocking)
         }) {
             Ok(response) => {
+                let (returned, entries) = (&response.context.token, response.value.as_slice());
+                self.clients.sessions[session].record_answer(&token, returned, entries);
                 Ok(response.value.ok_or(ErrorCode::NotFound)?.as_entry().text().to_owned())
             }
             Err(RequestError::Failed(error)) => Err(error.code),

@@ -23,7 +23,10 @@ impl Replica {
     ) -> RequestResult<ReadResponse<Option<OwnedEntry>>> {
         check_assistant(assistant)?;
         check_id(id)?;
-        self.execute_read(token, |attempt| attempt.snapshot.find_live_entry(assistant, id, mode))
+        let mut response = self
+            .execute_read(token, |attempt| attempt.snapshot.find_live_entry(assistant, id, mode))?;
+        response.context.record_entries(&response.value);
+        Ok(response)
     }
 
     pub fn trace_memory(
@@ -35,7 +38,7 @@ impl Replica {
     ) -> RequestResult<ReadResponse<Option<Trace>>> {
         check_assistant(assistant)?;
         check_id(id)?;
-        self.execute_read(token, |ReadAttempt { snapshot, .. }| {
+        let mut response = self.execute_read(token, |ReadAttempt { snapshot, .. }| {
             require_blocking(mode)?;
             let key = RowKey::for_memory(assistant, id);
             let Some(winner) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
@@ -66,7 +69,9 @@ impl Replica {
             held_by.push(self.config.origin.replica);
             held_by.sort_unstable();
             Ok(Some(Trace { current, history, is_truncated, held_by }))
-        })
+        })?;
+        response.context.record_entries(response.value.iter().map(|trace| &trace.current));
+        Ok(response)
     }
 
     /// Returns up to `limit` entries of `origin`, starting at `from`. It blocks.

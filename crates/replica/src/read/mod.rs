@@ -5,7 +5,9 @@ mod lookup;
 pub(crate) mod request;
 mod scan;
 
-use recallstore_model::{ErrorCode, StoreError, Token};
+use recallstore_model::{
+    ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Token,
+};
 use recallstore_storage::{Damage, Directory, StorageError};
 
 use crate::error::Failure;
@@ -61,20 +63,43 @@ pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), Stor
                        reached the peers that can confirm that it holds them";
         return Err(StoreError::new(ErrorCode::BehindToken, message));
     }
-    let Some((incarnation, sequence)) = token.find_missing_write(&snapshot.watermark) else {
-        return Ok(());
-    };
+    let missing = token.find_missing_write(&snapshot.watermark);
+    missing.map_or(Ok(()), |(origin, sequence)| Err(build_behind_error(snapshot, origin, sequence)))
+}
+
+/// An update also waits for what its session read, since it must inherit that generation.
+pub(crate) fn check_token_for_update(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
+    check_token(snapshot, token)?;
+    let missing = token.reads().iter().find(|read| {
+        !snapshot.watermark.contains(read.incarnation, read.sequence)
+            && snapshot.cluster.is_replicating(read)
+    });
+    missing
+        .map_or(Ok(()), |read| Err(build_behind_error(snapshot, read.incarnation, read.sequence)))
+}
+
+fn build_behind_error(snapshot: &Snapshot, origin: Incarnation, sequence: Sequence) -> StoreError {
     let message = format!(
-        "Recall-Token needs sequence {sequence} of incarnation {incarnation}, but the watermark is {}",
-        snapshot.watermark.get(incarnation)
+        "Recall-Token needs sequence {sequence} of incarnation {origin}, but the watermark is {}",
+        snapshot.watermark.get(origin)
     );
-    Err(StoreError::new(ErrorCode::BehindToken, message))
+    StoreError::new(ErrorCode::BehindToken, message)
 }
 
 pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
     let mut token = token.clone();
-    // The session's next write then supersedes what it read, on any replica.
+    // The session's next put or delete then supersedes what it read, on any replica.
     token.timestamp = token.timestamp.max(snapshot.max_timestamp);
     snapshot.cluster.prune_token(&mut token);
     ReadContext { token, watermark: snapshot.watermark.clone(), cluster: snapshot.cluster.clone() }
+}
+
+impl ReadContext {
+    /// Adds the entries that the read returns to its token.
+    fn record_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a OwnedEntry>) {
+        (entries.into_iter())
+            .filter_map(|entry| ReadPosition::from_version(entry.as_entry().version()))
+            .filter(|read| self.cluster.is_replicating(read))
+            .for_each(|read| self.token.record_read(read));
+    }
 }

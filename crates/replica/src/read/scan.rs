@@ -46,7 +46,7 @@ impl Replica {
                 (Query::new(embedding), EmbeddingKind::Client)
             }
         };
-        self.execute_read(token, |attempt| {
+        let mut response = self.execute_read(token, |attempt| {
             let entries = CachedEntries { snapshot: attempt.snapshot, cache: &self.entries };
             let mut search =
                 Search::new(&query, kind, *k, filter.as_ref(), *min_score, &entries, mode);
@@ -58,7 +58,9 @@ impl Replica {
                 return Err(build_mismatch_error(kind, results.skipped_count).into());
             }
             Ok(results)
-        })
+        })?;
+        response.context.record_entries(response.value.hits.iter().map(|hit| &hit.entry));
+        Ok(response)
     }
 
     pub fn list_memories(
@@ -72,7 +74,7 @@ impl Replica {
         check_range("limit", *limit, 1, MAX_LIST_LIMIT)?;
         let is_by_id = matches!(order, ListOrder::Id);
         let start = cursor.as_ref().filter(|_| is_by_id).map(|cursor| cursor.assistant.as_str());
-        self.execute_read(token, |attempt| {
+        let mut response = self.execute_read(token, |attempt| {
             let mut listing = Listing::new(
                 *order,
                 cursor.as_ref(),
@@ -86,7 +88,9 @@ impl Replica {
                 Ok(stop_if(is_by_id && listing.is_full()))
             })?;
             Ok(listing.finish()?)
-        })
+        })?;
+        response.context.record_entries(&response.value.entries);
+        Ok(response)
     }
 
     /// Lists the assistants that have a live memory, in ascending order.

@@ -18,7 +18,7 @@ use recallstore_storage::{ReadMode, RowKey};
 use super::encode::FrameDraft;
 use super::validate::{compute_fingerprint, validate_request};
 use crate::error::Failure;
-use crate::read::{build_context, check_token};
+use crate::read::{build_context, check_token_for_update};
 use crate::snapshot::Snapshot;
 use crate::{
     ListRequest, Operation, ReadContext, Replica, RequestError, RequestResult, Scope, WriteAction,
@@ -163,7 +163,7 @@ impl Replica {
             WriteAction::Batch(operations) => {
                 if operations.iter().any(|operation| matches!(operation, Operation::Update { .. }))
                 {
-                    check_token(snapshot, &options.token)?;
+                    check_token_for_update(snapshot, &options.token)?;
                 }
                 let (id_seed, dimension) = (self.build_id_seed(identity), self.config.dimension);
                 (draft.push_operations(

@@ -5,6 +5,7 @@ use recallstore_replica::{Operation, Precondition, WriteAction};
 
 use crate::clients::{Write, WriteInput};
 use crate::model::{Model, Record};
+use crate::process::Node;
 
 pub fn check_record(model: &Model, write: &Write, record: &Record, held: &VersionVector) {
     let entry = record.entry.as_entry();
@@ -32,6 +33,24 @@ pub fn check_record(model: &Model, write: &Write, record: &Record, held: &Versio
             require!("C2", live.as_entry().timestamp() < timestamp, "{entry:?} precedes {live:?}");
         }
     }
+}
+
+/// A version that no replica holds any more was never acknowledged, and has disappeared.
+pub fn check_read_version(nodes: &[Node], write: &Write, record: &Record) {
+    let entry = record.entry.as_entry();
+    let key = (entry.assistant().to_owned(), entry.id().to_owned());
+    let Some(read) = write.session.read_versions.get(&key) else { return };
+    let holds_version = |node: &Node| {
+        (node.process.as_ref())
+            .is_some_and(|process| process.watermark.contains(read.incarnation, read.sequence))
+    };
+    require!(
+        "C2",
+        entry.operation() == OperationKind::Add
+            || (record.generation, record.revision) > (read.generation, read.revision)
+            || !nodes.iter().any(holds_version),
+        "{record:?} loses to {read:?}, which its session read"
+    );
 }
 
 /// `If-Match` is atomic on one replica: an update supersedes exactly the version that it names.

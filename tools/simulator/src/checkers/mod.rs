@@ -129,7 +129,7 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
     let index = w2_refusals::find_write(simulation, frame);
     // The frame's earlier entries are in `held`, but enter the model only one by one below.
     let held = simulation.get_process(node).logged.clone();
-    let Simulation { model, clients, observations, .. } = simulation;
+    let Simulation { model, clients, observations, nodes, .. } = simulation;
     let write = &mut clients.writes[index.0];
     let stored =
         t1_idempotency::find_repeated_attempt(write, frame, &held, &observations.compacted)
@@ -152,6 +152,7 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         let record = Record::new(entry, base);
         if repeated.is_none() {
             c2_supersession::check_record(model, write, &record, &held);
+            c2_supersession::check_read_version(nodes, write, &record);
             c2_supersession::check_precondition(&write.input, position, base);
         }
         model.insert_record(record);

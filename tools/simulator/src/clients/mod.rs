@@ -8,7 +8,7 @@ mod write;
 use std::collections::BTreeMap;
 
 use recallstore_model::retry::TimeSample;
-use recallstore_model::{Timestamp, Token, VersionVector};
+use recallstore_model::{OwnedEntry, Timestamp, Token, Version, VersionVector};
 
 pub use query::{Answer, Condition, Query};
 pub use workload::parse_write_index;
@@ -33,11 +33,23 @@ pub struct Session {
     pub acknowledged: VersionVector,
     /// The greatest timestamp of any version that the session wrote or read.
     pub max_timestamp: Timestamp,
+    /// The greatest version that the session read, for each assistant and id.
+    pub read_versions: imbl::OrdMap<(String, String), Version>,
     time_sample: Option<TimeSample>,
     unfinished_write_count: usize,
 }
 
 impl Session {
+    pub(crate) fn record_answer(&mut self, sent: &Token, returned: &Token, entries: &[OwnedEntry]) {
+        self.update_token(sent, returned);
+        for entry in entries.iter().map(OwnedEntry::as_entry) {
+            self.max_timestamp = self.max_timestamp.max(entry.timestamp());
+            let key = (entry.assistant().to_owned(), entry.id().to_owned());
+            let version = self.read_versions.entry(key).or_default();
+            *version = entry.version().max(*version);
+        }
+    }
+
     /// Takes the returned token as it is, pruning included, unless another reply came first.
     fn update_token(&mut self, sent: &Token, returned: &Token) {
         if self.token == *sent {

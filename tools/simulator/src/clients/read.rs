@@ -83,10 +83,11 @@ impl Simulation {
                 tracing::debug!("read: {}", read.query.get_name());
                 checkers::observe_read(this, &read, &response);
                 let session = &mut this.clients.sessions[session];
-                session.update_token(&read.session.token, &response.context.token);
-                let timestamps =
-                    response.value.entries.iter().map(|entry| entry.as_entry().timestamp());
-                session.max_timestamp = timestamps.fold(session.max_timestamp, Ord::max);
+                session.record_answer(
+                    &read.session.token,
+                    &response.context.token,
+                    &response.value.entries,
+                );
             }
         });
     }

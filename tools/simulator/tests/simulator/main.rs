@@ -10,6 +10,8 @@ mod seeds;
 
 use std::time::Duration;
 
+use recallstore_model::ErrorCode;
+use recallstore_replica::{MemoryChanges, Operation, Precondition};
 use recallstore_simulator::Simulation;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -19,4 +21,18 @@ fn put_memories(cluster: &mut Simulation, node: usize, count: usize) {
     for index in 0..count {
         cluster.put_memory(node, &format!("m{index}"), "likes tea").unwrap();
     }
+}
+
+fn update_text_in_session(
+    cluster: &mut Simulation,
+    session: usize,
+    node: usize,
+    id: &str,
+    text: &str,
+) -> Result<(), ErrorCode> {
+    let changes = MemoryChanges { text: Some(text.to_owned()), ..MemoryChanges::default() };
+    let update =
+        Operation::Update { id: id.to_owned(), precondition: Precondition::Exists, changes };
+    let write = cluster.begin_write(session, update);
+    cluster.complete_write(write, node)
 }

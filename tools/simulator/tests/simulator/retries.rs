@@ -1,18 +1,14 @@
 //! T1 and T2: repeats are answered from the log, and abandoned attempts undo nothing.
 
 use recallstore_model::ErrorCode::ReplicationTimeout;
-use recallstore_replica::{Directory, MemoryChanges, Operation, Precondition};
+use recallstore_replica::Directory;
 use recallstore_simulator::Simulation;
 
-use crate::{SECOND, UNTIL_HEALED};
+use crate::{SECOND, UNTIL_HEALED, update_text_in_session};
 
 fn update_text(cluster: &mut Simulation, node: usize, id: &str, text: &str) {
-    let changes = MemoryChanges { text: Some(text.to_owned()), ..MemoryChanges::default() };
-    let update =
-        Operation::Update { id: id.to_owned(), precondition: Precondition::Exists, changes };
     let session = cluster.create_session();
-    let write = cluster.begin_write(session, update);
-    cluster.complete_write(write, node).unwrap();
+    update_text_in_session(cluster, session, node, id, text).unwrap();
 }
 
 #[test]
