@@ -1,6 +1,6 @@
 //! Responses of the routes for operators.
 
-use recallstore_model::{Origin, ReplicaName};
+use recallstore_model::{DateTime, Origin, ReplicaName};
 use serde::{Deserialize, Serialize};
 
 use crate::Watermark;
@@ -18,6 +18,9 @@ pub struct StatusResponse {
     pub watermark: Watermark,
     pub index_checkpoint: Watermark,
     pub safe_to_wipe: bool,
+    /// When the first of this replica's certificates, or the CA that issued it, expires.
+    #[serde(with = "text")]
+    pub certificate_expires_at: DateTime,
     /// Entries that peers hold and this replica lacks.
     pub lag: u64,
     pub peers: Vec<PeerStatus>,

@@ -25,6 +25,9 @@ pub struct ServerConfig {
     pub ca_certificate_file: PathBuf,
     pub certificate_file: PathBuf,
     pub private_key_file: PathBuf,
+    /// What clients are shown instead of `certificate_file`, such as a public CA's certificate.
+    pub https_certificate_file: Option<PathBuf>,
+    pub https_private_key_file: Option<PathBuf>,
     pub token_key_file: PathBuf,
     /// Where to listen for clients, instead of the address in this replica's `url`.
     pub listen_address: Option<String>,
@@ -58,6 +61,7 @@ pub struct Tuning {
     pub scrub_bytes_per_second: Option<u64>,
     pub history_retention_seconds: Option<u32>,
     pub erasure_deadline_seconds: Option<NonZeroU32>,
+    pub connection_timeout_seconds: Option<NonZeroU32>,
     /// Unlimited by default, because a limit below the write rate ends in `index_backlog`. Set it
     /// to leave bandwidth to other users of a shared disk (journal/http-and-transport.md).
     pub compaction_bytes_per_second: Option<NonZeroU64>,
@@ -90,13 +94,14 @@ impl ServerConfig {
         let mut config: Self = toml::from_str(&read_file(path)?).with_context(describe_failure)?;
         config.validate_fields().with_context(describe_failure)?;
         let directory = path.parent().unwrap_or(Path::new(""));
-        for file in [
+        let optional_files = [&mut config.https_certificate_file, &mut config.https_private_key_file];
+        for file in optional_files.into_iter().flatten().chain([
             &mut config.data_directory,
             &mut config.ca_certificate_file,
             &mut config.certificate_file,
             &mut config.private_key_file,
             &mut config.token_key_file,
-        ] {
+        ]) {
             *file = directory.join(&file);
         }
         Ok(config)
@@ -108,6 +113,10 @@ impl ServerConfig {
         // Offsets in a compacted segment have 32 bits, and a commit can overshoot the size.
         let segment_bytes = self.tuning.segment_bytes.map_or(1, NonZeroU64::get);
         check_range("tuning.segment_bytes", segment_bytes as usize, 1, 1 << 30)?;
+        ensure!(
+            self.https_certificate_file.is_some() == self.https_private_key_file.is_some(),
+            "https_certificate_file and https_private_key_file must be set together"
+        );
         let mut names = BTreeSet::new();
         for member @ MemberConfig { name, peer_address, .. } in &self.members {
             ensure!(names.insert(name), "member {name} is listed twice");

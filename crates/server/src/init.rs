@@ -46,6 +46,8 @@ pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
         ca_certificate_file: "ca.crt".into(),
         certificate_file: "replica.crt".into(),
         private_key_file: "replica.key".into(),
+        https_certificate_file: None,
+        https_private_key_file: None,
         token_key_file: "token.key".into(),
         listen_address: None,
         peer_listen_address: None,

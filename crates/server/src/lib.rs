@@ -15,6 +15,7 @@ mod resources;
 mod server;
 mod throttle;
 mod tls;
+mod x509;
 
 pub use config::{MemberConfig, ServerConfig, Tuning};
 pub use init::{ClusterOptions, init_cluster};

@@ -18,7 +18,7 @@ use crate::listener::{Listener, resolve_address};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
 use crate::resources::Resources;
 use crate::throttle::ThrottledDisk;
-use crate::tls::{TlsEndpoints, generate_random_bytes};
+use crate::tls::{generate_random_bytes, watch_certificates};
 
 /// Exceeds the acknowledgement timeout, so that every submitted write gets its answer.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -28,7 +28,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);
 pub fn run_server(config: ServerConfig) -> Result<()> {
     abort_on_panic();
     let resources = Resources::allocate(&config)?;
-    let tls = TlsEndpoints::load(&config)?;
+    let tls = watch_certificates(&config)?;
     let member = config.get_own_member()?;
     let endpoint = member.parse_url()?;
     let url_address = format!("{}:{}", endpoint.host, endpoint.port);
@@ -44,7 +44,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     // Recovery precedes listening, so that clients fail over at once instead of waiting for it.
     let host = Arc::new(ProcessHost::new(resources.core_count));
     let replica = Arc::new(open_replica(&config, &resources, host.clone())?);
-    let api = Api::new(&config, &resources, replica.clone(), host.clone())?;
+    let api = Api::new(&config, &resources, replica.clone(), host.clone(), tls.clone())?;
 
     // Peers have their own threads, so that a queue of requests cannot delay heartbeats.
     let loops = EventLoops::start(resources.core_count)?;
@@ -71,13 +71,12 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     let transport = Transport::new(replica, host, &tls);
     peer_runtime.spawn(transport.maintain_links(peer_listener, config.members.clone()));
 
-    let acceptor = endpoint.uses_tls.then_some(tls.client_acceptor);
     let serve_until_signal = async {
         let shutdown = watch::Sender::new(());
         tokio::select! {
             biased;
             result = wait_for_signal() => result?,
-            () = serve_clients(api, loops, client_listener, acceptor, &shutdown) => {}
+            () = serve_clients(api, loops, client_listener, endpoint.uses_tls, &shutdown) => {}
         }
         tracing::info!("replica {} is stopping", config.name);
         shutdown.send_replace(());

@@ -101,6 +101,7 @@ impl Api {
             watermark: status.watermark.iter().collect(),
             index_checkpoint: status.index_checkpoint.iter().collect(),
             safe_to_wipe: status.is_safe_to_wipe,
+            certificate_expires_at: self.tls.borrow().expires_at,
             lag: status.lag,
             peers: status.peers.into_iter().map(|peer| convert_peer(peer, &self.urls)).collect(),
             rebuild: status.rebuild.map(convert_progress),

@@ -15,7 +15,6 @@ use tokio::time::timeout;
 use super::execution::MAX_INLINE_BYTES;
 use super::{Api, ApiResult};
 
-const RECEIVE_TIMEOUT: Duration = Duration::from_secs(120);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct RequestBody {
@@ -41,8 +40,9 @@ impl RequestBody {
         &mut self,
         convert: impl FnOnce(T) -> ApiResult<U> + Send + 'static,
     ) -> ApiResult<U> {
-        let bytes = timeout(RECEIVE_TIMEOUT, self.receive_bytes()).await.map_err(|_| {
-            StoreError::invalid_request(format!("body did not arrive within {RECEIVE_TIMEOUT:?}"))
+        let limit = self.api.connection_timeout;
+        let bytes = timeout(limit, self.receive_bytes()).await.map_err(|_| {
+            StoreError::invalid_request(format!("body did not arrive within {limit:?}"))
         })??;
         self.api.process_bytes(bytes.len(), move || convert(parse_object(&bytes)?)).await?
     }

@@ -17,6 +17,7 @@ mod write;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use http::Request;
 use http::request::Parts;
@@ -40,6 +41,7 @@ use crate::cluster_audit::ClusterAuditor;
 use crate::host::ProcessHost;
 use crate::metrics::RequestMetrics;
 use crate::resources::Resources;
+use crate::tls::CurrentTls;
 
 type ApiResult<T = Response> = Result<T, StoreError>;
 
@@ -54,6 +56,8 @@ pub(crate) struct Api {
     urls: BTreeMap<ReplicaName, String>,
     admin_key_hash: blake3::Hash,
     token_key: TokenKey,
+    tls: CurrentTls,
+    connection_timeout: Duration,
     /// Disk reads, long searches, and the parsing and rendering of large bodies.
     request_pool: BlockingPool,
     /// Scans of an unbounded number of assistants.
@@ -70,6 +74,7 @@ impl Api {
         resources: &Resources,
         replica: Arc<Replica>,
         host: Arc<ProcessHost>,
+        tls: CurrentTls,
     ) -> anyhow::Result<&'static Self> {
         let body_bytes = (resources.memory_budget_bytes as usize / 8).max(4 * MAX_BODY_BYTES);
         Ok(Box::leak(Box::new(Self {
@@ -83,6 +88,8 @@ impl Api {
             urls: config.members.iter().map(|member| (member.name, member.url.clone())).collect(),
             admin_key_hash: config.parse_admin_key_hash()?,
             token_key: config.read_token_key()?,
+            tls,
+            connection_timeout: connection::get_timeout(&config.tuning),
             // More threads than cores, because most of them wait for the disk.
             request_pool: BlockingPool::new(
                 "requests",

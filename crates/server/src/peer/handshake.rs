@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::io::BufReader;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
-use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+use tokio_rustls::TlsStream;
 
 use super::framing::{MessageWriter, read_message};
 use crate::MemberConfig;
-use crate::tls::TlsEndpoints;
+use crate::tls::CurrentTls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -65,13 +65,12 @@ struct Hello {
 
 pub(super) struct Handshaker {
     config: ReplicaConfig,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    tls: CurrentTls,
 }
 
 impl Handshaker {
-    pub fn new(config: ReplicaConfig, tls: &TlsEndpoints) -> Self {
-        Self { config, connector: tls.peer_connector.clone(), acceptor: tls.peer_acceptor.clone() }
+    pub fn new(config: ReplicaConfig, tls: &CurrentTls) -> Self {
+        Self { config, tls: tls.clone() }
     }
 
     pub async fn dial_channel(
@@ -86,7 +85,8 @@ impl Handshaker {
         let (socket, start) = (BufReader::with_capacity(READ_BUFFER_BYTES, socket), Instant::now());
         let handshake = async {
             let name = to_server_name(member.name)?;
-            let mut stream = self.connector.connect(name, socket).await?.into();
+            let connector = self.tls.borrow().peer_connector.clone();
+            let mut stream = connector.connect(name, socket).await?.into();
             self.send_hello(&mut stream, link_id, channel == Channel::Bulk).await?;
             let hello = receive_hello(&mut stream).await?;
             self.verify_peer(&stream, &hello)?;
@@ -99,7 +99,8 @@ impl Handshaker {
     pub async fn accept_channel(&self, socket: TcpStream) -> Result<Connection> {
         let (socket, start) = (BufReader::with_capacity(READ_BUFFER_BYTES, socket), Instant::now());
         let handshake = async {
-            let mut stream = self.acceptor.accept(socket).await?.into();
+            let acceptor = self.tls.borrow().peer_acceptor.clone();
+            let mut stream = acceptor.accept(socket).await?.into();
             let hello = receive_hello(&mut stream).await;
             let hello = hello.and_then(|hello| self.verify_peer(&stream, &hello).map(|()| hello));
             // A refused dialer also gets a reply, so that both sides can log the mismatch.

@@ -7,7 +7,7 @@ use tokio::io::BufReader;
 use tokio::net::{TcpListener, TcpStream};
 
 use super::framing::{MessageWriter, read_message};
-use crate::tls::TlsEndpoints;
+use crate::tls::{TlsEndpoints, watch_certificates};
 use crate::{ClusterOptions, ServerConfig, init_cluster};
 
 const MESSAGE_BYTES: usize = 1 << 20;
@@ -25,7 +25,8 @@ async fn measure_throughput() -> Result<()> {
         dimension: 384,
         hosts: Vec::new(),
     })?;
-    let tls = TlsEndpoints::load(&ServerConfig::load(directory.path().join("r1-1/replica.toml"))?)?;
+    let config = ServerConfig::load(directory.path().join("r1-1/replica.toml"))?;
+    let tls = watch_certificates(&config)?.borrow().clone();
     for (read_kib, write_kib) in [(0, 64), (128, 64), (128, 256)].repeat(5) {
         print!("read buffer {read_kib} KiB, write buffer {write_kib} KiB: ");
         transfer_messages(&tls, read_kib << 10, write_kib << 10).await?;

@@ -23,7 +23,7 @@ use self::link::run_link;
 use crate::MemberConfig;
 use crate::host::ProcessHost;
 use crate::listener::Listener;
-use crate::tls::{TlsEndpoints, generate_random_bytes};
+use crate::tls::{CurrentTls, generate_random_bytes};
 
 pub(crate) const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
@@ -40,7 +40,7 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub fn new(replica: Arc<Replica>, host: Arc<ProcessHost>, tls: &TlsEndpoints) -> Arc<Self> {
+    pub fn new(replica: Arc<Replica>, host: Arc<ProcessHost>, tls: &CurrentTls) -> Arc<Self> {
         let handshaker = Handshaker::new(replica.config().clone(), tls);
         let next_refusal_log = Instant::now().into();
         Arc::new(Self { replica, host, handshaker, unpaired: Mutex::default(), next_refusal_log })
