@@ -8,6 +8,7 @@ mod cluster;
 mod embedding;
 mod error;
 pub mod headers;
+mod keys;
 mod memory;
 mod read;
 mod serde_adapters;
@@ -21,6 +22,7 @@ pub use cluster::{
 };
 pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
+pub use keys::{CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse};
 pub use memory::{LogEntry, Memory};
 pub use read::{
     AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse, ListOrder,

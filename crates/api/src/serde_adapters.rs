@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use recallstore_model::{DateTime, EntityTag, Origin, Timestamp, VectorId};
+use recallstore_model::{DateTime, EntityTag, KeyId, Origin, Timestamp, VectorId};
 use serde::de::{Error, Unexpected};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -27,6 +27,7 @@ macro_rules! implement_text_form {
 
 implement_text_form!(DateTime, "an RFC 3339 timestamp", DateTime::parse);
 implement_text_form!(EntityTag, "an ETag", EntityTag::parse);
+implement_text_form!(KeyId, "24 hexadecimal digits", |text| KeyId::parse(text));
 implement_text_form!(Origin, "NAME.INCARNATION", |text| text.parse().ok());
 implement_text_form!(Timestamp, "a decimal integer", |text| text.parse().ok().map(Timestamp));
 implement_text_form!(VectorId, "32 hexadecimal digits", |text| {

@@ -6,6 +6,7 @@ mod cluster_audit;
 mod compact;
 mod connection;
 mod inspect;
+mod keys;
 mod output;
 mod read;
 mod serve;
@@ -48,6 +49,9 @@ enum Command {
     Delete(write::DeleteArguments),
     /// Show a memory's log entries and the replicas that hold it
     Trace(read::MemoryArguments),
+    /// Create, list or revoke API keys
+    #[command(subcommand)]
+    Keys(keys::KeysCommand),
     /// Show the state of each replica
     Status(connection::ClientArguments),
     /// Check that rows, index and log agree on each replica, or compare all replicas
@@ -86,6 +90,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::List(arguments) => block_on(read::run_list(arguments)),
         Command::Delete(arguments) => block_on(write::run_delete(arguments)),
         Command::Trace(arguments) => block_on(read::run_trace(arguments)),
+        Command::Keys(command) => block_on(keys::run_keys(command)),
         Command::Status(arguments) => block_on(inspect::run_status(arguments)),
         Command::Audit(arguments) => block_on(inspect::run_audit(arguments)),
         Command::Compact(arguments) => block_on(compact::run_compact(arguments)),

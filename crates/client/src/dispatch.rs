@@ -318,6 +318,10 @@ impl<'a> Dispatch<'a> {
                 self.expired_window_count += 1;
                 return Duration::ZERO;
             }
+            // The limit is meant for this key, so the round ends instead of moving its load.
+            Some(ErrorCode::RateLimited) => {
+                self.failed_indexes.extend(self.client.iter_failover_order());
+            }
             // These concern one session or one assistant.
             Some(ErrorCode::BehindToken | ErrorCode::Repairing) => {}
             Some(_) => endpoint.lock_health(self.request.class).record_failure(now),

@@ -213,7 +213,7 @@ impl Session {
         }
     }
 
-    async fn send_request<T: SessionResponse>(&self, mut request: Request) -> Result<T, Error> {
+    pub(crate) async fn send_request<T: SessionResponse>(&self, mut request: Request) -> Result<T, Error> {
         request.token = self.token.to_header();
         let body = dispatch_request(&self.client, &request).await?;
         let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };
@@ -244,7 +244,7 @@ fn build_memory_request(
     build_assistant_request(method, assistant, &suffix)
 }
 
-trait SessionResponse: DeserializeOwned {
+pub(crate) trait SessionResponse: DeserializeOwned {
     fn token(&self) -> &str;
 }
 
@@ -267,4 +267,7 @@ implement_session_response! {
     SearchResponse<'static> => read.token,
     ListResponse<'static> => read.token,
     AssistantsResponse => read.token,
+    recallstore_api::CreateKeyResponse => receipt.token,
+    recallstore_api::KeyReceipt => token,
+    recallstore_api::KeysResponse => read.token,
 }

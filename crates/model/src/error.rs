@@ -19,6 +19,7 @@ pub enum ErrorCode {
     PreconditionRequired,
     IndexBacklog,
     Overloaded,
+    RateLimited,
     NoPeer,
     DiskFull,
     CatchingUp,
@@ -47,7 +48,7 @@ impl ErrorCode {
             Self::BodyTooLarge => 413,
             Self::EmbeddingMismatch => 422,
             Self::PreconditionRequired => 428,
-            Self::IndexBacklog | Self::Overloaded => 429,
+            Self::IndexBacklog | Self::Overloaded | Self::RateLimited => 429,
             Self::NoPeer
             | Self::DiskFull
             | Self::CatchingUp

@@ -1,5 +1,6 @@
 //! Identifiers, log entries, version order, tokens and filters. Nothing here does I/O.
 
+mod api_key;
 mod date_time;
 mod entry;
 mod error;
@@ -12,6 +13,7 @@ mod token;
 mod version;
 mod version_vector;
 
+pub use api_key::{KEY_ASSISTANT, KeyId, KeyRecord, KeyScope, Role};
 pub use date_time::DateTime;
 pub use entry::{
     Ancestor, Content, Dependencies, EmbeddingKind, Entries, Entry, EntryDraft, EntryError,

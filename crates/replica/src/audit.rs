@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytemuck::bytes_of;
-use recallstore_model::{Entry, LogLocation, LogPosition, VersionVector};
+use recallstore_model::{Entry, KEY_ASSISTANT, LogLocation, LogPosition, VersionVector};
 use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
 
 use crate::snapshot::{Snapshot, build_bare_winner_error};
@@ -15,7 +15,7 @@ const MAX_VIOLATION_COUNT: usize = 100;
 pub struct AuditReport {
     /// The number of live memories.
     pub row_count: u64,
-    /// Covers the whole entry of each live memory. Equal watermarks give equal digests.
+    /// Covers the whole entry of each live memory and API key. Equal watermarks give equal digests.
     pub digest: String,
     pub watermark: VersionVector,
     pub violations: Vec<String>,
@@ -80,8 +80,9 @@ impl Replica {
             return Err(build_bare_winner_error(&assistant).into());
         }
         let live = audit.live_entries.values();
+        let key_count = audit.live_entries.get(KEY_ASSISTANT).map_or(0, |hash| hash.count);
         Ok(AuditReport {
-            row_count: live.clone().map(|hash| hash.count).sum(),
+            row_count: live.clone().map(|hash| hash.count).sum::<u64>() - key_count,
             digest: format!("{:032x}", live.fold(0, |sum, hash| hash.sum.wrapping_add(sum))),
             watermark: snapshot.watermark.clone(),
             violations: audit.violations,

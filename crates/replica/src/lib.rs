@@ -9,6 +9,7 @@ mod config;
 mod digest;
 mod error;
 mod host;
+mod keys;
 mod maintenance;
 mod peers;
 mod read;
@@ -24,6 +25,7 @@ pub use config::{ReplicaConfig, Settings};
 pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};
+pub use keys::{ApiKey, KeyState};
 pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,
     SearchRequest, Trace,

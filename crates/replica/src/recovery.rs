@@ -36,8 +36,8 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
         missing_dependencies.add_all(summary.dependencies());
     });
     missing_dependencies.remove_satisfied(&watermark);
-    let (layout, cluster) = (Arc::new(layout), Arc::default());
-    Ok(Snapshot { log, layout, watermark, max_timestamp, missing_dependencies, cluster })
+    let (layout, (cluster, keys)) = (Arc::new(layout), Default::default());
+    Ok(Snapshot { log, layout, watermark, max_timestamp, missing_dependencies, cluster, keys })
 }
 
 fn recover_layout(

@@ -90,7 +90,7 @@ impl Replica {
         let end = snapshot.log.end();
         let writer =
             LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
-        Ok(Self {
+        let replica = Self {
             views: ViewCache::new(settings.cache_bytes * 2 / 3, config.hash_seed()),
             entries: EntryCache::new(settings.cache_bytes / 3),
             clock: LogicalClock::new(snapshot.max_timestamp),
@@ -105,7 +105,10 @@ impl Replica {
             volume,
             host,
             config,
-        })
+        };
+        // After a failure the scrub worker reports the damage, and tries again until its repair.
+        _ = replica.load_keys();
+        Ok(replica)
     }
 
     pub fn config(&self) -> &ReplicaConfig {

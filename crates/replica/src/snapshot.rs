@@ -15,6 +15,7 @@ use recallstore_storage::{
 
 use crate::ReplicaConfig;
 use crate::error::Failure;
+use crate::keys::KeyTable;
 
 /// Published by one pointer swap, so a row, its index entry, its log entry and the watermark
 /// become visible together.
@@ -27,6 +28,7 @@ pub(crate) struct Snapshot {
     /// What superseded removed entries and is not in the log yet. Until then nothing is served.
     pub missing_dependencies: Dependencies,
     pub cluster: Arc<ClusterView>,
+    pub keys: KeyTable,
 }
 
 /// The structures that are derived from the log.

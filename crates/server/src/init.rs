@@ -36,12 +36,12 @@ pub struct ClusterOptions {
 pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
     let members = build_members(options)?;
     let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
-    let (admin_key, token_key) = (format!("rs_{}", generate_secret()), generate_secret());
+    let ((admin_key, admin_key_hash), token_key) = (generate_root_key(), generate_secret());
     let template = ServerConfig {
         name: members[0].name,
         cluster_id: cluster_id.to_string(),
         dimension: options.dimension,
-        admin_key_hash: blake3::hash(admin_key.as_bytes()).to_string(),
+        admin_key_hash,
         data_directory: "data".into(),
         ca_certificate_file: "ca.crt".into(),
         certificate_file: "replica.crt".into(),
@@ -118,6 +118,13 @@ fn build_members(options: &ClusterOptions) -> Result<Vec<MemberConfig>> {
 
 fn strip_brackets(host: &str) -> &str {
     host.trim_matches(['[', ']'])
+}
+
+/// Returns the content of `admin.key`, and the value of `admin_key_hash`.
+pub fn generate_root_key() -> (String, String) {
+    let key = format!("rs_{}", generate_secret());
+    let hash = blake3::hash(key.as_bytes()).to_string();
+    (key, hash)
 }
 
 fn generate_secret() -> String {

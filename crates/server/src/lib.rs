@@ -18,5 +18,5 @@ mod tls;
 mod x509;
 
 pub use config::{MemberConfig, ServerConfig, Tuning};
-pub use init::{ClusterOptions, init_cluster};
+pub use init::{ClusterOptions, generate_root_key, init_cluster};
 pub use server::run_server;

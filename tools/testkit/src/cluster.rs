@@ -25,6 +25,7 @@ pub struct ClusterBuilder {
     dimension: usize,
     has_proxies: bool,
     memory_limit_bytes: Option<u64>,
+    log_level: Option<String>,
     tuning: Vec<(String, u64)>,
 }
 
@@ -39,6 +40,7 @@ impl ClusterBuilder {
             dimension: 384,
             has_proxies: false,
             memory_limit_bytes: None,
+            log_level: None,
             tuning: Vec::new(),
         }
     }
@@ -66,6 +68,10 @@ impl ClusterBuilder {
         // The default budget assumes that the replicas of one host share one limit.
         Self { memory_limit_bytes: Some(megabytes << 20), ..self }
             .with_tuning("memory_budget_mb", megabytes.div_ceil(2))
+    }
+
+    pub fn with_log_level(self, level: &str) -> Self {
+        Self { log_level: Some(level.to_owned()), ..self }
     }
 
     /// Sets `key` in the `[tuning]` table of every replica.
@@ -132,6 +138,7 @@ impl ClusterBuilder {
                 directory: directory.join(get_field("name")?),
                 binary: self.binary.clone(),
                 admin_key: admin_key.to_owned(),
+                log_level: self.log_level.clone(),
                 child: Default::default(),
                 memory_cgroup: self
                     .memory_limit_bytes

@@ -24,6 +24,7 @@ pub struct ReplicaProcess {
     pub directory: PathBuf,
     pub(crate) binary: PathBuf,
     pub(crate) admin_key: String,
+    pub(crate) log_level: Option<String>,
     pub(crate) child: Mutex<Option<Child>>,
     pub(crate) memory_cgroup: Option<Cgroup>,
     pub(crate) disk_cgroup: OnceLock<Result<Cgroup>>,
@@ -47,6 +48,7 @@ impl ReplicaProcess {
         let log = fs::File::options().create(true).append(true).open(log_path)?;
         let mut command = Command::new(&self.binary);
         command.args(["serve", "--config"]).arg(self.directory.join("replica.toml"));
+        command.args(self.log_level.iter().flat_map(|level| ["--log-level", level]));
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child = command.spawn().with_context(|| format!("{command:?} failed"))?;
         let process_id = self.lock_child().insert(child).id();

@@ -1,7 +1,5 @@
 //! `compact --wait` removes a deleted memory from every file of every replica.
 
-use std::fs;
-use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use recallstore_testkit::{Cluster, ReplicaProcess, wait_until};
@@ -15,14 +13,6 @@ const METADATA_VALUE: &str = "Baker Street 221b";
 
 fn build_embedding() -> Vec<f32> {
     (0..DIMENSION).map(|index| (index * 37 % 101) as f32 / 8.0 - 6.0).collect()
-}
-
-/// Concatenates all files under `path`. One that a merge removes meanwhile counts as empty.
-fn read_files(path: &Path) -> Vec<u8> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
-        Err(_) => fs::read(path).unwrap_or_default(),
-    }
 }
 
 fn list_stored_fields(replica: &ReplicaProcess) -> Vec<&'static str> {

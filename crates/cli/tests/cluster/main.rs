@@ -1,12 +1,16 @@
 //! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP.
 
 mod cluster_audit;
+mod access;
+mod certificates;
 mod erasure;
 mod errors;
 mod faults;
+mod keys;
 mod maintenance;
 mod monitoring;
 mod reads;
 mod support;
+mod timeouts;
 mod transport;
 mod writes;

@@ -1,5 +1,8 @@
 //! Requests and assertions that the scenarios share.
 
+use std::fs;
+use std::path::Path;
+
 use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess, Request, Response, wait_until};
 use serde_json::{Value, json};
 
@@ -67,6 +70,14 @@ impl ReplicaRequests for ReplicaProcess {
 #[track_caller]
 pub fn get_string<'a>(object: &'a Value, key: &str) -> &'a str {
     object[key].as_str().unwrap_or_else(|| panic!("{object} has no string {key}"))
+}
+
+/// Concatenates all files under `path`. One that a merge removes meanwhile counts as empty.
+pub fn read_files(path: &Path) -> Vec<u8> {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
+        Err(_) => fs::read(path).unwrap_or_default(),
+    }
 }
 
 /// Returns the array of each element's `key`.

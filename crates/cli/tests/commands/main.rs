@@ -3,5 +3,6 @@
 mod cluster_up;
 mod credentials;
 mod inspection;
+mod keys;
 mod memories;
 mod support;

@@ -113,3 +113,13 @@ async fn unanswered_read_ends_at_the_timeout() {
     let result = spawn_search(&session).await.unwrap();
     assert!(matches!(result, Err(Error::Unavailable(Failure::Timeout(_)))), "{result:?}");
 }
+
+#[tokio::test]
+async fn rate_limited_request_is_repeated_on_the_same_replica() {
+    let ([mut first, second], session) = start_replicas(build_untimed_options());
+    let search = spawn_search(&session);
+    first.receive_request().await.send_error(ErrorCode::RateLimited);
+    first.receive_request().await.send_success("a");
+    assert_eq!(search.await.unwrap().unwrap(), "a");
+    assert_eq!(second.count_requests(), 0);
+}

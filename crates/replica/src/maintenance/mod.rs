@@ -99,6 +99,7 @@ impl Replica {
         let unused_logs: Vec<_> =
             self.maintenance.retired_logs.lock().extract_if(.., |log| !log.is_shared()).collect();
         drop((unused, unused_logs));
+        self.tolerate_failure(Worker::Scrub, self.load_keys());
         let salvaged = self.tolerate_failure(Worker::Scrub, self.salvage_frames());
         self.scrub_step() || salvaged
     }

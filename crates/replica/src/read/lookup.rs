@@ -3,7 +3,7 @@
 use recallstore_model::limits::{
     MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
 };
-use recallstore_model::{Origin, OwnedEntry, Sequence, Token};
+use recallstore_model::{KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token};
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
 use super::ReadAttempt;
@@ -88,7 +88,8 @@ impl Replica {
                     };
                     for entry in span.frames().iter().take(limit - entries.len()) {
                         after = entry.sequence();
-                        entries.extend((!entry.is_skip()).then(|| entry.to_owned_entry()));
+                        let is_hidden = entry.is_skip() || entry.assistant() == KEY_ASSISTANT;
+                        entries.extend((!is_hidden).then(|| entry.to_owned_entry()));
                     }
                     byte_count += span.byte_count();
                 }

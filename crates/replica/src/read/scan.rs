@@ -8,7 +8,7 @@ use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
     check_assistant, check_embedding, check_range,
 };
-use recallstore_model::{EmbeddingKind, Entry, ErrorCode, StoreError, Token};
+use recallstore_model::{EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, StoreError, Token};
 use recallstore_storage::{ReadMode, StorageResult};
 use recallstore_vector::{Query, embed_text};
 
@@ -96,18 +96,17 @@ impl Replica {
     /// Lists the assistants that have a live memory, in ascending order.
     pub fn list_assistants(
         &self,
-        prefix: &str,
+        scope: &Scope,
         after: Option<&str>,
         limit: usize,
         token: &Token,
         mode: ReadMode,
     ) -> RequestResult<ReadResponse<AssistantPage>> {
-        let scope = Scope::Prefix(prefix.to_owned());
-        check_scope(&scope)?;
+        check_scope(scope)?;
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
         self.execute_read(token, |attempt| {
             let mut assistants = Vec::new();
-            self.visit_views(attempt, &scope, after, mode, |assistant, view| {
+            self.visit_views(attempt, scope, after, mode, |assistant, view| {
                 if view.live_count() > 0 && Some(assistant) != after {
                     assistants.push(assistant.to_owned());
                 }
@@ -193,7 +192,8 @@ fn iter_assistants<'a>(
     let pages = std::iter::successors(Some(list_page(start)), move |page| {
         page.get(NAME_PAGE_SIZE - 1).map(|last| list_page(Some(last)))
     });
-    Ok(itertools::Itertools::dedup(itertools::merge(pages.flatten(), unindexed)))
+    let names = itertools::Itertools::dedup(itertools::merge(pages.flatten(), unindexed));
+    Ok(names.filter(|name| name != KEY_ASSISTANT))
 }
 
 fn stop_if(condition: bool) -> ControlFlow<()> {

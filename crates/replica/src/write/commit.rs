@@ -15,6 +15,7 @@ use super::pending::PendingWrite;
 use super::prepare::Plan;
 use super::queue::{DerivedSpan, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
+use crate::keys::KeyTable;
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
 use crate::{Replica, Worker, WriteCallback};
@@ -25,6 +26,7 @@ struct AppliedGroup {
     watermark: VersionVector,
     max_timestamp: Timestamp,
     missing: Dependencies,
+    new_keys: KeyTable,
 }
 
 impl Replica {
@@ -194,7 +196,7 @@ impl Replica {
 
     /// Makes a synced and applied group visible, together with the watermark.
     fn publish_group(&self, group: AppliedGroup, previous: &Snapshot, writer: &LogWriter) {
-        let AppliedGroup { end, watermark, max_timestamp, missing } = group;
+        let AppliedGroup { end, watermark, max_timestamp, missing, new_keys } = group;
         self.clock.observe_timestamp(max_timestamp);
         let is_tail_full =
             end - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
@@ -202,6 +204,7 @@ impl Replica {
             writer.extend_reader(&mut next.log);
             (next.watermark, next.max_timestamp) = (watermark, max_timestamp);
             next.missing_dependencies = missing;
+            next.keys.merge_table(new_keys);
             if is_tail_full {
                 Arc::make_mut(&mut next.layout).start_tail(end, &self.config);
             }
@@ -222,6 +225,7 @@ fn apply_group(
     let (mut position, mut max_timestamp) = (previous.log.end(), previous.max_timestamp);
     let mut watermark = previous.watermark.clone();
     let mut missing = previous.missing_dependencies.clone();
+    let mut new_keys = KeyTable::default();
     for (span, derived) in spans.iter().zip(batches) {
         let expected = watermark.get(span.origin().incarnation).next();
         assert_eq!(span.first(), expected, "frames of {} are out of order", span.origin());
@@ -229,6 +233,7 @@ fn apply_group(
         position = position + span.frames().byte_count();
         watermark.advance_to(span.origin(), span.last());
         for entry in span.frames().iter() {
+            new_keys.apply_entry(entry);
             max_timestamp = max_timestamp.max(entry.timestamp());
             if let Some(skip) = Skip::from_entry(entry) {
                 missing.add_all(&skip.dependencies);
@@ -236,7 +241,7 @@ fn apply_group(
         }
     }
     missing.remove_satisfied(&watermark);
-    AppliedGroup { end: position, watermark, max_timestamp, missing }
+    AppliedGroup { end: position, watermark, max_timestamp, missing, new_keys }
 }
 
 fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {

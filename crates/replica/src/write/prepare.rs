@@ -76,6 +76,14 @@ impl Replica {
             return Err(RequestError::WouldBlock);
         }
         validate_request(request, self.config.dimension)?;
+        self.prepare_valid_write(request, mode)
+    }
+
+    pub(crate) fn prepare_valid_write(
+        &self,
+        request: &Arc<WriteRequest>,
+        mode: ReadMode,
+    ) -> RequestResult<PreparedWrite> {
         let snapshot = self.load_ready_snapshot()?;
         self.clock.observe_timestamp(request.options.token.timestamp);
         let admission = (self.stalls.check_not_stalled(self.host.get_monotonic_time()))

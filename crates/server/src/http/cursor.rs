@@ -15,6 +15,7 @@ pub(super) enum CursorKind {
     MemoriesById,
     MemoriesByNewest,
     Assistants,
+    Keys,
 }
 
 impl CursorKind {

@@ -1,9 +1,9 @@
 //! Parses the request headers.
 
-use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use recallstore_api::headers as names;
-use recallstore_model::{EntityTag, ErrorCode, StoreError, Timestamp, Token, TokenKey};
+use recallstore_model::{EntityTag, Timestamp, Token, TokenKey};
 use recallstore_replica::{Durability, Precondition, WriteOptions};
 
 use super::ApiResult;
@@ -14,21 +14,6 @@ const TOKEN: HeaderName = HeaderName::from_static(names::TOKEN);
 
 fn decode_value(value: &HeaderValue) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(value.as_bytes())
-}
-
-pub(super) fn check_key(headers: &HeaderMap, admin_key_hash: blake3::Hash) -> ApiResult<()> {
-    let value = headers.get(AUTHORIZATION).map(decode_value).unwrap_or_default();
-    let message = match value.split_once(' ') {
-        Some((scheme, key)) if scheme.eq_ignore_ascii_case("Bearer") => {
-            // `blake3::Hash` compares in constant time.
-            if blake3::hash(key.trim_start().as_bytes()) == admin_key_hash {
-                return Ok(());
-            }
-            "the key in the Authorization header is not a key of this cluster"
-        }
-        _ => "the header `Authorization: Bearer KEY` is missing",
-    };
-    Err(StoreError::new(ErrorCode::Unauthorized, message))
 }
 
 pub(super) fn parse_token(headers: &HeaderMap, key: &TokenKey) -> ApiResult<Token> {

@@ -1,6 +1,8 @@
 //! The HTTP API. A request normally runs from its socket to its response on one thread.
 
 mod admin;
+mod authentication;
+mod authorization;
 mod body;
 mod cluster;
 mod connection;
@@ -9,6 +11,7 @@ mod cursor;
 mod execution;
 mod headers;
 mod observation;
+mod keys;
 mod read;
 mod request_id;
 mod response;
@@ -30,6 +33,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use connection::serve_clients;
 
+use self::authorization::Access;
 use self::body::RequestBody;
 use self::cluster::OverviewCache;
 use self::execution::BlockingPool;
@@ -127,14 +131,19 @@ impl Api {
         observation: &mut Observation<'_>,
         head: &Parts,
         body: &mut RequestBody,
-        needs_key: bool,
+        is_versioned: bool,
     ) -> ApiResult {
         let headers = &head.headers;
-        if needs_key {
-            headers::check_key(headers, self.admin_key_hash)?;
-        }
+        let caller = match self.authenticate_caller(headers) {
+            Err(error) if is_versioned => return Err(error),
+            result => result,
+        };
         let route = Route::parse(head.method.as_str(), head.uri.path())?;
         observation.set_route(&route);
+        match route.get_required_access() {
+            Access::Public => {}
+            access => caller.as_ref().map_err(Clone::clone)?.check_access(&access)?,
+        }
         let query = head.uri.query().unwrap_or_default();
         let parameters = Parameters::parse(query, route.list_parameter_names())?;
         if !route.has_body() {
@@ -142,9 +151,13 @@ impl Api {
         }
         let render_ok = || render_small_json(&OkResponse { ok: true });
         match route {
-            Route::Read(route) => self.handle_read(route, headers, parameters, body).await,
+            Route::Read(route) => self.handle_read(route, caller?, headers, parameters, body).await,
             Route::Write { assistant, route } => {
                 self.handle_write(assistant, route, headers, &parameters, body).await
+            }
+            // Boxed, so that the futures of all other requests stay small.
+            Route::Keys(route) => {
+                Box::pin(self.handle_keys(route, caller?, headers, &parameters, body)).await
             }
             Route::Log(origin) => self.handle_log(origin, &parameters).await,
             Route::Status => Ok(self.handle_status()),

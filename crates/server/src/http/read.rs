@@ -13,6 +13,7 @@ use recallstore_replica::{
 };
 use serde_json::value::RawValue;
 
+use super::authentication::Caller;
 use super::body::RequestBody;
 use super::cursor::CursorKind;
 use super::execution::Workload;
@@ -24,12 +25,13 @@ impl Api {
     pub(super) async fn handle_read(
         &'static self,
         route: ReadRoute,
+        caller: Caller,
         headers: &HeaderMap,
         parameters: Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
         let token = headers::parse_token(headers, &self.token_key)?;
-        let reader = Reader { api: self, token, parameters };
+        let reader = Reader { api: self, caller, token, parameters };
         match route {
             ReadRoute::Search { assistant } => reader.search_memories(assistant, body).await,
             ReadRoute::List { assistant } => reader.list_memories(assistant, body).await,
@@ -43,6 +45,7 @@ impl Api {
 /// What all reads take from the headers and the query.
 struct Reader {
     api: &'static Api,
+    caller: Caller,
     token: Token,
     parameters: Parameters,
 }
@@ -68,6 +71,7 @@ impl Reader {
             Ok((body.include_embedding, convert_search(assistant, body)?))
         };
         let (include_embedding, request) = body.parse_and_convert(convert_body).await?;
+        self.caller.check_read_scope(&request.scope)?;
         let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
         let (results, read) = self
             .read_snapshot(workload, move |token, mode| {
@@ -95,6 +99,7 @@ impl Reader {
             |body: api::ListRequest| Ok((body.include_embedding, convert_list(assistant, body)?));
         let (include_embedding, (request, cursor_kind)) =
             body.parse_and_convert(convert_body).await?;
+        self.caller.check_read_scope(&request.scope)?;
         let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
         let (page, read) = self
             .read_snapshot(workload, move |token, mode| {
@@ -148,11 +153,11 @@ impl Reader {
     async fn list_assistants(&self) -> ApiResult {
         let (replica, kind) = (&self.api.replica, CursorKind::Assistants);
         let Parameters { prefix, cursor, limit, .. } = &self.parameters;
-        let (prefix, limit) = (prefix.clone(), limit.unwrap_or(DEFAULT_LIMIT));
+        let (scope, limit) = (self.caller.narrow_prefix(prefix)?, limit.unwrap_or(DEFAULT_LIMIT));
         let after: Option<String> =
             cursor.as_ref().map(|cursor| kind.decode_cursor(cursor)).transpose()?;
         let get_page = move |token: &_, mode| {
-            replica.list_assistants(&prefix, after.as_deref(), limit, token, mode)
+            replica.list_assistants(&scope, after.as_deref(), limit, token, mode)
         };
         let (page, read) = self.read_snapshot(Workload::WideScan, get_page).await?;
         let last_name = page.assistants.last().filter(|_| page.has_more);

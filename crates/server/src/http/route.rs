@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use http::HeaderValue;
 use percent_encoding::percent_decode_str;
-use recallstore_model::{ErrorCode, Origin, StoreError};
+use recallstore_model::{ErrorCode, KeyId, Origin, StoreError};
 use smallvec::SmallVec;
 
 use super::ApiResult;
@@ -16,6 +16,7 @@ const MAX_SEGMENTS: usize = 7;
 pub(super) enum Route {
     Read(ReadRoute),
     Write { assistant: String, route: WriteRoute },
+    Keys(KeyRoute),
     Log(Origin),
     Status,
     Audit,
@@ -53,6 +54,12 @@ pub(super) enum WriteRoute {
     Erase,
 }
 
+pub(super) enum KeyRoute {
+    Create,
+    List,
+    Revoke { id: KeyId },
+}
+
 impl Route {
     pub fn parse(method: &str, path: &str) -> ApiResult<Self> {
         find_route(method, path)?.ok_or_else(|| match list_allowed_methods(path) {
@@ -73,6 +80,7 @@ impl Route {
                 !matches!(route, WriteRoute::Delete { .. } | WriteRoute::Erase)
             }
             Self::Cluster(route) => matches!(route, ClusterRoute::StartAudit),
+            Self::Keys(route) => matches!(route, KeyRoute::Create),
             _ => false,
         }
     }
@@ -81,6 +89,7 @@ impl Route {
         match self {
             Self::Read(ReadRoute::Get { .. }) => &["include_embedding", "full_watermark"],
             Self::Read(ReadRoute::Assistants) => &["prefix", "cursor", "limit", "full_watermark"],
+            Self::Keys(KeyRoute::List) => &["cursor", "limit", "full_watermark"],
             Self::Log(_) => &["from", "limit", "full_watermark"],
             Self::Read(_)
             | Self::Write { route: WriteRoute::DeleteMatching, .. }
@@ -108,6 +117,9 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("GET", ["v1", "assistants"]) => Route::Read(ReadRoute::Assistants),
         ("POST", ["v1", "search"]) => Route::Read(ReadRoute::Search { assistant: None }),
         ("POST", ["v1", "list"]) => Route::Read(ReadRoute::List { assistant: None }),
+        ("POST", ["v1", "keys"]) => Route::Keys(KeyRoute::Create),
+        ("GET", ["v1", "keys"]) => Route::Keys(KeyRoute::List),
+        ("DELETE", ["v1", "keys", id]) => Route::Keys(KeyRoute::Revoke { id: id.parse()? }),
         ("GET", ["v1", "log", origin]) => Route::Log(decode_text("origin", origin)?.parse()?),
         ("GET", ["v1", "status"]) => Route::Status,
         ("POST", ["v1", "audit"]) => Route::Audit,

@@ -10,7 +10,7 @@ use recallstore_api::{
 use recallstore_model::filter::Filter;
 use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
-    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, ReadContext, WriteAction,
+    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, PreparedWrite, ReadContext, WriteAction,
     WriteRequest, WriteResponse,
 };
 use serde_json::value::RawValue;
@@ -45,12 +45,16 @@ impl Api {
 
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.
+        let response = self.commit_write(write).await?;
+        Ok(self.render_write(response, is_batch, parameters.full_watermark))
+    }
+
+    pub(super) async fn commit_write(&self, write: PreparedWrite) -> ApiResult<WriteResponse> {
         let (sender, receiver) = oneshot::channel();
         self.replica.submit_write(write, Box::new(|result| _ = sender.send(result)));
-        let response = receiver.await.map_err(|_| {
+        receiver.await.map_err(|_| {
             StoreError::new(ErrorCode::ReplicationTimeout, "the result of the write was lost")
-        })??;
-        Ok(self.render_write(response, is_batch, parameters.full_watermark))
+        })?
     }
 
     fn render_write(

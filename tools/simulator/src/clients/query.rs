@@ -3,7 +3,7 @@
 use recallstore_model::filter::Filter;
 use recallstore_model::{Entry, OwnedEntry, Token};
 use recallstore_replica::{
-    ListRequest, ReadMode, ReadResponse, Replica, RequestResult, SearchRequest,
+    ListRequest, ReadMode, ReadResponse, Replica, RequestResult, Scope, SearchRequest,
 };
 
 /// A filter that the model can evaluate without the product's filter code.
@@ -102,7 +102,7 @@ impl Query {
             }
             Self::Assistants { prefix, after, limit } => {
                 let response =
-                    replica.list_assistants(prefix, after.as_deref(), *limit, token, mode)?;
+                    replica.list_assistants(&Scope::Prefix(prefix.clone()), after.as_deref(), *limit, token, mode)?;
                 map_response(response, |page| Answer {
                     assistants: page.assistants,
                     has_more: page.has_more,

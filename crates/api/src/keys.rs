@@ -1,0 +1,73 @@
+//! Bodies of the routes that manage API keys.
+
+use recallstore_model::{DateTime, KeyId, ReplicaName, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::ReadFields;
+use crate::serde_adapters::{optional_text, text};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CreateKeyRequest {
+    pub role: Role,
+    /// Limits the key to this assistant.
+    pub assistant: Option<String>,
+    /// Limits the key to the assistants whose names start with this.
+    pub prefix: Option<String>,
+    /// Requests per second on each replica.
+    pub rate_limit: Option<u32>,
+    /// A label for operators.
+    pub name: Option<String>,
+}
+
+impl CreateKeyRequest {
+    /// A key for all assistants, without a rate limit.
+    pub fn new(role: Role) -> Self {
+        Self { role, assistant: None, prefix: None, rate_limit: None, name: None }
+    }
+}
+
+// Not `Debug`, so that the key cannot reach a log by accident.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CreateKeyResponse {
+    /// The value for `Authorization: Bearer`. The cluster stores only its hash.
+    pub key: String,
+    #[serde(flatten)]
+    pub receipt: KeyReceipt,
+}
+
+/// An acknowledged creation or revocation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyReceipt {
+    #[serde(with = "text")]
+    pub id: KeyId,
+    /// The members that have not confirmed the change yet. It is in force on all others.
+    pub pending_replicas: Vec<ReplicaName>,
+    pub token: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyDescription {
+    #[serde(with = "text")]
+    pub id: KeyId,
+    pub role: Role,
+    pub assistant: Option<String>,
+    pub prefix: Option<String>,
+    pub rate_limit: Option<u32>,
+    pub name: Option<String>,
+    #[serde(with = "text")]
+    pub created_at: DateTime,
+    /// The key that created this one, or null for the root key.
+    #[serde(with = "optional_text")]
+    pub created_by: Option<KeyId>,
+    #[serde(with = "optional_text")]
+    pub revoked_at: Option<DateTime>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeysResponse {
+    pub keys: Vec<KeyDescription>,
+    pub next_cursor: Option<String>,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}

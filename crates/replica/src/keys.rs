@@ -1,0 +1,240 @@
+//! The table of API keys, which each snapshot holds in memory (journal/api-keys.md).
+//!
+//! A key is a put of `ID` in [`KEY_ASSISTANT`], and its revocation is a put of `ID/revoked`.
+//! Neither is ever deleted, so no order, clock or compaction can undo a revocation.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use recallstore_model::{
+    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, ReplicaName, StoreError, Token, Version,
+};
+use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
+
+use crate::snapshot::Snapshot;
+use crate::{
+    EmbeddingInput, MemoryInput, Operation, PreparedWrite, ReadResponse, Receipt, Replica,
+    RequestResult, WriteAction, WriteOptions, WriteRequest,
+};
+
+const REVOCATION_SUFFIX: &str = "/revoked";
+
+#[derive(Debug)]
+pub struct ApiKey {
+    pub id: KeyId,
+    pub record: KeyRecord,
+    /// The rate limiter's state. All snapshots of a process share it.
+    pub next_request_at: AtomicU64,
+}
+
+/// What a replica knows about one id. A revocation can arrive before its key.
+#[derive(Clone, Debug, Default)]
+pub struct KeyState {
+    pub key: Option<Arc<ApiKey>>,
+    /// Of repeated entries the greatest version counts, because compaction keeps that one.
+    creation: Option<(Version, DateTime)>,
+    revocation: Option<(Version, DateTime)>,
+}
+
+impl KeyState {
+    pub fn created_at(&self) -> Option<DateTime> {
+        self.creation.map(|(_, time)| time)
+    }
+
+    pub fn revoked_at(&self) -> Option<DateTime> {
+        self.revocation.map(|(_, time)| time)
+    }
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct KeyTable {
+    states: imbl::OrdMap<KeyId, KeyState>,
+    /// False while damage hides entries from before this start, any of which may be a revocation.
+    is_loaded: bool,
+}
+
+impl KeyTable {
+    /// Ignores the entries of other assistants.
+    #[inline]
+    pub fn apply_entry(&mut self, entry: Entry<'_>) {
+        if entry.assistant() != KEY_ASSISTANT {
+            return;
+        }
+        let revoked_id = entry.id().strip_suffix(REVOCATION_SUFFIX);
+        let Some(id) = KeyId::parse(revoked_id.unwrap_or(entry.id())) else { return };
+        let stamp = Some((entry.version(), entry.created_at()));
+        if revoked_id.is_some() {
+            self.merge_state(id, KeyState { revocation: stamp, ..KeyState::default() });
+        } else if let Some(record) = KeyRecord::decode(entry.text()) {
+            let key = Some(Arc::new(ApiKey { id, record, next_request_at: 0.into() }));
+            self.merge_state(id, KeyState { key, creation: stamp, revocation: None });
+        }
+    }
+
+    pub fn merge_table(&mut self, other: Self) {
+        self.is_loaded |= other.is_loaded;
+        other.states.into_iter().for_each(|(id, state)| self.merge_state(id, state));
+    }
+
+    fn merge_state(&mut self, id: KeyId, other: KeyState) {
+        let state = self.states.entry(id).or_default();
+        state.key = state.key.take().or(other.key);
+        state.creation = state.creation.max(other.creation);
+        state.revocation = state.revocation.max(other.revocation);
+    }
+
+    fn read_from(snapshot: &Snapshot) -> StorageResult<Self> {
+        let (flushed, rows) = (snapshot.layout.flushed_range(), snapshot.rows());
+        let mut key_rows = rows.list_assistant_rows(KEY_ASSISTANT, flushed)?;
+        let assistant_hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
+        for row in rows.scan_entry_rows(LogRange { start: flushed.end, end: snapshot.log.end() }) {
+            key_rows.extend(Some(row?).filter(|row| row.key.assistant_hash == assistant_hash));
+        }
+        let mut table = Self { is_loaded: true, ..Self::default() };
+        for row in key_rows.iter().filter(|row| snapshot.has_entry(row)) {
+            table.apply_entry(snapshot.read_row_entry(row, ReadMode::Blocking)?.as_entry());
+        }
+        Ok(table)
+    }
+
+    fn check_loaded(&self) -> Result<(), StoreError> {
+        let message = "stored API keys are damaged and being repaired; try another replica";
+        if self.is_loaded { Ok(()) } else { Err(StoreError::new(ErrorCode::Repairing, message)) }
+    }
+}
+
+impl Replica {
+    /// Reads the stored keys unless that has succeeded before. Returns whether it did.
+    pub(crate) fn load_keys(&self) -> StorageResult<bool> {
+        let snapshot = self.snapshot.load_full();
+        if !snapshot.keys.is_loaded {
+            let mut table = KeyTable::read_from(&snapshot)?;
+            // The smaller table is the one that is merged under the lock.
+            self.publish_snapshot(|next| {
+                table.merge_table(std::mem::take(&mut next.keys));
+                next.keys = table;
+            });
+        }
+        Ok(!snapshot.keys.is_loaded)
+    }
+
+    /// It takes no lock and reads no file. It fails if the replica may lack a revocation of `id`.
+    pub fn find_key(&self, id: KeyId) -> Result<KeyState, StoreError> {
+        let snapshot = self.load_ready_snapshot()?;
+        snapshot.keys.check_loaded()?;
+        Ok(snapshot.keys.states.get(&id).cloned().unwrap_or_default())
+    }
+
+    /// Returns the first `limit` keys after the id `after` that satisfy `predicate`.
+    pub fn list_keys(
+        &self,
+        after: Option<KeyId>,
+        limit: usize,
+        predicate: impl Fn(&KeyRecord) -> bool,
+        token: &Token,
+    ) -> RequestResult<ReadResponse<Vec<KeyState>>> {
+        self.execute_read(token, |attempt| {
+            let table = &attempt.snapshot.keys;
+            table.check_loaded()?;
+            let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
+            let states = (table.states.range(range).map(|(_, state)| state))
+                .filter(|state| state.key.as_ref().is_some_and(|key| predicate(&key.record)));
+            Ok(states.take(limit).cloned().collect())
+        })
+    }
+
+    /// Prepares the creation of key `id`, or its revocation if `record` is `None`.
+    pub fn prepare_key_write(
+        &self,
+        id: KeyId,
+        record: Option<&KeyRecord>,
+        options: &WriteOptions,
+        mode: ReadMode,
+    ) -> RequestResult<PreparedWrite> {
+        let state = self.find_key(id)?;
+        // A repeat keeps the time of the first write.
+        let (id, text, created_at) = match record {
+            Some(record) => (id.to_string(), record.encode(), state.created_at()),
+            None => (format!("{id}{REVOCATION_SUFFIX}"), String::new(), state.revoked_at()),
+        };
+        let embedding = EmbeddingInput::None;
+        let memory = MemoryInput { text, created_at, embedding, ..MemoryInput::default() };
+        let request = WriteRequest {
+            assistant: KEY_ASSISTANT.to_owned(),
+            action: WriteAction::Batch(vec![Operation::Put { id, memory }]),
+            options: options.clone(),
+        };
+        self.prepare_valid_write(&Arc::new(request), mode)
+    }
+
+    /// Lists the peers that have not reported the entry of `receipt`, each with whether it is in
+    /// contact.
+    pub fn list_pending_peers(&self, receipt: &Receipt) -> Vec<(ReplicaName, bool)> {
+        self.update_core(|core, _| {
+            let holders = core.replicator.list_holders(receipt.origin.incarnation, receipt.sequence);
+            (core.replicator.list_peer_statuses().into_iter())
+                .filter(|peer| holders.iter().all(|(name, _)| *name != peer.name))
+                .map(|peer| (peer.name, peer.state.is_some()))
+                .collect()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use recallstore_model::{
+        ClusterId, Content, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
+        KeyScope, Role, Sequence, Stamp, Timestamp,
+    };
+
+    use super::*;
+
+    const ID: KeyId = KeyId { number: 1, checksum: 2 };
+
+    fn build_entry(assistant: &str, suffix: &str, timestamp: u64) -> OwnedEntry {
+        let (role, scope) = (Role::Admin, KeyScope::All);
+        let record = KeyRecord { hash: [0; 32], role, scope, rate_limit: None, name: None, created_by: None };
+        let origin = Origin { incarnation: Incarnation(timestamp), replica: "r1-1".parse().unwrap() };
+        let mut builder = FrameBuilder::new(origin, None);
+        builder.push_entry(EntryDraft {
+            operation: OperationKind::Put,
+            assistant,
+            id: &format!("{ID}{suffix}"),
+            content: Content { text: &record.encode(), ..Content::default() },
+            ancestor: None,
+        });
+        let (cluster_id, timestamp) = (ClusterId(1), Timestamp(1000 * timestamp));
+        let frame = builder.finish_frame(Stamp { cluster_id, first_sequence: Sequence(1), timestamp });
+        frame.iter().next().unwrap().to_owned_entry()
+    }
+
+    #[test]
+    fn a_revocation_wins_in_every_order_even_if_it_is_older_or_bare() {
+        let entries = [
+            build_entry(KEY_ASSISTANT, REVOCATION_SUFFIX, 1).as_entry().to_bare_entry(),
+            build_entry(KEY_ASSISTANT, REVOCATION_SUFFIX, 2),
+            build_entry(KEY_ASSISTANT, "", 3).as_entry().to_bare_entry(),
+            build_entry(KEY_ASSISTANT, "", 4),
+        ];
+        for order in (0..entries.len()).permutations(entries.len()) {
+            let (mut table, mut is_revoked) = (KeyTable::default(), false);
+            for index in order {
+                table.apply_entry(entries[index].as_entry());
+                is_revoked |= index < 2;
+                let revoked_at = table.states.get(&ID).and_then(KeyState::revoked_at);
+                assert_eq!(revoked_at.is_some(), is_revoked);
+            }
+            let state = &table.states[&ID];
+            assert_eq!([state.revoked_at(), state.created_at()], [2, 4].map(DateTime).map(Some));
+        }
+    }
+
+    #[test]
+    fn a_memory_that_imitates_a_record_is_not_a_key() {
+        let mut table = KeyTable::default();
+        table.apply_entry(build_entry(&KEY_ASSISTANT[1..], "", 1).as_entry());
+        assert!(table.states.is_empty());
+    }
+}
