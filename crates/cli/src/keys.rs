@@ -73,7 +73,8 @@ async fn create_key(arguments: CreateArguments) -> Result<()> {
     let CreateArguments { role, assistant, prefix, rate_limit, name, idempotency_key, client } =
         arguments;
     let request = CreateKeyRequest { role, assistant, prefix, rate_limit, name };
-    let options = WriteOptions { idempotency_key: idempotency_key.as_deref(), ..Default::default() };
+    let options =
+        WriteOptions { idempotency_key: idempotency_key.as_deref(), ..Default::default() };
     let response = client.create_session()?.create_key(&request, options).await?;
     warn_about_pending_replicas(&response.receipt, "may refuse the key");
     if client.json {

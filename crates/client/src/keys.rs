@@ -24,7 +24,11 @@ impl Session {
         self.send_request(Request::new(Method::GET, path)?.mark_long_if(true)).await
     }
 
-    pub async fn revoke_key(&self, id: KeyId, options: WriteOptions<'_>) -> Result<KeyReceipt, Error> {
+    pub async fn revoke_key(
+        &self,
+        id: KeyId,
+        options: WriteOptions<'_>,
+    ) -> Result<KeyReceipt, Error> {
         let request = Request::new(Method::DELETE, format!("/v1/keys/{id}"))?;
         self.send_request(request.mark_long_if(true).into_write(options)?).await
     }

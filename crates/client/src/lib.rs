@@ -17,7 +17,9 @@ pub use client::{Client, ClientOptions};
 pub use error::{Error, Failure};
 pub use recallstore_api as api;
 pub use recallstore_model::retry;
-pub use recallstore_model::{DateTime, EntityTag, ErrorCode, KeyId, Origin, ReplicaName, Role, Sequence};
+pub use recallstore_model::{
+    DateTime, EntityTag, ErrorCode, KeyId, Origin, ReplicaName, Role, Sequence,
+};
 pub use request::{Durability, Precondition, WriteOptions};
 pub use session::Session;
 pub use token::SessionToken;

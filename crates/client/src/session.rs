@@ -213,7 +213,10 @@ impl Session {
         }
     }
 
-    pub(crate) async fn send_request<T: SessionResponse>(&self, mut request: Request) -> Result<T, Error> {
+    pub(crate) async fn send_request<T: SessionResponse>(
+        &self,
+        mut request: Request,
+    ) -> Result<T, Error> {
         request.token = self.token.to_header();
         let body = dispatch_request(&self.client, &request).await?;
         let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use recallstore_model::{
-    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, ReplicaName, StoreError, Token, Version,
+    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, ReplicaName, StoreError, Token,
+    Version,
 };
 use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
 
@@ -172,7 +173,8 @@ impl Replica {
     /// contact.
     pub fn list_pending_peers(&self, receipt: &Receipt) -> Vec<(ReplicaName, bool)> {
         self.update_core(|core, _| {
-            let holders = core.replicator.list_holders(receipt.origin.incarnation, receipt.sequence);
+            let holders =
+                core.replicator.list_holders(receipt.origin.incarnation, receipt.sequence);
             (core.replicator.list_peer_statuses().into_iter())
                 .filter(|peer| holders.iter().all(|(name, _)| *name != peer.name))
                 .map(|peer| (peer.name, peer.state.is_some()))
@@ -185,8 +187,8 @@ impl Replica {
 mod tests {
     use itertools::Itertools;
     use recallstore_model::{
-        ClusterId, Content, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
-        KeyScope, Role, Sequence, Stamp, Timestamp,
+        ClusterId, Content, EntryDraft, FrameBuilder, Incarnation, KeyScope, OperationKind, Origin,
+        OwnedEntry, Role, Sequence, Stamp, Timestamp,
     };
 
     use super::*;
@@ -195,8 +197,16 @@ mod tests {
 
     fn build_entry(assistant: &str, suffix: &str, timestamp: u64) -> OwnedEntry {
         let (role, scope) = (Role::Admin, KeyScope::All);
-        let record = KeyRecord { hash: [0; 32], role, scope, rate_limit: None, name: None, created_by: None };
-        let origin = Origin { incarnation: Incarnation(timestamp), replica: "r1-1".parse().unwrap() };
+        let record = KeyRecord {
+            hash: [0; 32],
+            role,
+            scope,
+            rate_limit: None,
+            name: None,
+            created_by: None,
+        };
+        let origin =
+            Origin { incarnation: Incarnation(timestamp), replica: "r1-1".parse().unwrap() };
         let mut builder = FrameBuilder::new(origin, None);
         builder.push_entry(EntryDraft {
             operation: OperationKind::Put,
@@ -206,7 +216,8 @@ mod tests {
             ancestor: None,
         });
         let (cluster_id, timestamp) = (ClusterId(1), Timestamp(1000 * timestamp));
-        let frame = builder.finish_frame(Stamp { cluster_id, first_sequence: Sequence(1), timestamp });
+        let frame =
+            builder.finish_frame(Stamp { cluster_id, first_sequence: Sequence(1), timestamp });
         frame.iter().next().unwrap().to_owned_entry()
     }
 

@@ -11,6 +11,8 @@ use http::uri::Authority;
 use recallstore_model::limits::{MAX_DIMENSION, check_range};
 use recallstore_model::{ClusterId, ReplicaName, TokenKey};
 use serde::{Deserialize, Serialize};
+use toml::Spanned;
+use toml::de::{DeTable, DeValue};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -80,6 +82,12 @@ impl MemberConfig {
         let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
             bail!("url {:?} of member {} is not http(s)://HOST:PORT", self.url, self.name);
         };
+        ensure!(
+            uri.port().is_some() || uri.authority().is_some_and(|authority| authority == host),
+            "url {:?} of member {} has an invalid port",
+            self.url,
+            self.name
+        );
         let uses_tls = scheme == "https";
         let port = uri.port_u16().unwrap_or(if uses_tls { 443 } else { 80 });
         Ok(Endpoint { uses_tls, host: host.to_owned(), port })
@@ -91,10 +99,14 @@ impl ServerConfig {
     pub fn load(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
         let describe_failure = || format!("{} is invalid", path.display());
-        let mut config: Self = toml::from_str(&read_file(path)?).with_context(describe_failure)?;
-        config.validate_fields().with_context(describe_failure)?;
+        let text = read_file(path)?;
+        let mut config: Self = toml::from_str(&text).with_context(describe_failure)?;
+        config.validate_fields().map_err(|FieldError { key_path, cause }| {
+            cause.context(format!("{} at line {}", describe_failure(), find_line(&text, &key_path)))
+        })?;
         let directory = path.parent().unwrap_or(Path::new(""));
-        let optional_files = [&mut config.https_certificate_file, &mut config.https_private_key_file];
+        let optional_files =
+            [&mut config.https_certificate_file, &mut config.https_private_key_file];
         for file in optional_files.into_iter().flatten().chain([
             &mut config.data_directory,
             &mut config.ca_certificate_file,
@@ -107,26 +119,47 @@ impl ServerConfig {
         Ok(config)
     }
 
-    pub(crate) fn validate_fields(&self) -> Result<()> {
-        check_range("dimension", self.dimension, 1, MAX_DIMENSION)?;
-        check_member_count(self.members.len())?;
-        // Offsets in a compacted segment have 32 bits, and a commit can overshoot the size.
-        let segment_bytes = self.tuning.segment_bytes.map_or(1, NonZeroU64::get);
-        check_range("tuning.segment_bytes", segment_bytes as usize, 1, 1 << 30)?;
-        ensure!(
-            self.https_certificate_file.is_some() == self.https_private_key_file.is_some(),
-            "https_certificate_file and https_private_key_file must be set together"
-        );
-        let mut names = BTreeSet::new();
-        for member @ MemberConfig { name, peer_address, .. } in &self.members {
-            ensure!(names.insert(name), "member {name} is listed twice");
-            member.parse_url()?;
+    pub(crate) fn validate_fields(&self) -> Result<(), FieldError> {
+        check_field("cluster_id", || self.parse_cluster_id())?;
+        check_field("dimension", || {
+            Ok(check_range("dimension", self.dimension, 1, MAX_DIMENSION)?)
+        })?;
+        check_field("admin_key_hash", || self.parse_admin_key_hash())?;
+        let has_certificate = self.https_certificate_file.is_some();
+        let key = if has_certificate { "https_certificate_file" } else { "https_private_key_file" };
+        check_field(key, || {
+            let is_paired = has_certificate == self.https_private_key_file.is_some();
             ensure!(
-                peer_address.parse::<Authority>().is_ok_and(|address| address.port().is_some()),
-                "peer_address {peer_address:?} of member {name} is not HOST:PORT"
+                is_paired,
+                "set both https_certificate_file and https_private_key_file, or neither"
             );
+            Ok(())
+        })?;
+        for (key, address) in [
+            ("listen_address", &self.listen_address),
+            ("peer_listen_address", &self.peer_listen_address),
+        ] {
+            check_field(key, || {
+                address.iter().try_for_each(|address| check_address(key, address))
+            })?;
         }
-        self.get_own_member().map(drop)
+        // Offsets in a compacted segment have 32 bits, and a commit can overshoot the size.
+        let (key, segment_bytes) =
+            ("tuning.segment_bytes", self.tuning.segment_bytes.map_or(1, NonZeroU64::get));
+        check_field(key, || Ok(check_range(key, segment_bytes as usize, 1, 1 << 30)?))?;
+        check_field("members", || check_member_count(self.members.len()))?;
+        let mut names = BTreeSet::new();
+        for (index, member) in self.members.iter().enumerate() {
+            check_field(&format!("members.{index}.name"), || {
+                ensure!(names.insert(member.name), "member {} is listed twice", member.name);
+                Ok(())
+            })?;
+            check_field(&format!("members.{index}.url"), || member.parse_url())?;
+            check_field(&format!("members.{index}.peer_address"), || {
+                check_address("peer_address", &member.peer_address)
+            })?;
+        }
+        check_field("name", || self.get_own_member())
     }
 
     pub fn get_own_member(&self) -> Result<&MemberConfig> {
@@ -151,6 +184,33 @@ impl ServerConfig {
     }
 }
 
+pub(crate) struct FieldError {
+    /// Keys and array indexes, separated by dots.
+    key_path: String,
+    pub cause: anyhow::Error,
+}
+
+fn check_field<T>(key_path: &str, check: impl FnOnce() -> Result<T>) -> Result<(), FieldError> {
+    check().map(drop).map_err(|cause| FieldError { key_path: key_path.to_owned(), cause })
+}
+
+/// Returns the number of the line on which the value at `key_path` starts.
+fn find_line(text: &str, key_path: &str) -> usize {
+    let table = DeTable::parse(text).expect("the text was parsed before");
+    let root = Spanned::new(0..0, DeValue::Table(table.into_inner()));
+    let value = key_path.split('.').fold(&root, |parent, key| {
+        let element = key.parse::<usize>().ok().and_then(|index| parent.get_ref().get(index));
+        element.or(parent.get_ref().get(key)).unwrap_or(parent)
+    });
+    text[..value.span().start].split('\n').count()
+}
+
+fn check_address(key: &str, address: &str) -> Result<()> {
+    let has_port = address.parse::<Authority>().is_ok_and(|address| address.port().is_some());
+    ensure!(has_port, "{key} {address:?} is not HOST:PORT");
+    Ok(())
+}
+
 /// Every pair of replicas has a link, so the cost grows with the square of this.
 const MAX_MEMBERS: usize = 64;
 
@@ -165,4 +225,68 @@ pub(crate) fn check_member_count(member_count: usize) -> Result<()> {
 
 fn read_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALID: &str = r#"name = "r1-1"
+cluster_id = "00000000000000ab"
+dimension = 384
+admin_key_hash = "0000000000000000000000000000000000000000000000000000000000000123"
+data_directory = "data"
+ca_certificate_file = "ca.crt"
+certificate_file = "replica.crt"
+private_key_file = "replica.key"
+token_key_file = "token.key"
+listen_address = "127.0.0.1:80"
+
+[[members]]
+name = "r1-1"
+region = "r1"
+url = "http://127.0.0.1:7400"
+peer_address = "127.0.0.1:7401"
+
+[[members]]
+name = "r1-2"
+region = "r1"
+url = "http://127.0.0.1:7402"
+peer_address = "127.0.0.1:7403"
+
+[tuning]
+segment_bytes = 4096
+"#;
+
+    #[test]
+    fn each_mistake_is_reported_with_its_line() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        // The second is the file as an editor on Windows saves it.
+        for text in [VALID.to_owned(), format!("\u{feff}{}", VALID.replace('\n', "\r\n"))] {
+            fs::write(&file, &text).unwrap();
+            ServerConfig::load(&file).unwrap();
+            for (valid, invalid, line_number) in [
+                ("r1-1", "r9-9", 1),
+                ("00ab", "00xy", 2),
+                ("384", "0", 3),
+                ("384", "many", 3),
+                ("0123", "", 4),
+                ("listen_address", "listen_adress", 10),
+                ("listen_address", "https_private_key_file", 10),
+                (":80", "", 10),
+                ("r1-2", "r1-1", 19),
+                ("r1-2", "not a name", 19),
+                ("http://127.0.0.1:7402", "127.0.0.1:7402", 21),
+                (":7402", ":74020", 21),
+                (":7403", "", 22),
+                ("4096", "0", 25),
+                ("4096", "4096000000", 25),
+            ] {
+                fs::write(&file, text.replacen(valid, invalid, 1)).unwrap();
+                let message = format!("{:#}", ServerConfig::load(&file).expect_err(invalid));
+                let expected = format!("at line {line_number}:");
+                assert!(message.replace(',', ":").contains(&expected), "{invalid}: {message}");
+            }
+        }
+    }
 }

@@ -54,7 +54,7 @@ pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
         tuning: Tuning::default(),
         members,
     };
-    template.validate_fields()?;
+    template.validate_fields().map_err(|error| error.cause)?;
 
     let authority = create_authority(cluster_id)?;
     let root = &options.directory;

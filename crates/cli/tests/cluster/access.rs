@@ -78,7 +78,9 @@ impl Caller {
             (Writers, Some(role)) => is_in_scope && role != "read",
             (PrefixReaders, _) => is_in_scope && self.assistant_count > 1,
             (Admins, Some(role)) => role == "admin",
-            (UnscopedAdmins, Some(role)) => role == "admin" && self.assistant_count == ASSISTANTS.len(),
+            (UnscopedAdmins, Some(role)) => {
+                role == "admin" && self.assistant_count == ASSISTANTS.len()
+            }
         };
         if is_permitted { 200 } else { 403 }
     }
@@ -93,15 +95,25 @@ fn create_callers(cluster: &Cluster) -> Vec<Caller> {
             (json!({"role": role, "prefix": "team/"}), 2),
             (json!({"role": role}), 4),
         ] {
-            callers.push(Caller { key: create_key(replica, request), role: Some(role), assistant_count });
+            callers.push(Caller {
+                key: create_key(replica, request),
+                role: Some(role),
+                assistant_count,
+            });
         }
     }
     let revoked = create_key(replica, json!({"role": "admin"}));
     revoke_key(replica, &revoked);
     let wrong_secret = format!("rs_{}_{}", callers[8].key.id, "A".repeat(32));
     let root = cluster.admin_key().to_owned();
-    for (text, role) in [(root, Some("admin")), (revoked.text, None), (wrong_secret, None), (String::new(), None)] {
-        callers.push(Caller { key: Key { id: String::new(), text }, role, assistant_count: role.map_or(0, |_| 4) });
+    for (text, role) in
+        [(root, Some("admin")), (revoked.text, None), (wrong_secret, None), (String::new(), None)]
+    {
+        callers.push(Caller {
+            key: Key { id: String::new(), text },
+            role,
+            assistant_count: role.map_or(0, |_| 4),
+        });
     }
     callers
 }
@@ -118,7 +130,8 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     let cluster = configure_cluster(1, 2).with_log_level("trace").start().unwrap();
     let (replica, callers) = (&cluster["r1-1"], create_callers(&cluster));
     let origin = get_string(&replica.get_status(), "origin").to_owned();
-    let keys = ASSISTANTS.map(|name| create_key(replica, json!({"role": "read", "assistant": name})));
+    let keys =
+        ASSISTANTS.map(|name| create_key(replica, json!({"role": "read", "assistant": name})));
     let mut tags = ASSISTANTS.map(|assistant| put_private_memory(replica, assistant));
     for (index, assistant) in ASSISTANTS.into_iter().enumerate() {
         for caller in &callers {
@@ -135,11 +148,17 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                 }
                 let response = request.with_body(body.replace("$A", assistant)).send();
                 let (text, role, count) = (&response.text, caller.role, caller.assistant_count);
-                let context = format!("{route} {body} by {role:?} of {count} assistants: {text:.2000}");
-                assert_eq!(response.status, caller.get_expected_status(permitted, index), "{context}");
+                let context =
+                    format!("{route} {body} by {role:?} of {count} assistants: {text:.2000}");
+                assert_eq!(
+                    response.status,
+                    caller.get_expected_status(permitted, index),
+                    "{context}"
+                );
                 for foreign in &ASSISTANTS[count..] {
                     assert!(!text.contains(&format!("<{foreign}>")), "{context}");
-                    let is_requested = body.contains(foreign) || names_assistant && *foreign == assistant;
+                    let is_requested =
+                        body.contains(foreign) || names_assistant && *foreign == assistant;
                     let is_named = text.replace('\\', "").contains(&format!("\"{foreign}\""));
                     assert!(is_requested || !is_named, "{context}");
                 }
@@ -184,13 +203,20 @@ fn the_table_has_every_route_of_the_router() {
         let segments: Vec<_> = segments.split_terminator(", ").collect();
         let matches_path = |path: &str| {
             let path = path.strip_prefix("/v1/assistants/$A").unwrap_or(path);
-            let actual: Vec<_> = path.split('/').skip(1).map(|name| format!("\"{name}\"")).collect();
+            let actual: Vec<_> =
+                path.split('/').skip(1).map(|name| format!("\"{name}\"")).collect();
             actual.len() == segments.len()
-                && segments.iter().zip(actual).all(|(pattern, name)| !pattern.contains('"') || pattern.contains(&name))
+                && segments
+                    .iter()
+                    .zip(actual)
+                    .all(|(pattern, name)| !pattern.contains('"') || pattern.contains(&name))
         };
         for method in methods.replace('"', "").split(" | ") {
             let mut paths = ROUTES.iter().filter_map(|route| route.0.strip_prefix(method));
-            assert!(paths.any(|path| matches_path(path.trim())), "add {method} {segments:?} to ROUTES");
+            assert!(
+                paths.any(|path| matches_path(path.trim())),
+                "add {method} {segments:?} to ROUTES"
+            );
         }
     }
 }
@@ -204,10 +230,14 @@ fn cursors_and_tokens_of_a_wider_key_reveal_nothing() {
     let team = create_key(replica, json!({"role": "admin", "prefix": "team/"}));
 
     // The root key's first page ends in `team`, which precedes the scope and is outside it.
-    let page = replica.send_json("POST /v1/list", json!({"assistants": "all", "limit": 1})).expect_ok();
+    let page =
+        replica.send_json("POST /v1/list", json!({"assistants": "all", "limit": 1})).expect_ok();
     assert_eq!(page["memories"][0]["assistant"], "team");
-    let request = team.build_route(replica, "POST /v1/list").with_header("recall-token", get_string(&page, "token"));
-    let next = request.with_body(json!({"assistant_prefix": "team/", "cursor": page["next_cursor"]}));
+    let request = team
+        .build_route(replica, "POST /v1/list")
+        .with_header("recall-token", get_string(&page, "token"));
+    let next =
+        request.with_body(json!({"assistant_prefix": "team/", "cursor": page["next_cursor"]}));
     let next = next.send().expect_ok();
     assert_eq!(collect_field(&next["memories"], "assistant"), json!(["team/ada", "team/adam"]));
 
@@ -221,25 +251,37 @@ fn cursors_and_tokens_of_a_wider_key_reveal_nothing() {
         (&team, "prefix=team/adam", json!(["team/adam"])),
         (&team, &cursor, json!(["team/ada", "team/adam"])),
     ] {
-        let page = key.build_route(replica, &format!("GET /v1/assistants?{query}")).send().expect_ok();
+        let page =
+            key.build_route(replica, &format!("GET /v1/assistants?{query}")).send().expect_ok();
         // A cursor would reveal that another assistant follows.
-        assert_eq!((&page["assistants"], &page["next_cursor"]), (&expected, &Value::Null), "{query}");
+        assert_eq!(
+            (&page["assistants"], &page["next_cursor"]),
+            (&expected, &Value::Null),
+            "{query}"
+        );
     }
     for (key, prefix) in [(&single, "team/adam"), (&team, "zoe"), (&team, "absent")] {
-        let response = key.build_route(replica, &format!("GET /v1/assistants?prefix={prefix}")).send();
+        let response =
+            key.build_route(replica, &format!("GET /v1/assistants?prefix={prefix}")).send();
         assert_error(&response, 403, "forbidden", "the key is limited to");
     }
 
     let page = single.build_route(replica, "GET /v1/keys?limit=1").send().expect_ok();
-    assert_eq!((collect_field(&page["keys"], "id"), &page["next_cursor"]), (json!([single.id]), &Value::Null));
+    assert_eq!(
+        (collect_field(&page["keys"], "id"), &page["next_cursor"]),
+        (json!([single.id]), &Value::Null)
+    );
     let response = single.build_route(replica, &format!("DELETE /v1/keys/{}", team.id)).send();
     assert_error(&response, 404, "not_found", &team.id);
 
     // The name under which keys are stored is refused even for the root key.
-    for (route, body, _) in ROUTES.iter().filter(|route| route.0.contains("$A") || route.1.contains("$A")) {
+    for (route, body, _) in
+        ROUTES.iter().filter(|route| route.0.contains("$A") || route.1.contains("$A"))
+    {
         let [route, body] = [route, body].map(|text| text.replace("$A", &"$".repeat(257)));
         let request = replica.build_route(&route).with_body(body);
-        let request = if route.starts_with("PATCH") { request.with_header("if-match", "1") } else { request };
+        let request =
+            if route.starts_with("PATCH") { request.with_header("if-match", "1") } else { request };
         assert_error(&request.send(), 400, "invalid_request", "is 257");
     }
     let page = replica.send_json("POST /v1/list", json!({"assistant_prefix": "$"})).expect_ok();

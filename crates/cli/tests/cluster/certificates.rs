@@ -40,7 +40,9 @@ fn issue_identity(parameters: CertificateParams, issuer: &Authority) -> [String;
 fn install_files(replica: &ReplicaProcess, files: &[(&str, &String)], fragment: &str) {
     let count_messages = || replica.read_output().matches(fragment).count();
     let previous_count = count_messages();
-    files.iter().for_each(|(name, content)| fs::write(replica.directory.join(name), content).unwrap());
+    files
+        .iter()
+        .for_each(|(name, content)| fs::write(replica.directory.join(name), content).unwrap());
     wait_until(&format!("{fragment:?} is logged"), || count_messages() > previous_count);
 }
 
@@ -60,7 +62,10 @@ fn the_authority_is_replaced_without_a_failed_write() {
         let old_root = fs::read_to_string(first.directory.join("ca.crt")).unwrap();
         // As an editor on Windows saves it.
         let bundle = format!("\u{feff}{}{old_root}", root.pem()).replace('\n', "\r\n");
-        cluster.replicas().iter().for_each(|replica| install_files(replica, &[("ca.crt", &bundle)], LOADED));
+        cluster
+            .replicas()
+            .iter()
+            .for_each(|replica| install_files(replica, &[("ca.crt", &bundle)], LOADED));
 
         let build_valid = || build_parameters("r1-1", 2049);
         let mut server_only = build_valid();
@@ -69,7 +74,10 @@ fn the_authority_is_replaced_without_a_failed_write() {
         for (identity, fragment) in [
             ([chain.clone(), key.replace('\n', " ")], "no unencrypted PEM private key"),
             ([chain, root.key().serialize_pem()], "does not match"),
-            (issue_identity(build_valid(), &create_authority("other", 2070, None)), "UnknownIssuer"),
+            (
+                issue_identity(build_valid(), &create_authority("other", 2070, None)),
+                "UnknownIssuer",
+            ),
             (issue_identity(build_parameters("r1-2", 2049), &intermediate), "not valid for name"),
             (issue_identity(build_parameters("r1-1", 2001), &intermediate), "expired"),
             (issue_identity(server_only, &intermediate), "client authentication"),
@@ -80,9 +88,16 @@ fn the_authority_is_replaced_without_a_failed_write() {
         assert!(!first.read_output().contains(key.lines().nth(1).unwrap()));
 
         for (replica, expiry_year) in cluster.replicas().iter().zip([2049, 2060, 2090]) {
-            install_identity(replica, issue_identity(build_parameters(&replica.name, expiry_year), &intermediate), LOADED);
+            install_identity(
+                replica,
+                issue_identity(build_parameters(&replica.name, expiry_year), &intermediate),
+                LOADED,
+            );
         }
-        cluster.replicas().iter().for_each(|replica| install_files(replica, &[("ca.crt", &root.pem())], LOADED));
+        cluster
+            .replicas()
+            .iter()
+            .for_each(|replica| install_files(replica, &[("ca.crt", &root.pem())], LOADED));
     };
     let old_identity = ["replica.crt", "replica.key"].map(|name| {
         let path = cluster["r1-2"].directory.join(name);
@@ -121,7 +136,10 @@ async fn clients_get_the_https_certificate_and_keep_their_connections_when_it_ch
         config.insert("https_private_key_file".into(), "https.key".into());
     });
     let create_client = |authority: &Authority| {
-        let options = ClientOptions { ca_certificates_pem: Some(authority.pem().into()), ..Default::default() };
+        let options = ClientOptions {
+            ca_certificates_pem: Some(authority.pem().into()),
+            ..Default::default()
+        };
         Client::new([&url], cluster.admin_key(), options).unwrap().list_replicas().remove(0)
     };
     let [old, new] = ["old", "new"].map(|name| create_authority(name, 2070, None));

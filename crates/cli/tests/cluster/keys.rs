@@ -27,7 +27,10 @@ impl Key {
 #[track_caller]
 pub fn create_key(replica: &ReplicaProcess, request: Value) -> Key {
     let response = replica.send_json("POST /v1/keys", request).expect_ok();
-    Key { id: get_string(&response, "id").to_owned(), text: get_string(&response, "key").to_owned() }
+    Key {
+        id: get_string(&response, "id").to_owned(),
+        text: get_string(&response, "key").to_owned(),
+    }
 }
 
 #[track_caller]
@@ -41,7 +44,9 @@ fn assert_revoked(replica: &ReplicaProcess, key: &Key) {
     wait_until_listening(replica);
     wait_until("the replica decides on the key", || {
         let response = key.request_status(replica);
-        (response.status != 503).then(|| assert_error(&response, 401, "unauthorized", "revoked")).is_some()
+        (response.status != 503)
+            .then(|| assert_error(&response, 401, "unauthorized", "revoked"))
+            .is_some()
     });
 }
 
@@ -86,7 +91,8 @@ fn keys_work_in_a_cut_off_region_and_revocations_win_after_the_heal() {
 
     cluster.heal_network();
     assert_converged(&cluster, 1);
-    let list_keys = |replica: &ReplicaProcess| replica.send_empty("GET /v1/keys").expect_ok()["keys"].take();
+    let list_keys =
+        |replica: &ReplicaProcess| replica.send_empty("GET /v1/keys").expect_ok()["keys"].take();
     for replica in cluster.replicas() {
         [&revoked, &unseen, &retried].iter().for_each(|key| assert_revoked(replica, key));
         [&kept, &local].iter().for_each(|key| _ = key.request_status(replica).expect_ok());
@@ -186,21 +192,38 @@ fn keys_are_validated_listed_and_rate_limited() {
         (json!({"role": "read", "rate_limit": 0}), "rate_limit is 0"),
         (json!({"role": "read", "name": "n".repeat(257)}), "name length"),
     ] {
-        assert_error(&replica.send_json("POST /v1/keys", request), 400, "invalid_request", fragment);
+        assert_error(
+            &replica.send_json("POST /v1/keys", request),
+            400,
+            "invalid_request",
+            fragment,
+        );
     }
 
     let admin = create_key(replica, json!({"role": "admin", "prefix": "a"}));
     let request = json!({"role": "write", "assistant": "a", "rate_limit": 1, "name": "bot"});
-    let response = admin.build_route(replica, "POST /v1/keys").with_body(&request).send().expect_ok();
-    let limited = Key { id: get_string(&response, "id").into(), text: get_string(&response, "key").into() };
+    let response =
+        admin.build_route(replica, "POST /v1/keys").with_body(&request).send().expect_ok();
+    let limited =
+        Key { id: get_string(&response, "id").into(), text: get_string(&response, "key").into() };
     let mistyped = format!("{}{}", if admin.id.starts_with('0') { 1 } else { 0 }, &admin.id[1..]);
-    assert_error(&replica.send_empty(&format!("DELETE /v1/keys/{mistyped}")), 404, "not_found", &mistyped);
+    assert_error(
+        &replica.send_empty(&format!("DELETE /v1/keys/{mistyped}")),
+        404,
+        "not_found",
+        &mistyped,
+    );
 
     let mut acknowledged_count = 0;
     wait_until("the rate limit refuses a write", || {
-        let response = limited.build_route(replica, "POST A/memories").with_body(json!({"text": "note"})).send();
+        let response = limited
+            .build_route(replica, "POST A/memories")
+            .with_body(json!({"text": "note"}))
+            .send();
         acknowledged_count += usize::from(response.status == 200);
-        (response.status != 200).then(|| assert_error(&response, 429, "rate_limited", &limited.id)).is_some()
+        (response.status != 200)
+            .then(|| assert_error(&response, 429, "rate_limited", &limited.id))
+            .is_some()
     });
     admin.request_status(replica).expect_ok();
     wait_until("the key is admitted again", || limited.request_status(replica).status == 200);
@@ -213,7 +236,9 @@ fn keys_are_validated_listed_and_rate_limited() {
     assert!(last_page["next_cursor"].is_null());
     let mut keys = [&first_page["keys"][0], &last_page["keys"][0]];
     keys.sort_by_key(|key| key["id"] == limited.id);
-    assert!(keys[0]["id"] == admin.id && keys[0]["revoked_at"].is_null() && keys[0]["prefix"] == "a");
+    assert!(
+        keys[0]["id"] == admin.id && keys[0]["revoked_at"].is_null() && keys[0]["prefix"] == "a"
+    );
     assert!(keys[1]["created_by"] == admin.id && keys[1]["revoked_at"].is_string());
     assert!(request.as_object().unwrap().iter().all(|(name, value)| keys[1][name] == *value));
     assert_eq!(keys[1].as_object().unwrap().len(), 9, "no field may hold the hash: {}", keys[1]);

@@ -28,7 +28,10 @@ fn stalled_connections_are_closed_while_an_active_one_stays_open() {
         stream.write_all(text.as_bytes()).unwrap();
         stream
     };
-    let head = format!("POST /v1/assistants/a/list HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {}\r\n", cluster.admin_key());
+    let head = format!(
+        "POST /v1/assistants/a/list HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {}\r\n",
+        cluster.admin_key()
+    );
     let mut active = BufReader::new(open_connection(HEALTH_REQUEST));
     let mut silent = Vec::from(["", HEALTH_REQUEST, HTTP2_PREFACE].map(open_connection));
     silent.iter().for_each(|stream| stream.set_nonblocking(true).unwrap());

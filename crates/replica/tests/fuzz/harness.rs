@@ -158,7 +158,9 @@ impl Harness {
             0 => drop(replica.get_memory(assistant, &id, token, mode)),
             1 => drop(replica.trace_memory(assistant, &id, token, mode)),
             2 => drop(self.list_memories(rng.bool().then_some(filter), token)),
-            3 => drop(replica.list_assistants(&Scope::Prefix(String::new()), None, 10, token, mode)),
+            3 => {
+                drop(replica.list_assistants(&Scope::Prefix(String::new()), None, 10, token, mode))
+            }
             4 => drop(replica.read_log(draw_origin(rng), Sequence(draw_integer(rng, 1)), 100)),
             5 => drop(replica.run_audit()),
             6 => replica.start_compaction(),

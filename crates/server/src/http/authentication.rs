@@ -71,7 +71,10 @@ impl Api {
 
 pub(super) fn parse_bearer_key(headers: &HeaderMap) -> ApiResult<&[u8]> {
     const SCHEME: &[u8] = b"Bearer ";
-    match headers.get(AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(SCHEME.len())) {
+    match headers
+        .get(AUTHORIZATION)
+        .and_then(|value| value.as_bytes().split_at_checked(SCHEME.len()))
+    {
         Some((scheme, key)) if scheme.eq_ignore_ascii_case(SCHEME) => Ok(key.trim_ascii_start()),
         _ => Err(refuse_key("the header `Authorization: Bearer KEY` is missing")),
     }

@@ -107,7 +107,8 @@ impl Caller {
         match self {
             Self::Key(key) if key.record.role < required => {
                 let (required, own) = (required.as_str(), key.record.role.as_str());
-                let message = format!("{subject} needs role {required}, but the key has role {own}");
+                let message =
+                    format!("{subject} needs role {required}, but the key has role {own}");
                 Err(StoreError::new(ErrorCode::Forbidden, message))
             }
             _ => Ok(()),

@@ -115,7 +115,8 @@ impl Activity {
             }
             let has_open_request = Arc::strong_count(&self.has_finished_request) > 1;
             let is_active = self.has_finished_request.swap(false, Ordering::Relaxed);
-            idle_sample_count = if has_open_request || is_active { 0 } else { idle_sample_count + 1 };
+            idle_sample_count =
+                if has_open_request || is_active { 0 } else { idle_sample_count + 1 };
         }
     }
 }

@@ -65,14 +65,22 @@ impl Api {
         Ok(render_small_json(&CreateKeyResponse { key, receipt }))
     }
 
-    async fn revoke_key(&'static self, caller: &Caller, headers: &HeaderMap, id: KeyId) -> ApiResult {
+    async fn revoke_key(
+        &'static self,
+        caller: &Caller,
+        headers: &HeaderMap,
+        id: KeyId,
+    ) -> ApiResult {
         let is_revocable = match self.replica.find_key(id)?.key {
             Some(key) => caller.scope().contains_scope(&key.record.scope),
             // The key may have been created beyond a partition.
             None => *caller.scope() == KeyScope::All && id == self.build_key_id(id.number),
         };
         if !is_revocable {
-            return Err(StoreError::new(ErrorCode::NotFound, format!("there is no key with id {id}")));
+            return Err(StoreError::new(
+                ErrorCode::NotFound,
+                format!("there is no key with id {id}"),
+            ));
         }
         let options = self.parse_key_write_options(headers)?;
         Ok(render_small_json(&self.write_key(caller, id, None, options).await?))
@@ -83,7 +91,12 @@ impl Api {
     fn parse_key_write_options(&self, headers: &HeaderMap) -> ApiResult<WriteOptions> {
         let mut options = headers::parse_write_options(headers, &self.token_key)?;
         if let Some(key) = &mut options.idempotency_key {
-            check_range("Idempotency-Key length in bytes", key.len(), 1, MAX_IDEMPOTENCY_KEY_BYTES)?;
+            check_range(
+                "Idempotency-Key length in bytes",
+                key.len(),
+                1,
+                MAX_IDEMPOTENCY_KEY_BYTES,
+            )?;
             let secret = blake3::derive_key("recallstore key write", parse_bearer_key(headers)?);
             *key = blake3::keyed_hash(&secret, key).as_bytes().into();
         }
@@ -131,7 +144,8 @@ impl Api {
         let (kind, limit) = (CursorKind::Keys, parameters.limit.unwrap_or(DEFAULT_LIMIT));
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
         let token = headers::parse_token(headers, &self.token_key)?;
-        let after = parameters.cursor.as_ref().map(|cursor| kind.decode_cursor(cursor)).transpose()?;
+        let after =
+            parameters.cursor.as_ref().map(|cursor| kind.decode_cursor(cursor)).transpose()?;
         let get_page = move |_| {
             let is_visible = |record: &KeyRecord| caller.scope().contains_scope(&record.scope);
             self.replica.list_keys(after, limit + 1, is_visible, &token)
@@ -180,5 +194,15 @@ fn describe_key(state: &KeyState) -> Option<KeyDescription> {
         KeyScope::Prefix(prefix) => (None, Some(prefix)),
     };
     let (id, created_at, revoked_at) = (key.id, state.created_at()?, state.revoked_at());
-    Some(KeyDescription { id, role, assistant, prefix, rate_limit, name, created_at, created_by, revoked_at })
+    Some(KeyDescription {
+        id,
+        role,
+        assistant,
+        prefix,
+        rate_limit,
+        name,
+        created_at,
+        created_by,
+        revoked_at,
+    })
 }

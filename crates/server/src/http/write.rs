@@ -10,8 +10,8 @@ use recallstore_api::{
 use recallstore_model::filter::Filter;
 use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
-    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, PreparedWrite, ReadContext, WriteAction,
-    WriteRequest, WriteResponse,
+    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, PreparedWrite,
+    ReadContext, WriteAction, WriteRequest, WriteResponse,
 };
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;

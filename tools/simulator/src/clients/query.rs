@@ -101,8 +101,13 @@ impl Query {
                 })
             }
             Self::Assistants { prefix, after, limit } => {
-                let response =
-                    replica.list_assistants(&Scope::Prefix(prefix.clone()), after.as_deref(), *limit, token, mode)?;
+                let response = replica.list_assistants(
+                    &Scope::Prefix(prefix.clone()),
+                    after.as_deref(),
+                    *limit,
+                    token,
+                    mode,
+                )?;
                 map_response(response, |page| Answer {
                     assistants: page.assistants,
                     has_more: page.has_more,
