@@ -1,6 +1,6 @@
 //! Every route with every kind of key.
 
-use recallstore_testkit::{Cluster, ReplicaProcess};
+use recallstore_testkit::{Cluster, ReplicaProcess, wait_until};
 use serde_json::{Value, json};
 
 use crate::keys::{Key, create_key, revoke_key};
@@ -27,6 +27,10 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("HEAD /healthz", "", Anyone),
     ("GET /readyz", "", Anyone),
     ("HEAD /readyz", "", Anyone),
+    ("GET /metrics", "", Anyone),
+    ("GET /ui", "", Anyone),
+    ("GET /ui/icon.svg", "", Anyone),
+    ("GET /v1/cluster", "", AnyKey),
     ("GET /v1/status", "", AnyKey),
     ("GET /v1/assistants", "", AnyKey),
     ("GET /v1/assistants/$A/memories/m", "", Readers),
@@ -41,6 +45,9 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("POST /v1/list", r#"{"assistants": "all"}"#, UnscopedAdmins),
     ("GET /v1/log/$ORIGIN", "", UnscopedAdmins),
     ("POST /v1/audit", "", UnscopedAdmins),
+    ("POST /v1/cluster/audit", "", UnscopedAdmins),
+    ("GET /v1/cluster/audit", "", UnscopedAdmins),
+    ("DELETE /v1/cluster/audit", "", UnscopedAdmins),
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
     ("GET /v1/keys", "", Admins),
@@ -180,7 +187,7 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     assert!(response.status == 400 && !response.text.contains(secret));
     for replica in cluster.replicas() {
         let (output, data) = (replica.read_output(), read_files(&replica.directory));
-        assert!(output.contains(" DEBUG ") || replica.name == "r1-2", "{output}");
+        assert!(output.contains(" DEBUG "), "{output}");
         assert!(!output.contains("private"), "{output}");
         let contains = |text: &str| memchr::memmem::find(&data, text.as_bytes()).is_some();
         assert!(contains("private to") && contains(&keys[0].id));
@@ -287,4 +294,10 @@ fn cursors_and_tokens_of_a_wider_key_reveal_nothing() {
     let page = replica.send_json("POST /v1/list", json!({"assistant_prefix": "$"})).expect_ok();
     assert_eq!(page["memories"], json!([]));
     assert_converged(&cluster, ASSISTANTS.len());
+    let mut audit = replica.send_empty("POST /v1/cluster/audit").expect_ok();
+    wait_until("the cluster audit ends", || {
+        audit = replica.send_empty("GET /v1/cluster/audit").expect_ok();
+        audit["state"] != "running"
+    });
+    assert!(audit["assistant_count"] == 4 && audit["memory_count"] == 4, "{audit}");
 }

@@ -1,8 +1,8 @@
 //! Scenarios on clusters of real `recallstore serve` processes, through plain HTTP.
 
-mod cluster_audit;
 mod access;
 mod certificates;
+mod cluster_audit;
 mod erasure;
 mod errors;
 mod faults;

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use recallstore_api::{AuditFinding, ClusterAuditResponse, ReplicaGroup};
-use recallstore_model::ReplicaName;
+use recallstore_model::{KEY_ASSISTANT, ReplicaName};
 
 use super::slice::SliceDigests;
 
@@ -15,9 +15,13 @@ pub(super) type DigestsByMember = BTreeMap<ReplicaName, SliceDigests>;
 pub(super) fn record_comparison(report: &mut ClusterAuditResponse, slices: &DigestsByMember) {
     let names: BTreeSet<_> = slices.values().flat_map(|slice| slice.assistants.keys()).collect();
     for assistant in names {
-        let finding = group_members(assistant, slices);
-        report.summary.assistant_count += 1;
-        report.summary.memory_count += finding.groups[0].memory_count;
+        let mut finding = group_members(assistant, slices);
+        if assistant == KEY_ASSISTANT {
+            finding.assistant = "(API keys)".to_owned();
+        } else {
+            report.summary.assistant_count += 1;
+            report.summary.memory_count += finding.groups[0].memory_count;
+        }
         if finding.groups.len() > 1 || !finding.index_mismatches.is_empty() {
             report.summary.finding_count += 1;
             if report.findings.len() < MAX_FINDING_COUNT {

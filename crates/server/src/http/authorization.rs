@@ -5,7 +5,7 @@ use recallstore_replica::Scope;
 
 use super::ApiResult;
 use super::authentication::Caller;
-use super::route::{ReadRoute, Route};
+use super::route::{ClusterRoute, ReadRoute, Route};
 
 /// What a route requires of its caller.
 pub(super) enum Access<'a> {
@@ -23,7 +23,7 @@ impl Route {
     #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
     pub fn get_required_access(&self) -> Access<'_> {
         match self {
-            Self::Health | Self::Readiness => Access::Public,
+            Self::Health | Self::Readiness | Self::Metrics | Self::Console(_) => Access::Public,
             Self::Read(
                 ReadRoute::Get { assistant, .. }
                 | ReadRoute::Trace { assistant, .. }
@@ -35,10 +35,17 @@ impl Route {
                 | ReadRoute::List { assistant: None }
                 | ReadRoute::Assistants,
             )
-            | Self::Status => Access::Role(Role::Read),
+            | Self::Status
+            | Self::Cluster(ClusterRoute::Overview) => Access::Role(Role::Read),
             Self::Write { assistant, .. } => Access::Assistant(Role::Write, assistant),
             Self::Keys(_) => Access::Role(Role::Admin),
-            Self::Log(_) | Self::Audit | Self::Rebuild | Self::Compact => Access::Cluster,
+            Self::Log(_)
+            | Self::Audit
+            | Self::Rebuild
+            | Self::Compact
+            | Self::Cluster(
+                ClusterRoute::StartAudit | ClusterRoute::GetAudit | ClusterRoute::CancelAudit,
+            ) => Access::Cluster,
         }
     }
 }

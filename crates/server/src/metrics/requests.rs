@@ -72,9 +72,9 @@ impl Operation {
 define_label!(Outcome {
     /// Status 200, or a get or trace that found no memory.
     Ok = "ok",
-    /// A refusal that the request itself caused.
+    /// A refusal that the request itself, or the rate limit of its key, caused.
     ClientError = "client_error",
-    /// A retryable refusal.
+    /// Any other retryable refusal.
     Refused = "refused",
     Unknown = "unknown",
     /// The client disconnected or reset the stream before the response.
@@ -85,6 +85,7 @@ impl Outcome {
     pub fn from_code(code: ErrorCode) -> Self {
         match (code.is_refusal(), code.is_retryable()) {
             (true, false) => Self::ClientError,
+            _ if code == ErrorCode::RateLimited => Self::ClientError,
             (true, true) => Self::Refused,
             (false, _) => Self::Unknown,
         }
