@@ -6,10 +6,11 @@ use base64_simd::STANDARD;
 use recallstore_model::limits::MAX_DIMENSION;
 use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use utoipa::ToSchema;
 
-/// Deserializes from a JSON array or from base64 of little-endian f32 values. Serializes as
-/// base64, which is shorter and much faster to parse.
-#[derive(Clone, Debug, Default, PartialEq)]
+/// A JSON array, or base64 of little-endian f32 values: finite, and not all zero. It is serialized
+/// as base64, which is shorter and much faster to parse.
+#[derive(Clone, Debug, Default, PartialEq, ToSchema)]
 pub struct Embedding(pub Vec<f32>);
 
 pub(crate) fn decode_f32_values(bytes: &[u8]) -> Vec<f32> {

@@ -2,18 +2,20 @@
 
 use recallstore_model::{ErrorCode, StoreError};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::ReadFields;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// It also has the read fields if a get or trace found no memory.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ErrorResponse {
     pub error: ErrorDetail,
-    /// Present when a get or trace found no memory.
     #[serde(flatten)]
+    #[schema(ignore)]
     pub read: Option<ReadFields>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorDetail {
     pub code: ErrorCode,
     pub message: String,
@@ -21,7 +23,7 @@ pub struct ErrorDetail {
     pub retryable: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// Nothing was written.

@@ -11,6 +11,7 @@ pub mod headers;
 mod keys;
 mod memory;
 mod read;
+pub mod schema;
 mod serde_adapters;
 mod status;
 mod write;

@@ -7,12 +7,14 @@ use recallstore_model::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use utoipa::ToSchema;
 
 use crate::embedding::decode_f32_values;
+use crate::schema::Metadata;
 use crate::serde_adapters::{deserialize_present, text};
 
 /// The current version of a memory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Memory<'a> {
     pub assistant: Cow<'a, str>,
     pub id: Cow<'a, str>,
@@ -20,6 +22,7 @@ pub struct Memory<'a> {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub score: Option<f64>,
     pub text: Cow<'a, str>,
+    #[schema(value_type = Metadata)]
     pub metadata: Cow<'a, RawValue>,
     #[serde(with = "text")]
     pub created_at: DateTime,
@@ -32,9 +35,10 @@ pub struct Memory<'a> {
     pub vector_id: VectorId,
     #[serde(with = "text")]
     pub etag: EntityTag,
-    /// `None` unless requested; `Some(None)` if the memory has no embedding.
+    /// Absent unless requested; null if the memory has no embedding.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<f32>>)]
     pub embedding: Option<Option<Vec<f32>>>,
 }
 
@@ -60,7 +64,7 @@ impl<'a> Memory<'a> {
 }
 
 /// One operation in a trace or a log page.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LogEntry<'a> {
     #[serde(with = "text")]
     pub origin: Origin,
@@ -73,11 +77,12 @@ pub struct LogEntry<'a> {
     #[serde(with = "text")]
     pub timestamp: Timestamp,
     pub assistant: Cow<'a, str>,
-    /// `None` for an erase.
+    /// Null for an erase.
     pub id: Option<Cow<'a, str>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub text: Option<Cow<'a, str>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Metadata)]
     pub metadata: Option<Cow<'a, RawValue>>,
 }
 

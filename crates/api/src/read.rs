@@ -7,7 +7,9 @@ use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::value::RawValue;
+use utoipa::ToSchema;
 
+use crate::schema::Filter;
 use crate::serde_adapters::{Text, is_false};
 use crate::{Embedding, LogEntry, Memory};
 
@@ -15,7 +17,7 @@ pub const DEFAULT_K: usize = 10;
 pub const DEFAULT_LIMIT: usize = 100;
 
 /// The body of `POST A/search` and `POST /v1/search`. It needs either `text` or `embedding`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -25,6 +27,7 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub k: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Filter>)]
     pub filter: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_score: Option<f64>,
@@ -38,10 +41,11 @@ pub struct SearchRequest {
 }
 
 /// The body of `POST A/list` and `POST /v1/list`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Filter>)]
     pub filter: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
@@ -58,7 +62,7 @@ pub struct ListRequest {
     pub assistant_prefix: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ListOrder {
     #[default]
@@ -104,7 +108,8 @@ impl<'de> Visitor<'de> for SelectionVisitor {
 }
 
 /// A JSON object from origin to sequence.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
+#[schema(value_type = std::collections::BTreeMap<String, u64>)]
 pub struct Watermark(pub Vec<(Origin, Sequence)>);
 
 impl Watermark {
@@ -150,7 +155,7 @@ impl<'de> Visitor<'de> for WatermarkVisitor {
 }
 
 /// The snapshot that a read was answered from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReadFields {
     pub replica: ReplicaName,
     pub token: String,
@@ -159,7 +164,7 @@ pub struct ReadFields {
     pub unreached_replicas: Vec<ReplicaName>,
 }
 
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct GetResponse<'a> {
     #[serde(flatten)]
     pub memory: Memory<'a>,
@@ -178,7 +183,7 @@ impl<'de> Deserialize<'de> for GetResponse<'_> {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SearchResponse<'a> {
     pub results: Vec<Memory<'a>>,
     /// Memories that were not scored because their embedding is of the other kind.
@@ -187,7 +192,7 @@ pub struct SearchResponse<'a> {
     pub read: ReadFields,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ListResponse<'a> {
     pub memories: Vec<Memory<'a>>,
     pub next_cursor: Option<String>,
@@ -195,7 +200,7 @@ pub struct ListResponse<'a> {
     pub read: ReadFields,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AssistantsResponse {
     pub assistants: Vec<String>,
     pub next_cursor: Option<String>,
@@ -203,7 +208,7 @@ pub struct AssistantsResponse {
     pub read: ReadFields,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceResponse<'a> {
     pub current: LogEntry<'a>,
     /// The other entries, greatest version first.
@@ -215,7 +220,7 @@ pub struct TraceResponse<'a> {
     pub read: ReadFields,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct LogResponse<'a> {
     pub entries: Vec<LogEntry<'a>>,
     pub next_sequence: Option<Sequence>,

@@ -2,11 +2,12 @@
 
 use recallstore_model::{DateTime, Origin, ReplicaName};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::Watermark;
 use crate::serde_adapters::{optional_text, text};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StatusResponse {
     pub name: ReplicaName,
     pub region: String,
@@ -30,14 +31,14 @@ pub struct StatusResponse {
     pub counters: Counters,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum ReplicaState {
     Ready,
     CatchingUp,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PeerState {
     Ready,
@@ -45,7 +46,7 @@ pub enum PeerState {
     Unreachable,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PeerStatus {
     pub name: ReplicaName,
     pub region: String,
@@ -60,13 +61,13 @@ pub struct PeerStatus {
     pub entries_ahead: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub done_bytes: u64,
     pub total_bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct IndexStatus {
     /// How far flushing and merging are behind. At 1.0 writes are refused.
     pub backlog: f64,
@@ -77,7 +78,7 @@ pub struct IndexStatus {
     pub kernel: String,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Counters {
     pub log_bytes: u64,
     pub sent_frame_bytes: u64,
@@ -87,7 +88,7 @@ pub struct Counters {
     pub damage_pending_count: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuditResponse {
     pub ok: bool,
     /// The number of live memories.
@@ -98,7 +99,7 @@ pub struct AuditResponse {
 }
 
 /// The response of `/healthz`, `/readyz`, `/v1/index/rebuild` and `/v1/compact`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct OkResponse {
     pub ok: bool,
 }

@@ -5,20 +5,24 @@ use std::borrow::Cow;
 use recallstore_model::{DateTime, EntityTag, Origin, Sequence};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
+use utoipa::ToSchema;
 
+use crate::schema::{Filter, Metadata};
 use crate::serde_adapters::{deserialize_present, is_false, optional_text, text};
 use crate::{Embedding, ReadFields};
 
 /// The body of `POST A/memories` and `PUT A/memories/{id}`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct MemoryBody {
     pub text: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Metadata>)]
     pub metadata: Option<Box<RawValue>>,
-    /// `None` selects the built-in embedding; `Some(None)` (JSON `null`) selects no embedding.
+    /// Absent for the built-in embedding of `text`; null for no embedding.
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Embedding>)]
     pub embedding: Option<Option<Embedding>>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub created_at: Option<DateTime>,
@@ -26,27 +30,29 @@ pub struct MemoryBody {
     pub updated_at: Option<DateTime>,
 }
 
-/// The body of `PATCH A/memories/{id}`. `None` keeps the stored value.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// The body of `PATCH A/memories/{id}`. An absent field keeps its stored value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct MemoryPatch {
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Metadata>)]
     pub metadata: Option<Box<RawValue>>,
-    /// `Some(None)` (JSON `null`) removes the embedding.
+    /// Null removes the embedding.
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Embedding>)]
     pub embedding: Option<Option<Embedding>>,
 }
 
 /// The body of `POST A/batch`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
     pub operations: Vec<BatchOperation>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum BatchOperationKind {
     #[default]
@@ -57,8 +63,8 @@ pub enum BatchOperationKind {
 }
 
 /// An add or put has the fields of [`MemoryBody`], and an update those of [`MemoryPatch`].
-/// It is not an enum, because serde's tagged enums cannot hold a `RawValue`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+// It is not an enum, because serde's tagged enums cannot hold a `RawValue`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchOperation {
     pub op: BatchOperationKind,
@@ -72,9 +78,11 @@ pub struct BatchOperation {
     pub text: Option<String>,
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Metadata>)]
     pub metadata: Option<Box<RawValue>>,
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Embedding>)]
     pub embedding: Option<Option<Embedding>>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub created_at: Option<DateTime>,
@@ -83,22 +91,23 @@ pub struct BatchOperation {
 }
 
 /// The body of `POST A/delete`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DeleteMatchingRequest {
+    #[schema(value_type = Filter)]
     pub filter: Box<RawValue>,
 }
 
 /// One acknowledged operation.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt<'a> {
-    /// `None` for an erase.
+    /// Absent for an erase.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub id: Option<Cow<'a, str>>,
     #[serde(with = "text")]
     pub origin: Origin,
     pub sequence: Sequence,
-    /// `None` for an erase.
+    /// Absent for an erase.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub etag: Option<EntityTag>,
     pub token: Cow<'a, str>,
@@ -106,7 +115,7 @@ pub struct Receipt<'a> {
     pub replayed: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BatchResponse<'a> {
     pub receipts: Vec<Receipt<'a>>,
     pub token: Cow<'a, str>,
@@ -114,7 +123,7 @@ pub struct BatchResponse<'a> {
     pub replayed: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct DeleteMatchingResponse {
     pub deleted_count: usize,
     pub has_more: bool,

@@ -9,6 +9,7 @@ mod ids;
 pub mod limits;
 pub mod metadata;
 pub mod retry;
+mod schema;
 mod token;
 mod version;
 mod version_vector;

@@ -12,6 +12,7 @@ mod execution;
 mod headers;
 mod keys;
 mod observation;
+mod openapi;
 mod read;
 mod request_id;
 mod response;
@@ -69,6 +70,7 @@ pub(crate) struct Api {
     audit_pool: BlockingPool,
     /// One permit for each byte of a large request body that may be in memory.
     body_permits: Semaphore,
+    openapi_response: Response,
 }
 
 impl Api {
@@ -103,6 +105,7 @@ impl Api {
             scan_pool: BlockingPool::new("wide scans", (resources.core_count / 4).clamp(1, 8), 64),
             audit_pool: BlockingPool::new("audits", 1, 8),
             body_permits: Semaphore::new(body_bytes),
+            openapi_response: openapi::render_document(config.dimension),
         })))
     }
 
@@ -173,6 +176,7 @@ impl Api {
             Route::Cluster(route) => Box::pin(self.handle_cluster(route, body)).await,
             Route::Metrics => Ok(self.handle_metrics()),
             Route::Console(file) => Ok(file.to_response()),
+            Route::OpenApi => Ok(self.openapi_response.clone()),
             Route::Health => Ok(render_ok()),
             Route::Readiness => self.replica.check_ready().map(|()| render_ok()),
         }

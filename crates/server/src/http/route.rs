@@ -25,6 +25,7 @@ pub(super) enum Route {
     Cluster(ClusterRoute),
     Metrics,
     Console(&'static ConsoleFile),
+    OpenApi,
     Health,
     Readiness,
 }
@@ -134,6 +135,7 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
             return Ok(ConsoleFile::find("index.html").map(Route::Console));
         }
         ("GET", ["ui", name]) => return Ok(ConsoleFile::find(name).map(Route::Console)),
+        ("GET", ["openapi.json"]) => Route::OpenApi,
         ("GET" | "HEAD", ["healthz"]) => Route::Health,
         ("GET" | "HEAD", ["readyz"]) => Route::Readiness,
         _ => return Ok(None),

@@ -1,0 +1,216 @@
+//! The parts of the JSON Schemas that a derive cannot state: limits, the cluster's dimension,
+//! rules that span fields, and the filter grammar.
+
+use recallstore_model::limits::{
+    MAX_ASSISTANT_BYTES, MAX_BATCH_OPERATIONS, MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH,
+    MAX_FILTER_VALUES, MAX_ID_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_METADATA_BYTES, MAX_METADATA_DEPTH,
+    MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
+};
+use serde_json::{Value, json};
+use utoipa::openapi::{RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+use crate::{AssistantSelection, DEFAULT_K, DEFAULT_LIMIT};
+
+/// Stands for a field that is kept as JSON text.
+pub(crate) enum Filter {}
+/// Stands for a field that is kept as JSON text.
+pub(crate) enum Metadata {}
+
+/// Gives each type an empty schema, which `constrain_schemas` fills in.
+macro_rules! declare_schemas {
+    ($($name:ty),+) => {$(
+        impl ToSchema for $name {}
+
+        impl PartialSchema for $name {
+            fn schema() -> RefOr<Schema> {
+                Value::schema()
+            }
+        }
+    )+};
+}
+
+declare_schemas!(AssistantSelection, Filter, Metadata);
+
+pub fn build_reference(name: &str) -> Value {
+    json!({"$ref": format!("#/components/schemas/{name}")})
+}
+
+/// `maxLength` counts characters, so only the description can state the exact limit.
+pub fn describe_string(min_bytes: usize, max_bytes: usize) -> Value {
+    let description = format!("At most {max_bytes} bytes of UTF-8.");
+    json!({"type": "string", "minLength": min_bytes, "maxLength": max_bytes, "description": description})
+}
+
+pub fn describe_limit() -> Value {
+    json!({"type": "integer", "minimum": 1, "maximum": MAX_LIST_LIMIT, "default": DEFAULT_LIMIT})
+}
+
+/// Completes `schemas`, an object from type name to derived schema.
+pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
+    let text = describe_string(0, MAX_TEXT_BYTES);
+    let prefix = allow_null(describe_string(1, MAX_ASSISTANT_BYTES));
+    let names = json!({
+        "type": "array",
+        "items": describe_string(1, MAX_ASSISTANT_BYTES),
+        "minItems": 1,
+        "maxItems": MAX_NAMED_ASSISTANTS,
+    });
+    let non_null_metadata = json!({"oneOf": null, "$ref": build_reference("Metadata")["$ref"]});
+    let patch = json!({
+        "AssistantSelection": {"oneOf": [{"type": "string", "enum": ["all"]}, names]},
+        "Embedding": {"type": null, "items": null, "oneOf": list_embedding_forms(dimension)},
+        "Filter": describe_filter(),
+        "FilterCondition": describe_condition(),
+        "Metadata": {
+            "type": "object",
+            "additionalProperties": true,
+            "description": format!("At most {MAX_METADATA_BYTES} bytes and {MAX_METADATA_DEPTH} levels."),
+        },
+        "MemoryBody": {"properties": {"text": text}},
+        "MemoryPatch": {"minProperties": 1, "properties": {"text": text, "metadata": non_null_metadata}},
+        "BatchRequest": {"properties": {"operations": {"minItems": 1, "maxItems": MAX_BATCH_OPERATIONS}}},
+        "BatchOperation": {
+            "description": null,
+            "properties": {"op": null, "id": describe_string(1, MAX_ID_BYTES), "text": text},
+        },
+        "DeleteMatchingRequest": {
+            "properties": {"filter": {"minProperties": 1, "description": "Needs a condition."}},
+        },
+        "SearchRequest": {
+            "oneOf": [require_field("text", json!("string")), require_field("embedding", json!(["array", "string"]))],
+            "properties": {
+                "text": allow_null(text.clone()),
+                "k": {"minimum": 1, "maximum": MAX_K, "default": DEFAULT_K},
+                "assistant_prefix": prefix,
+            },
+        },
+        "ListRequest": {
+            "properties": {"limit": allow_null(describe_limit()), "assistant_prefix": prefix},
+        },
+    });
+    merge_patch(schemas, patch);
+    split_batch_operation(schemas, non_null_metadata);
+    split_by_scope(schemas, "SearchRequest");
+    split_by_scope(schemas, "ListRequest");
+}
+
+/// Makes `BatchOperation` a choice of one schema for each `op`.
+fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
+    let null_only = json!({"type": "null", "description": null, "oneOf": null, "minLength": null, "maxLength": null});
+    let changes = ["text", "metadata", "embedding"].map(|name| json!({"required": [name]}));
+    let variants = [
+        ("Add", json!({"required": ["op", "text"], "properties": {"id": null_only, "if_match": null_only}})),
+        ("Put", json!({"required": ["op", "id", "text"], "properties": {"if_match": null_only}})),
+        ("Update", json!({
+            "required": ["op", "id"],
+            "anyOf": changes,
+            "properties": {"metadata": non_null_metadata},
+        })),
+        ("Delete", json!({"required": ["op", "id"], "properties": {
+            "text": null, "metadata": null, "embedding": null,
+            "if_match": null_only, "created_at": null_only, "updated_at": null_only,
+        }})),
+    ];
+    let references = variants.map(|(kind, patch)| {
+        let (name, mut schema) = (format!("Batch{kind}"), schemas["BatchOperation"].clone());
+        merge_patch(&mut schema, patch);
+        schema["properties"]["op"] = json!({"type": "string", "enum": [kind.to_lowercase()]});
+        schemas[&name] = schema;
+        build_reference(&name)
+    });
+    schemas["BatchOperation"] = json!({"oneOf": references});
+}
+
+/// Keeps `name` for the route of one assistant, and adds `Wide{name}` for the route across them.
+fn split_by_scope(schemas: &mut Value, name: &str) {
+    let selectors = [
+        require_field("assistants", json!(["array", "string"])),
+        require_field("assistant_prefix", json!("string")),
+    ];
+    let mut wide = schemas[name].clone();
+    wide["allOf"] = json!([{"oneOf": selectors}]);
+    schemas[format!("Wide{name}")] = wide;
+    for field in ["assistants", "assistant_prefix"] {
+        schemas[name]["properties"][field] = json!({"type": "null"});
+    }
+}
+
+fn list_embedding_forms(dimension: usize) -> Value {
+    let digit_count = (32 * dimension).div_ceil(6);
+    let padding = "=".repeat(digit_count.next_multiple_of(4) - digit_count);
+    json!([
+        {
+            "type": "array",
+            "items": {"type": "number", "minimum": f32::MIN, "maximum": f32::MAX},
+            "minItems": dimension,
+            "maxItems": dimension,
+        },
+        {"type": "string", "pattern": format!("^[A-Za-z0-9+/]{{{digit_count}}}{padding}$")},
+    ])
+}
+
+fn describe_filter() -> Value {
+    let [filter, condition] = ["Filter", "FilterCondition"].map(build_reference);
+    let filters = json!({"type": "array", "items": filter});
+    json!({
+        "type": "object",
+        "description": format!(
+            "Conditions on `metadata`, by dotted path. At most {MAX_FILTER_CONDITIONS} conditions, \
+             {MAX_FILTER_VALUES} listed values and {MAX_FILTER_DEPTH} levels."
+        ),
+        "examples": [{"kind": "fact", "source.rank": {"$gte": 3}}],
+        "properties": {
+            "$and": filters, "$or": filters, "$not": filter,
+            "$text": condition, "$created_at": condition, "$updated_at": condition,
+        },
+        "patternProperties": {NON_OPERATOR_PATTERN: condition},
+        "additionalProperties": false,
+    })
+}
+
+const NON_OPERATOR_PATTERN: &str = "^([^$]|$)";
+
+fn describe_condition() -> Value {
+    let ordered = json!({"type": ["number", "string", "boolean"]});
+    let values = json!({"type": "array", "items": {}});
+    json!({
+        "description": "An object of operators, or a value that the field must equal.",
+        "anyOf": [
+            {"type": "object", "additionalProperties": false, "properties": {
+                "$eq": {}, "$ne": {}, "$in": values, "$nin": values,
+                "$gt": ordered, "$gte": ordered, "$lt": ordered, "$lte": ordered,
+                "$exists": {"type": "boolean"}, "$contains": {}, "$icontains": {"type": "string"},
+            }},
+            {"type": "object", "additionalProperties": false, "patternProperties": {NON_OPERATOR_PATTERN: {}}},
+            {"type": ["number", "string", "boolean", "null"]},
+            values,
+        ],
+    })
+}
+
+fn allow_null(mut schema: Value) -> Value {
+    schema["type"] = json!([schema["type"], "null"]);
+    schema
+}
+
+/// A null field counts as absent, so `required` alone is not enough.
+fn require_field(name: &str, json_type: Value) -> Value {
+    json!({"required": [name], "properties": {name: {"type": json_type}}})
+}
+
+/// Applies a JSON Merge Patch (RFC 7396): objects merge, and null removes a member.
+fn merge_patch(target: &mut Value, patch: Value) {
+    match (target, patch) {
+        (Value::Object(target), Value::Object(patch)) => {
+            for (name, value) in patch {
+                if value.is_null() {
+                    target.remove(&name);
+                } else {
+                    merge_patch(target.entry(name).or_insert(Value::Null), value);
+                }
+            }
+        }
+        (target, patch) => *target = patch,
+    }
+}

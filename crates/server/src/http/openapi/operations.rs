@@ -1,0 +1,131 @@
+//! The list of operations. A new route needs one entry here, which a test enforces.
+
+use recallstore_api::*;
+
+use super::Document;
+
+pub(super) fn add_operations(document: &mut Document) {
+    add_writes(document);
+    add_reads(document);
+    add_administration(document);
+}
+
+const ASSISTANT: &str = "/v1/assistants/{assistant}";
+const MEMORY: &str = "/v1/assistants/{assistant}/memories/{id}";
+
+fn add_writes(document: &mut Document) {
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/memories"), "add_memory")
+        .with_summary("Store a memory under a generated id")
+        .with_request::<MemoryBody>()
+        .with_response::<Receipt>()
+        .with_entity_tag();
+    document
+        .add_operation("PUT", MEMORY, "put_memory")
+        .with_summary("Create or replace a memory, or with If-Match update it")
+        .with_request::<MemoryBody>()
+        .with_response::<Receipt>()
+        .with_entity_tag()
+        .with_errors(&[412]);
+    document
+        .add_operation("PATCH", MEMORY, "patch_memory")
+        .with_summary("Replace the given fields of a memory")
+        .with_request::<MemoryPatch>()
+        .with_response::<Receipt>()
+        .with_entity_tag()
+        .with_errors(&[412, 422, 428]);
+    document
+        .add_operation("DELETE", MEMORY, "delete_memory")
+        .with_summary("Delete a memory, also if it is absent")
+        .with_response::<Receipt>()
+        .with_entity_tag();
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/batch"), "write_batch")
+        .with_summary("Apply operations atomically, in order")
+        .with_request::<BatchRequest>()
+        .with_response::<BatchResponse>()
+        .with_errors(&[412, 422]);
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/delete"), "delete_matching")
+        .with_summary("Delete up to 10,000 matches of a filter atomically")
+        .with_request::<DeleteMatchingRequest>()
+        .with_response::<DeleteMatchingResponse>();
+    document
+        .add_operation("DELETE", ASSISTANT, "erase_assistant")
+        .with_summary("Erase all that was written earlier, in any region")
+        .with_response::<Receipt>();
+}
+
+fn add_reads(document: &mut Document) {
+    document
+        .add_operation("GET", MEMORY, "get_memory")
+        .with_summary("Get a memory")
+        .with_response::<GetResponse>()
+        .with_entity_tag();
+    document
+        .add_operation("GET", &format!("{MEMORY}/trace"), "trace_memory")
+        .with_summary("Get a memory's log entries and the replicas that hold it")
+        .with_response::<TraceResponse>();
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/search"), "search_memories")
+        .with_summary("Find an assistant's most similar memories")
+        .with_request::<SearchRequest>()
+        .with_response::<SearchResponse>()
+        .with_errors(&[422]);
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/list"), "list_memories")
+        .with_summary("List a page of an assistant's memories")
+        .with_request::<ListRequest>()
+        .with_response::<ListResponse>();
+    document
+        .add_operation("POST", "/v1/search", "search_across_assistants")
+        .with_summary("Find the most similar memories of several assistants")
+        .with_request_schema(schema::build_reference("WideSearchRequest"))
+        .with_response::<SearchResponse>()
+        .with_errors(&[422]);
+    document
+        .add_operation("POST", "/v1/list", "list_across_assistants")
+        .with_summary("List a page of the memories of several assistants")
+        .with_request_schema(schema::build_reference("WideListRequest"))
+        .with_response::<ListResponse>();
+    document
+        .add_operation("GET", "/v1/assistants", "list_assistants")
+        .with_summary("List a page of the assistants that have a live memory")
+        .with_response::<AssistantsResponse>();
+}
+
+fn add_administration(document: &mut Document) {
+    document
+        .add_operation("GET", "/v1/log/{origin}", "read_log")
+        .with_summary("Read a page of an origin's log entries")
+        .with_response::<LogResponse>();
+    document
+        .add_operation("GET", "/v1/status", "get_status")
+        .with_summary("Get the state of the replica and of its peers")
+        .with_response::<StatusResponse>();
+    document
+        .add_operation("POST", "/v1/audit", "run_audit")
+        .with_summary("Check that the rows, the index and the log agree")
+        .with_response::<AuditResponse>();
+    document
+        .add_operation("POST", "/v1/index/rebuild", "start_rebuild")
+        .with_summary("Start an online rebuild of the index")
+        .with_response::<OkResponse>();
+    document
+        .add_operation("POST", "/v1/compact", "start_compaction")
+        .with_summary("Start erasing deleted and overwritten content")
+        .with_response::<OkResponse>();
+    document
+        .add_operation("GET", "/healthz", "check_health")
+        .with_summary("Check that the process listens")
+        .with_response::<OkResponse>();
+    document
+        .add_operation("GET", "/readyz", "check_readiness")
+        .with_summary("Check that the replica has caught up")
+        .with_response::<OkResponse>()
+        .with_errors(&[503]);
+    document
+        .add_operation("GET", "/openapi.json", "get_openapi_document")
+        .with_summary("Get this document")
+        .with_untyped_response("application/json");
+}

@@ -1,0 +1,90 @@
+//! The path, query and header parameters of a route.
+
+use recallstore_api::schema::{build_reference, describe_limit, describe_string};
+use recallstore_model::limits::{MAX_ASSISTANT_BYTES, MAX_ID_BYTES, MAX_IDEMPOTENCY_KEY_BYTES};
+use serde_json::{Value, json};
+
+use crate::http::route::{Route, WriteRoute};
+
+const WRITE_HEADERS: [&str; 5] = [
+    "Idempotency-Key",
+    "Recall-Durability",
+    "Recall-Not-After",
+    "Recall-After",
+    "Recall-Replay-After",
+];
+
+pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
+    let mut parameters = Vec::new();
+    let mut add_parameter = |location: &str, name: &str, is_required: bool| {
+        let (description, schema) = describe_parameter(name);
+        parameters.push(json!({
+            "in": location,
+            "name": name,
+            "required": is_required,
+            "description": description,
+            "schema": schema,
+        }));
+    };
+    for name in template.split('/').filter_map(parse_placeholder) {
+        add_parameter("path", name, true);
+    }
+    for name in route.list_parameter_names() {
+        add_parameter("query", name, false);
+    }
+    if matches!(route, Route::Read(_) | Route::Write { .. }) {
+        add_parameter("header", "Recall-Token", false);
+    }
+    if let Route::Write { route, .. } = route {
+        for name in WRITE_HEADERS {
+            add_parameter("header", name, false);
+        }
+        match route {
+            WriteRoute::Put { .. } => add_parameter("header", "If-Match", false),
+            WriteRoute::Patch { .. } => add_parameter("header", "If-Match", true),
+            _ => {}
+        }
+    }
+    parameters
+}
+
+/// Returns `name` for the path segment `{name}`.
+pub(super) fn parse_placeholder(segment: &str) -> Option<&str> {
+    segment.strip_prefix('{')?.strip_suffix('}')
+}
+
+fn describe_parameter(name: &str) -> (&'static str, Value) {
+    let (flag, string) = (json!({"type": "boolean", "default": false}), json!({"type": "string"}));
+    let timestamp = build_reference("Timestamp");
+    match name {
+        "assistant" => ("An assistant needs no creation.", describe_string(1, MAX_ASSISTANT_BYTES)),
+        "id" => ("The id of the memory.", describe_string(1, MAX_ID_BYTES)),
+        "origin" => ("The origin whose entries are read.", build_reference("Origin")),
+        "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
+        "include_embedding" => ("Also return the embedding.", flag),
+        "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),
+        "cursor" => ("The `next_cursor` of the previous page.", string),
+        "limit" => ("The size of a page.", describe_limit()),
+        "from" => (
+            "The first sequence.",
+            json!({"type": "integer", "minimum": 0, "maximum": u64::MAX, "default": 1}),
+        ),
+        "Recall-Token" => {
+            ("The session's last `token`. Several, separated by commas, are merged.", string)
+        }
+        "Idempotency-Key" => {
+            ("Identifies the attempts of one write.", describe_string(1, MAX_IDEMPOTENCY_KEY_BYTES))
+        }
+        "Recall-Durability" => (
+            "Where the second copy must be: on any other replica, or in another region.",
+            json!({"type": "string", "enum": ["replica", "region"], "default": "replica"}),
+        ),
+        "Recall-Not-After" => ("The write is refused if its timestamp would exceed this.", timestamp),
+        "Recall-After" => ("The write's timestamp exceeds this.", timestamp),
+        "Recall-Replay-After" => {
+            ("A stored attempt up to this is written again instead of replayed.", timestamp)
+        }
+        "If-Match" => ("The `etag` of the version to update. `PUT` also accepts `*`.", string),
+        _ => unreachable!("parameter {name} has no description"),
+    }
+}
