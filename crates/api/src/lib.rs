@@ -10,7 +10,9 @@ mod error;
 pub mod headers;
 mod keys;
 mod memory;
+mod parse;
 mod read;
+mod record;
 pub mod schema;
 mod serde_adapters;
 mod status;
@@ -25,11 +27,13 @@ pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
 pub use keys::{CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse};
 pub use memory::{LogEntry, Memory};
+pub use parse::parse_object;
 pub use read::{
     AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse, ListOrder,
     ListRequest, ListResponse, LogResponse, ReadFields, SearchRequest, SearchResponse,
     TraceResponse, Watermark,
 };
+pub use record::MemoryRecord;
 pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,

@@ -3,13 +3,13 @@
 use std::borrow::Cow;
 
 use recallstore_model::{
-    DateTime, EntityTag, Entry, OperationKind, Origin, Sequence, Timestamp, VectorId,
+    DateTime, EmbeddingKind, EntityTag, Entry, OperationKind, Origin, Sequence, Timestamp, VectorId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use crate::embedding::decode_f32_values;
+use crate::embedding::{Embedding, decode_f32_values};
 use crate::schema::Metadata;
 use crate::serde_adapters::{deserialize_present, text};
 
@@ -40,6 +40,12 @@ pub struct Memory<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Vec<f32>>)]
     pub embedding: Option<Option<Vec<f32>>>,
+    /// On request, the `embedding` that a write needs to store this memory again: base64, null if
+    /// it has no embedding, and absent if it has the built-in one.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub client_embedding: Option<Option<Embedding>>,
 }
 
 impl<'a> Memory<'a> {
@@ -59,7 +65,20 @@ impl<'a> Memory<'a> {
             vector_id,
             etag: EntityTag::new(vector_id, entry.version()),
             embedding: include_embedding.then(|| embedding_bytes.map(decode_f32_values)),
+            client_embedding: None,
         }
+    }
+
+    /// Fills in `client_embedding` from the entry that this memory was made from.
+    pub fn with_client_embedding(self, entry: Entry<'_>, is_requested: bool) -> Self {
+        let client_embedding = match is_requested.then(|| entry.embedding_kind()) {
+            None | Some(EmbeddingKind::BuiltIn) => None,
+            Some(EmbeddingKind::None) => Some(None),
+            Some(EmbeddingKind::Client) => {
+                Some(Some(Embedding(decode_f32_values(entry.embedding_bytes()))))
+            }
+        };
+        Self { client_embedding, ..self }
     }
 }
 

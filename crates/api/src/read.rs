@@ -55,6 +55,9 @@ pub struct ListRequest {
     pub order: Option<ListOrder>,
     #[serde(skip_serializing_if = "is_false")]
     pub include_embedding: bool,
+    /// Adds `client_embedding` to each memory.
+    #[serde(skip_serializing_if = "is_false")]
+    pub include_client_embedding: bool,
     /// Only for `/v1/list`, which needs this or `assistant_prefix`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assistants: Option<AssistantSelection>,

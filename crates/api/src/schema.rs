@@ -100,17 +100,26 @@ fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
     let null_only = json!({"type": "null", "description": null, "oneOf": null, "minLength": null, "maxLength": null});
     let changes = ["text", "metadata", "embedding"].map(|name| json!({"required": [name]}));
     let variants = [
-        ("Add", json!({"required": ["op", "text"], "properties": {"id": null_only, "if_match": null_only}})),
+        (
+            "Add",
+            json!({"required": ["op", "text"], "properties": {"id": null_only, "if_match": null_only}}),
+        ),
         ("Put", json!({"required": ["op", "id", "text"], "properties": {"if_match": null_only}})),
-        ("Update", json!({
-            "required": ["op", "id"],
-            "anyOf": changes,
-            "properties": {"metadata": non_null_metadata},
-        })),
-        ("Delete", json!({"required": ["op", "id"], "properties": {
-            "text": null, "metadata": null, "embedding": null,
-            "if_match": null_only, "created_at": null_only, "updated_at": null_only,
-        }})),
+        (
+            "Update",
+            json!({
+                "required": ["op", "id"],
+                "anyOf": changes,
+                "properties": {"metadata": non_null_metadata},
+            }),
+        ),
+        (
+            "Delete",
+            json!({"required": ["op", "id"], "properties": {
+                "text": null, "metadata": null, "embedding": null,
+                "if_match": null_only, "created_at": null_only, "updated_at": null_only,
+            }}),
+        ),
     ];
     let references = variants.map(|(kind, patch)| {
         let (name, mut schema) = (format!("Batch{kind}"), schemas["BatchOperation"].clone());

@@ -1,5 +1,6 @@
 //! The options of all client commands: which replicas to contact, and with which key.
 
+use std::convert::identity;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,6 +11,8 @@ use crate::cluster::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster, read_f
 
 /// Not an option, because other users of the machine can read a command line.
 const API_KEY_VARIABLE: &str = "RECALLSTORE_API_KEY";
+
+type AdjustOptions = fn(ClientOptions) -> ClientOptions;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
@@ -40,8 +43,12 @@ pub struct ClientArguments {
 
 impl ClientArguments {
     pub fn create_session(&self) -> Result<Session> {
+        self.create_session_with(identity)
+    }
+
+    pub fn create_session_with(&self, adjust_options: AdjustOptions) -> Result<Session> {
         let token = SessionToken::import(self.token.as_deref().unwrap_or_default())?;
-        Ok(self.create_client()?.resume_session(token))
+        Ok(self.build_client(self.urls.clone(), adjust_options)?.resume_session(token))
     }
 
     pub fn timeout(&self) -> Duration {
@@ -53,7 +60,11 @@ impl ClientArguments {
     }
 
     /// Uses `urls` instead of `--url`.
-    pub fn create_client_for(&self, mut urls: Vec<String>) -> Result<Client> {
+    pub fn create_client_for(&self, urls: Vec<String>) -> Result<Client> {
+        self.build_client(urls, identity)
+    }
+
+    fn build_client(&self, mut urls: Vec<String>, adjust_options: AdjustOptions) -> Result<Client> {
         let api_key = std::env::var(API_KEY_VARIABLE).ok().filter(|key| !key.is_empty());
         urls.retain(|url| !url.is_empty());
         let cluster = match LocalCluster::load(&self.directory) {
@@ -94,6 +105,6 @@ impl ClientArguments {
             hedge_delay: Duration::from_millis(250),
             ..ClientOptions::default()
         };
-        Ok(Client::new(&urls, api_key.trim(), options)?)
+        Ok(Client::new(&urls, api_key.trim(), adjust_options(options))?)
     }
 }

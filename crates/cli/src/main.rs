@@ -5,11 +5,15 @@ mod cluster;
 mod cluster_audit;
 mod compact;
 mod connection;
+mod export;
+mod import;
 mod inspect;
 mod keys;
+mod mcp;
 mod output;
 mod read;
 mod serve;
+mod transfer;
 mod values;
 mod write;
 
@@ -52,6 +56,12 @@ enum Command {
     /// Create, list or revoke API keys
     #[command(subcommand)]
     Keys(keys::KeysCommand),
+    /// Store the memories of a JSON Lines file. Repeating it duplicates nothing
+    Import(import::ImportArguments),
+    /// Write memories to standard output as JSON Lines
+    Export(export::ExportArguments),
+    /// Serve one assistant's memories to an MCP client over standard input and output
+    Mcp(mcp::McpArguments),
     /// Show the state of each replica
     Status(connection::ClientArguments),
     /// Check that rows, index and log agree on each replica, or compare all replicas
@@ -91,6 +101,9 @@ fn run_command(command: Command) -> Result<()> {
         Command::Delete(arguments) => block_on(write::run_delete(arguments)),
         Command::Trace(arguments) => block_on(read::run_trace(arguments)),
         Command::Keys(command) => block_on(keys::run_keys(command)),
+        Command::Import(arguments) => transfer::run_transfer(import::run_import(arguments)),
+        Command::Export(arguments) => transfer::run_transfer(export::run_export(arguments)),
+        Command::Mcp(arguments) => block_on(mcp::run_mcp(arguments)),
         Command::Status(arguments) => block_on(inspect::run_status(arguments)),
         Command::Audit(arguments) => block_on(inspect::run_audit(arguments)),
         Command::Compact(arguments) => block_on(compact::run_compact(arguments)),

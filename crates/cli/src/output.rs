@@ -30,7 +30,7 @@ fn escape_text(text: &str) -> String {
 }
 
 /// Keeps the value of `json` and puts it on one line.
-fn escape_json(json: &str) -> String {
+pub fn escape_json(json: &str) -> String {
     escape_with(json, |character| match character {
         // Valid JSON has these only between tokens, and all the others only inside strings.
         '\t' | '\n' | '\r' => " ".to_owned(),

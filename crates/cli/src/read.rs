@@ -239,7 +239,7 @@ fn print_cursor(cursor: Option<String>) {
     }
 }
 
-fn warn_about_unreached(read: &ReadFields) {
+pub fn warn_about_unreached(read: &ReadFields) {
     if !read.unreached_replicas.is_empty() {
         print_diagnostic(&format!(
             "warning: {} cannot reach {}, so writes made there may be missing",

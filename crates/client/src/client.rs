@@ -7,13 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{HeaderValue, StatusCode};
 use parking_lot::{Mutex, MutexGuard};
-use recallstore_api::{ErrorResponse, headers};
+use recallstore_api::{ErrorResponse, StatusResponse, headers};
 use recallstore_model::Timestamp;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::budget::AttemptBudget;
 use crate::connection::{Connection, ConnectionPool, build_tls_connector};
+use crate::dispatch::dispatch_request;
 use crate::health::{Health, RequestClass};
 use crate::request::Request;
 use crate::retry::{Attempt, TimeSample};
@@ -115,6 +116,12 @@ impl Client {
     /// Returns a session that reads and advances `token`.
     pub fn resume_session(&self, token: SessionToken) -> Session {
         Session::new(self.clone(), token)
+    }
+
+    /// Returns the status of the first replica that answers.
+    pub async fn get_status(&self) -> Result<StatusResponse, Error> {
+        let body = dispatch_request(self, &Request::for_status()).await?;
+        parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)
     }
 
     /// Returns a handle for each URL, in the order given to [`Self::new`].

@@ -6,3 +6,4 @@ mod inspection;
 mod keys;
 mod memories;
 mod support;
+mod transfer;

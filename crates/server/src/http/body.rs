@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
+use recallstore_api::parse_object;
 use recallstore_model::limits::MAX_BODY_BYTES;
 use recallstore_model::{ErrorCode, StoreError};
 use serde::Deserialize;
@@ -44,7 +45,7 @@ impl RequestBody {
         let bytes = timeout(limit, self.receive_bytes()).await.map_err(|_| {
             StoreError::invalid_request(format!("body did not arrive within {limit:?}"))
         })??;
-        self.api.process_bytes(bytes.len(), move || convert(parse_object(&bytes)?)).await?
+        self.api.process_bytes(bytes.len(), move || convert(parse_object("body", &bytes)?)).await?
     }
 
     /// Refuses any field. An erase that ignored a `filter` would remove every memory.
@@ -112,29 +113,4 @@ fn check_size(byte_count: usize) -> ApiResult<()> {
     let message =
         format!("body has at least {byte_count} bytes, but the limit is {MAX_BODY_BYTES}");
     Err(StoreError::new(ErrorCode::BodyTooLarge, message))
-}
-
-fn parse_object<T: DeserializeOwned>(bytes: &[u8]) -> ApiResult<T> {
-    let text = str::from_utf8(bytes)
-        .map_err(|error| StoreError::invalid_request(format!("body is not UTF-8: {error}")))?;
-    let json = match text.trim_ascii_start() {
-        "" => "{}",
-        // serde would also read a struct from an array, by position.
-        trimmed if !trimmed.starts_with('{') => {
-            let message = format!("body must be a JSON object, but starts with `{trimmed:.40}`");
-            return Err(StoreError::invalid_request(message));
-        }
-        _ => text,
-    };
-    serde_json::from_str(json).map_err(|error| {
-        // Tracking the path allocates for every key, so only a failed body is parsed that way.
-        let deserializer = &mut serde_json::Deserializer::from_str(json);
-        let tracked = serde_path_to_error::deserialize::<_, T>(deserializer).err();
-        StoreError::invalid_request(
-            match tracked.map(|error| error.path().to_string()).as_deref() {
-                None | Some("." | "?") => format!("JSON body is invalid: {error}"),
-                Some(path) => format!("field {path} of the JSON body is invalid: {error}"),
-            },
-        )
-    })
 }

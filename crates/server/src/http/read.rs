@@ -95,9 +95,14 @@ impl Reader {
     }
 
     async fn list_memories(&self, assistant: Option<String>, body: &mut RequestBody) -> ApiResult {
-        let convert_body =
-            |body: api::ListRequest| Ok((body.include_embedding, convert_list(assistant, body)?));
-        let (include_embedding, (request, cursor_kind)) =
+        let convert_body = |body: api::ListRequest| {
+            Ok((
+                body.include_embedding,
+                body.include_client_embedding,
+                convert_list(assistant, body)?,
+            ))
+        };
+        let (include_embedding, include_client_embedding, (request, cursor_kind)) =
             body.parse_and_convert(convert_body).await?;
         self.caller.check_read_scope(&request.scope)?;
         let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
@@ -112,8 +117,12 @@ impl Reader {
         let byte_count = estimate_bytes(&page.entries, include_embedding);
         let render_page = move || {
             let entries = page.entries.iter().map(|entry| entry.as_entry());
-            let memories =
-                entries.map(|entry| Memory::from_entry(entry, include_embedding)).collect();
+            let memories = entries
+                .map(|entry| {
+                    Memory::from_entry(entry, include_embedding)
+                        .with_client_embedding(entry, include_client_embedding)
+                })
+                .collect();
             render_json(&ListResponse { memories, next_cursor, read }, byte_count)
         };
         self.api.process_bytes(byte_count, render_page).await

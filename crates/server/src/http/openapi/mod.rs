@@ -11,9 +11,9 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use self::parameters::{list_parameters, parse_placeholder};
+use super::Response;
 use super::response::render_small_json;
 use super::route::Route;
-use super::Response;
 
 /// A valid value of every path parameter.
 const SAMPLE_SEGMENT: &str = "r1-1.0";

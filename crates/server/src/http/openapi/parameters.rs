@@ -79,7 +79,9 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             "Where the second copy must be: on any other replica, or in another region.",
             json!({"type": "string", "enum": ["replica", "region"], "default": "replica"}),
         ),
-        "Recall-Not-After" => ("The write is refused if its timestamp would exceed this.", timestamp),
+        "Recall-Not-After" => {
+            ("The write is refused if its timestamp would exceed this.", timestamp)
+        }
         "Recall-After" => ("The write's timestamp exceeds this.", timestamp),
         "Recall-Replay-After" => {
             ("A stored attempt up to this is written again instead of replayed.", timestamp)

@@ -1,0 +1,79 @@
+//! Parses and validates lines. A replica refuses a whole batch for one invalid memory, so the
+//! limits are checked here, where the line number is known.
+
+use anyhow::{Result, anyhow};
+use recallstore_client::api::{MemoryRecord, parse_object};
+use recallstore_model::limits::{
+    MAX_TEXT_BYTES, check_assistant, check_embedding, check_id, check_range,
+};
+use recallstore_model::metadata::validate_metadata;
+use recallstore_model::{StoreError, hash_parts};
+use serde_json::Value;
+
+use super::reader::Chunk;
+
+/// It can start any line, because files are often concatenated.
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+pub type ContentHash = [u8; 16];
+
+pub struct Line {
+    pub number: u64,
+    pub record: MemoryRecord,
+    /// Present if the record has no id.
+    pub content_hash: Option<ContentHash>,
+}
+
+/// Returns one result for each line that is not blank.
+pub fn parse_chunk(chunk: &Chunk, dimension: usize) -> Vec<Result<Line>> {
+    let ends = memchr::memchr_iter(b'\n', &chunk.bytes).chain([chunk.bytes.len()]);
+    let (mut lines, mut start) = (Vec::new(), 0);
+    for (number, end) in (chunk.first_line_number..).zip(ends) {
+        let bytes = &chunk.bytes[start..end];
+        let bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes).trim_ascii_end();
+        start = end + 1;
+        if !bytes.is_empty() {
+            lines.push(parse_line(number, bytes, dimension).map_err(|error| {
+                let cause = error.message.replace(" at line 1 column ", " at column ");
+                anyhow!("line {number}: {cause}")
+            }));
+        }
+    }
+    lines
+}
+
+fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, StoreError> {
+    let record: MemoryRecord = parse_object("record", bytes)?;
+    check_assistant(&record.assistant)?;
+    record.id.as_deref().map_or(Ok(()), check_id)?;
+    check_range("text length in bytes", record.text.len(), 0, MAX_TEXT_BYTES)?;
+    record.metadata.as_ref().map_or(Ok(()), |json| validate_metadata(json.get()))?;
+    if let Some(Some(embedding)) = &record.embedding {
+        check_embedding(&embedding.0, dimension)?;
+    }
+    let content_hash = record.id.is_none().then(|| hash_content(&record));
+    Ok(Line { number, record, content_hash })
+}
+
+/// Ignores spacing, key order and the embedding's encoding, which tools change when they rewrite a
+/// file. Ids derive from the result, so this function is part of the format.
+fn hash_content(record: &MemoryRecord) -> ContentHash {
+    let json = record.metadata.as_ref().map_or("{}", |json| json.get());
+    let metadata = json.parse().map_or_else(
+        |_| json.to_owned(),
+        |mut value: Value| {
+            value.sort_all_objects();
+            value.to_string()
+        },
+    );
+    let embedding: &[u8] = match &record.embedding {
+        Some(Some(embedding)) => bytemuck::cast_slice(&embedding.0),
+        Some(None) => &[],
+        None => &[0],
+    };
+    let [created_at, updated_at] = [&record.created_at, &record.updated_at]
+        .map(|date| date.as_ref().map_or(&[][..], bytemuck::bytes_of));
+    let [assistant, text, metadata] =
+        [&record.assistant, &record.text, &metadata].map(String::as_bytes);
+    hash_parts(&[assistant, text, metadata, embedding, created_at, updated_at])
+}

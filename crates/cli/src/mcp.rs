@@ -1,0 +1,219 @@
+//! `mcp`: one assistant's memories as Model Context Protocol tools, over standard input and output.
+//! A model reads the doc comments of the tools and of their fields.
+
+use anyhow::{Context, Result};
+use recallstore_client::api::{
+    ListOrder, ListRequest, Memory, MemoryBody, ReadFields, Receipt, SearchRequest,
+};
+use recallstore_client::{Error, Session, WriteOptions};
+use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
+use rmcp::handler::server::wrapper::{Json, Parameters};
+use rmcp::schemars::{self, JsonSchema};
+use rmcp::{ServerHandler, ServiceExt, tool, tool_handler, tool_router};
+use serde::{Deserialize, Serialize};
+use serde_json::value::{RawValue, to_raw_value};
+
+use crate::connection::ClientArguments;
+
+/// Smaller than the API's default, because a page goes into a model's context.
+const DEFAULT_PAGE_LIMIT: usize = 20;
+
+#[derive(clap::Args)]
+pub struct McpArguments {
+    /// The assistant whose memories are served. The tools can reach no other
+    #[arg(long, value_name = "NAME")]
+    assistant: String,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result<()> {
+    check_assistant(&assistant)?;
+    let server = MemoryServer { assistant, session: client.create_session()? };
+    let service = server.serve(rmcp::transport::stdio()).await;
+    service.context("no MCP client connected on standard input")?.waiting().await?;
+    Ok(())
+}
+
+type JsonObject = serde_json::Map<String, serde_json::Value>;
+/// An error is a tool result, not a protocol error, so that the model can correct its call.
+type ToolResult<T> = Result<Json<T>, String>;
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct AddInput {
+    /// One self-contained fact.
+    text: String,
+    /// Fields that filters can test, such as {"kind": "preference"}.
+    metadata: Option<JsonObject>,
+    /// Creates or wholly replaces the memory with this id. By default a new id is generated.
+    id: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct SearchInput {
+    /// Words that the memory's text is likely to contain.
+    query: String,
+    /// The maximum number of results. The default is 10.
+    #[schemars(range(min = 1, max = MAX_K))]
+    k: Option<usize>,
+    /// A MongoDB-style condition on the metadata, such as {"importance": {"$gte": 3}}.
+    filter: Option<JsonObject>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct ListInput {
+    /// A MongoDB-style condition on the metadata, such as {"kind": "preference"}. The keys $text,
+    /// $created_at and $updated_at name the memory's own fields: {"$text": {"$icontains": "tea"}}.
+    filter: Option<JsonObject>,
+    /// The maximum number of memories. The default is 20.
+    #[schemars(range(min = 1, max = MAX_LIST_LIMIT))]
+    limit: Option<usize>,
+    /// The next_cursor of the previous page.
+    cursor: Option<String>,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct MemoryId {
+    /// The id of the memory.
+    id: String,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct MemoryOutput {
+    id: String,
+    text: String,
+    metadata: JsonObject,
+    created_at: String,
+    updated_at: String,
+    /// The cosine similarity to the query.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    score: Option<f64>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct SearchOutput {
+    results: Vec<MemoryOutput>,
+    /// Why memories may be missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct ListOutput {
+    memories: Vec<MemoryOutput>,
+    /// Null on the last page.
+    next_cursor: Option<String>,
+    /// Why memories may be missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
+}
+
+/// All calls share one session, so each sees the earlier writes, also after a failover.
+struct MemoryServer {
+    assistant: String,
+    session: Session,
+}
+
+#[tool_router]
+impl MemoryServer {
+    /// Store a memory for later conversations, and return its id.
+    #[tool(annotations(open_world_hint = false))]
+    async fn add_memory(&self, Parameters(input): Parameters<AddInput>) -> ToolResult<MemoryId> {
+        let Self { assistant, session } = self;
+        let metadata = input.metadata.map(encode_object);
+        let memory = MemoryBody { text: input.text, metadata, ..MemoryBody::default() };
+        convert_receipt(match input.id {
+            Some(id) => session.put_memory(assistant, &id, &memory, WriteOptions::default()).await,
+            None => session.add_memory(assistant, &memory, WriteOptions::default()).await,
+        })
+    }
+
+    /// Find the memories whose words are most similar to a query, best first.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn search_memories(
+        &self,
+        Parameters(input): Parameters<SearchInput>,
+    ) -> ToolResult<SearchOutput> {
+        let (text, filter) = (Some(input.query), input.filter.map(encode_object));
+        let request = SearchRequest { text, k: input.k, filter, ..SearchRequest::default() };
+        let response = self.session.search_memories(&self.assistant, &request).await;
+        let response = response.map_err(|error| error.to_string())?;
+        let mut warnings = list_warnings(&response.read);
+        if response.skipped_count > 0 {
+            warnings.push(format!(
+                "{} memories with client embeddings were not searched; list_memories returns them",
+                response.skipped_count
+            ));
+        }
+        Ok(Json(SearchOutput { results: convert_memories(response.results)?, warnings }))
+    }
+
+    /// List a page of memories, most recently updated first.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn list_memories(
+        &self,
+        Parameters(input): Parameters<ListInput>,
+    ) -> ToolResult<ListOutput> {
+        let request = ListRequest {
+            filter: input.filter.map(encode_object),
+            limit: input.limit.or(Some(DEFAULT_PAGE_LIMIT)),
+            cursor: input.cursor,
+            order: Some(ListOrder::Newest),
+            ..ListRequest::default()
+        };
+        let response = self.session.list_memories(&self.assistant, &request).await;
+        let response = response.map_err(|error| error.to_string())?;
+        Ok(Json(ListOutput {
+            memories: convert_memories(response.memories)?,
+            next_cursor: response.next_cursor,
+            warnings: list_warnings(&response.read),
+        }))
+    }
+
+    /// Delete a memory. It also succeeds if no memory has the id.
+    #[tool(annotations(destructive_hint = true, idempotent_hint = true, open_world_hint = false))]
+    async fn delete_memory(&self, Parameters(input): Parameters<MemoryId>) -> ToolResult<MemoryId> {
+        let Self { assistant, session } = self;
+        convert_receipt(session.delete_memory(assistant, &input.id, WriteOptions::default()).await)
+    }
+}
+
+#[tool_handler(
+    name = "recallstore",
+    instructions = "Long-term memory. Search it before answering a question that may depend on earlier conversations, and add the facts that are worth keeping."
+)]
+impl ServerHandler for MemoryServer {}
+
+fn encode_object(object: JsonObject) -> Box<RawValue> {
+    to_raw_value(&object).expect("JSON values always serialize")
+}
+
+fn convert_receipt(result: Result<Receipt<'_>, Error>) -> ToolResult<MemoryId> {
+    let receipt = result.map_err(|error| error.to_string())?;
+    Ok(Json(MemoryId { id: receipt.id.unwrap_or_default().into_owned() }))
+}
+
+fn convert_memories(memories: Vec<Memory<'_>>) -> Result<Vec<MemoryOutput>, String> {
+    let convert_memory = |memory: Memory<'_>| {
+        Ok(MemoryOutput {
+            metadata: serde_json::from_str(memory.metadata.get())
+                .map_err(|error| format!("metadata of memory {:?}: {error}", memory.id))?,
+            id: memory.id.into_owned(),
+            text: memory.text.into_owned(),
+            created_at: memory.created_at.to_string(),
+            updated_at: memory.updated_at.to_string(),
+            score: memory.score,
+        })
+    };
+    memories.into_iter().map(convert_memory).collect()
+}
+
+fn list_warnings(read: &ReadFields) -> Vec<String> {
+    let describe_replica =
+        |name| format!("replica {name} is unreachable; its writes may be missing");
+    read.unreached_replicas.iter().map(describe_replica).collect()
+}

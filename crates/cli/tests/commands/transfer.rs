@@ -1,0 +1,159 @@
+use std::io::Write;
+use std::process::{Child, Stdio};
+
+use recallstore_testkit::{Cluster, wait_until};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn start_cluster() -> Cluster {
+    build_pair().with_dimension(2).start().unwrap()
+}
+
+fn import_file(cluster: &Cluster, content: impl AsRef<[u8]>, options: &[&str]) -> CommandOutput {
+    let path = cluster.directory().join("input.jsonl");
+    std::fs::write(&path, content).unwrap();
+    let arguments = [&["import", path.to_str().unwrap(), "--json"], options].concat();
+    run_command(cluster.directory(), &arguments)
+}
+
+fn start_piped_import(cluster: &Cluster) -> Child {
+    let mut command = build_command(BINARY, cluster.directory(), &["import", "-"]);
+    command.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap()
+}
+
+fn export_text(cluster: &Cluster, options: &[&str]) -> String {
+    cluster.wait_until_converged();
+    run_command(cluster.directory(), &[&["export"], options].concat()).expect_success()
+}
+
+fn export_records(cluster: &Cluster, assistant: &str) -> Vec<Value> {
+    let text = export_text(cluster, &["--assistant", assistant]);
+    text.lines().map(|line| line.parse().unwrap()).collect()
+}
+
+/// The lines have no id, and each text occurs many times.
+fn generate_lines(line_count: usize) -> Vec<String> {
+    let format_line =
+        |index| format!("{{\"assistant\":\"a\",\"text\":\"{:0200}\"}}\n", index % 100);
+    (0..line_count).map(format_line).collect()
+}
+
+#[test]
+fn export_then_import_gives_the_same_memories() {
+    let (source, target) = (start_cluster(), start_cluster());
+    let built_in = json!({"text": "tea", "embedding": recallstore_vector::embed_text("tea", 2)});
+    let bodies = [
+        "{\"text\": \"a\\nb\u{2028}\u{9b}\", \"metadata\": {\r\n\"n\": 18446744073709551615}}",
+        r#"{"text": "", "embedding": null, "created_at": "1969-01-02T03:04:05.678901+01:00"}"#,
+        r#"{"text": "c", "embedding": [7.038531e-26, -0.0]}"#,
+        &built_in.to_string(),
+    ];
+    for (index, body) in bodies.iter().enumerate() {
+        let path = format!("/v1/assistants/x%2Fy/memories/{index}");
+        source["r1-1"].build_request("PUT", &path).with_body(body).send().expect_ok();
+    }
+    import_file(&source, generate_lines(2500).concat(), &[]).expect_success();
+
+    let records = export_records(&source, "x/y");
+    assert_eq!(records[0]["text"], "a\nb\u{2028}\u{9b}");
+    assert_eq!(records[0]["metadata"], json!({"n": u64::MAX}));
+    assert_eq!(records[1]["created_at"], "1969-01-02T02:04:05.678901Z");
+    let embeddings: Vec<_> = records.iter().map(|record| record.get("embedding")).collect();
+    assert_eq!(embeddings[..3], [None, Some(&Value::Null), Some(&json!([7.038531e-26, -0.0]))]);
+    assert!(embeddings[3].is_some(), "a client's copy of a built-in embedding is the client's");
+    assert_eq!(export_text(&source, &["--prefix", "x"]).lines().count(), 4);
+
+    let expected = export_text(&source, &[]);
+    assert_eq!(expected.lines().count(), 2504);
+    for content in [&expected, &export_text(&source, &["--base64"])] {
+        assert_eq!(import_file(&target, content, &[]).expect_json()["imported_count"], 2504);
+        assert!(export_text(&target, &[]) == expected);
+    }
+}
+
+#[test]
+fn repeated_import_duplicates_nothing_after_a_kill_and_after_edits() {
+    let (cluster, mut lines) = (start_cluster(), generate_lines(3000));
+    let count_memories = || export_records(&cluster, "a").len();
+    let mut child = start_piped_import(&cluster);
+    child.stdin.as_ref().unwrap().write_all(lines[..500].concat().as_bytes()).unwrap();
+    wait_until("the first lines are stored", || count_memories() == 500);
+    child.kill().unwrap();
+    child.wait().unwrap();
+
+    lines.insert(2000, "\n{\"assistant\": \"a\"\n".to_owned());
+    import_file(&cluster, lines.concat(), &[]).expect_failure(1, "line 2002: ");
+    assert_eq!(count_memories(), 2000);
+    import_file(&cluster, lines.concat(), &["--skip-invalid"]).expect_failure(1, "line 2002: ");
+    assert_eq!(count_memories(), 3000);
+
+    lines[2000] = lines[0].clone();
+    lines.reverse();
+    import_file(&cluster, lines.concat(), &[]).expect_success();
+    assert_eq!(count_memories(), 3001);
+}
+
+#[test]
+fn last_line_of_an_id_wins_while_a_replica_is_killed() {
+    let cluster = build_pair().with_topology(1, 3).with_dimension(2).start().unwrap();
+    let mut child = start_piped_import(&cluster);
+    let mut stdin = child.stdin.take().unwrap();
+    for version in 0..20 {
+        for index in 0..300 {
+            let [assistant, id, text] = [index % 3, index, version].map(|n: u32| n.to_string());
+            let record = json!({"assistant": assistant, "id": id, "text": text});
+            stdin.write_all(format!("{record}\n").as_bytes()).unwrap();
+        }
+        if version == 10 {
+            wait_until("the import has begun", || !export_records(&cluster, "0").is_empty());
+            cluster["r1-1"].kill();
+        }
+    }
+    drop(stdin);
+    assert!(child.wait().unwrap().success());
+    let text = export_text(&cluster, &[]);
+    assert_eq!((text.lines().count(), text.matches(r#""text":"19""#).count()), (300, 300));
+}
+
+#[test]
+fn saved_forms_give_the_same_memories_and_invalid_lines_name_their_cause() {
+    let cluster = start_cluster();
+    let line = r#"{"assistant":"a","text":"é","metadata":{"x":1,"y":2},"embedding":[1,0]}"#;
+    let rewritten = r#" {"embedding": "AACAPwAAAAA=", "metadata": {"y": 2, "x": 1}, "id": null,
+        "text": "\u00e9", "assistant": "a"}"#;
+    for content in [
+        format!("{line}\n{line}\n"),
+        format!("\u{feff}{line}\r\n\r\n \t\r\n\u{feff}{line}"),
+        format!("{0}\n{0}\n", rewritten.replace('\n', "")),
+    ] {
+        assert_eq!(import_file(&cluster, content, &[]).expect_json()["imported_count"], 2);
+    }
+    assert_eq!(import_file(&cluster, "", &[]).expect_json()["imported_count"], 0);
+
+    let add_field = |field: &str| format!(r#"{{"assistant": "a", "text": "x", {field}}}"#);
+    let cases = [
+        (format!("[{line}]"), "must be a JSON object"),
+        (format!("{line},"), "trailing characters at column"),
+        (r#"{"assistant": "a"}"#.to_owned(), "missing field `text`"),
+        (r#"{"assistant": "", "text": "x"}"#.to_owned(), "assistant length"),
+        (json!({"assistant": "a", "text": "x".repeat(65_537)}).to_string(), "text length"),
+        (add_field(r#""tags": []"#), "unknown field `tags`"),
+        (add_field(r#""id": 7"#), "field id "),
+        (add_field(r#""id": """#), "id length"),
+        (add_field(r#""metadata": []"#), "must be an object"),
+        (add_field(r#""embedding": [1]"#), "the cluster has dimension 2"),
+        (add_field(r#""created_at": "01/02/2024""#), "RFC 3339"),
+    ];
+    let content = cases.each_ref().map(|(line, _)| line.as_str()).join("\n");
+    let output = import_file(&cluster, content, &["--skip-invalid"]);
+    output.expect_failure(1, "invalid lines were skipped: 11");
+    for ((number, (_, cause)), message) in (1..).zip(cases).zip(output.stderr.lines()) {
+        let is_expected =
+            message.starts_with(&format!("line {number}: ")) && message.contains(cause);
+        assert!(is_expected, "{message}");
+    }
+    import_file(&cluster, b"\xff\xfe{\0", &[]).expect_failure(1, "line 1: record is not UTF-8");
+    import_file(&cluster, "x".repeat(5 << 20), &[]).expect_failure(1, "line 1 has more than");
+    assert_eq!(export_text(&cluster, &[]).lines().count(), 2);
+}
