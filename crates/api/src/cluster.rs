@@ -2,6 +2,7 @@
 
 use recallstore_model::{DateTime, Origin, ReplicaName};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::serde_adapters::text;
 use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState};
@@ -9,7 +10,7 @@ use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState};
 pub const DEFAULT_AUDIT_BYTES_PER_SECOND: u64 = 16 << 20;
 pub const DEFAULT_MEMBER_TIMEOUT_SECONDS: u64 = 60;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ClusterResponse {
     /// The replica that answered.
     pub replica: ReplicaName,
@@ -18,7 +19,7 @@ pub struct ClusterResponse {
     pub members: Vec<MemberStatus>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MemberStatus {
     pub name: ReplicaName,
     pub region: String,
@@ -27,7 +28,7 @@ pub struct MemberStatus {
 }
 
 /// A member's status, with sums in place of the watermarks, which grow with every restart.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MemberReport {
     #[serde(with = "text")]
     pub origin: Origin,
@@ -50,7 +51,7 @@ pub struct MemberReport {
     pub audit: Option<AuditSummary>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ResourceStatus {
     pub disk_free_bytes: Option<u64>,
     /// Free space below which writes are refused.
@@ -61,7 +62,7 @@ pub struct ResourceStatus {
 }
 
 /// Requests since the process started.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct RequestTotals {
     pub request_count: u64,
     /// Those answered with 429, 503 or 504.
@@ -71,12 +72,14 @@ pub struct RequestTotals {
 }
 
 /// The body of `POST /v1/cluster/audit`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ClusterAuditRequest {
     /// The rate at which each member reads its data.
+    #[schema(minimum = 1024, maximum = 1099511627776_u64)]
     pub bytes_per_second: u64,
     /// How long a member may be unreachable or behind before the audit continues without it.
+    #[schema(minimum = 1, maximum = 86400)]
     pub member_timeout_seconds: u64,
 }
 
@@ -89,7 +92,7 @@ impl Default for ClusterAuditRequest {
     }
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ClusterAuditResponse {
     #[serde(flatten)]
     pub summary: AuditSummary,
@@ -99,7 +102,7 @@ pub struct ClusterAuditResponse {
     pub skipped_members: Vec<SkippedMember>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AuditSummary {
     pub state: AuditState,
     #[serde(with = "text")]
@@ -112,7 +115,7 @@ pub struct AuditSummary {
     pub finding_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum AuditState {
     Running,
@@ -125,7 +128,7 @@ pub enum AuditState {
     Cancelled,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct AuditFinding {
     pub assistant: String,
     /// The replicas, grouped by equal memories, largest group first.
@@ -134,14 +137,14 @@ pub struct AuditFinding {
     pub index_mismatches: Vec<ReplicaName>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ReplicaGroup {
     pub replicas: Vec<ReplicaName>,
     pub memory_count: u64,
     pub digest: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SkippedMember {
     pub name: ReplicaName,
     pub cause: String,

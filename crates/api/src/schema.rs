@@ -56,7 +56,8 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         "minItems": 1,
         "maxItems": MAX_NAMED_ASSISTANTS,
     });
-    let non_null_metadata = json!({"oneOf": null, "$ref": build_reference("Metadata")["$ref"]});
+    let non_null_metadata =
+        json!({"oneOf": null, "default": null, "$ref": build_reference("Metadata")["$ref"]});
     let patch = json!({
         "AssistantSelection": {"oneOf": [{"type": "string", "enum": ["all"]}, names]},
         "Embedding": {"type": null, "items": null, "oneOf": list_embedding_forms(dimension)},
@@ -68,7 +69,11 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
             "description": format!("At most {MAX_METADATA_BYTES} bytes and {MAX_METADATA_DEPTH} levels."),
         },
         "MemoryBody": {"properties": {"text": text}},
-        "MemoryPatch": {"minProperties": 1, "properties": {"text": text, "metadata": non_null_metadata}},
+        "MemoryPatch": {
+            "minProperties": 1,
+            // A client that sent the derived default, null, would remove the embedding.
+            "properties": {"embedding": {"default": null}, "metadata": non_null_metadata},
+        },
         "BatchRequest": {"properties": {"operations": {"minItems": 1, "maxItems": MAX_BATCH_OPERATIONS}}},
         "BatchOperation": {
             "description": null,
@@ -90,6 +95,7 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         },
     });
     merge_patch(schemas, patch);
+    schemas["MemoryPatch"]["properties"]["text"] = text;
     split_batch_operation(schemas, non_null_metadata);
     split_by_scope(schemas, "SearchRequest");
     split_by_scope(schemas, "ListRequest");
@@ -146,8 +152,10 @@ fn split_by_scope(schemas: &mut Value, name: &str) {
 }
 
 fn list_embedding_forms(dimension: usize) -> Value {
-    let digit_count = (32 * dimension).div_ceil(6);
-    let padding = "=".repeat(digit_count.next_multiple_of(4) - digit_count);
+    let byte_count = size_of::<f32>() * dimension;
+    let digit_count = 8 * byte_count / 6;
+    // The unused bits of a last, partial digit are zero.
+    let ending = ["", "[AQgw]==", "[AEIMQUYcgkosw048]="][byte_count % 3];
     json!([
         {
             "type": "array",
@@ -155,7 +163,7 @@ fn list_embedding_forms(dimension: usize) -> Value {
             "minItems": dimension,
             "maxItems": dimension,
         },
-        {"type": "string", "pattern": format!("^[A-Za-z0-9+/]{{{digit_count}}}{padding}$")},
+        {"type": "string", "pattern": format!("^[A-Za-z0-9+/]{{{digit_count}}}{ending}$")},
     ])
 }
 

@@ -10,13 +10,10 @@ use recallstore_api::schema::{build_reference, constrain_schemas};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
-use self::parameters::{list_parameters, parse_placeholder};
+use self::parameters::{get_sample_value, list_parameters, parse_placeholder};
 use super::Response;
 use super::response::render_small_json;
 use super::route::Route;
-
-/// A valid value of every path parameter.
-const SAMPLE_SEGMENT: &str = "r1-1.0";
 
 /// Renders the document. The server does this once, since the route needs no key.
 pub(super) fn render_document(dimension: usize) -> Response {
@@ -53,7 +50,7 @@ struct Document {
 
 impl Document {
     fn add_operation(&mut self, method: &str, template: &str, id: &str) -> Operation<'_> {
-        let fill_segment = |segment| parse_placeholder(segment).map_or(segment, |_| SAMPLE_SEGMENT);
+        let fill_segment = |segment| parse_placeholder(segment).map_or(segment, get_sample_value);
         let path = template.split('/').map(fill_segment).collect::<Vec<_>>().join("/");
         let route = Route::parse(method, &path).expect("every operation has a route");
         let (tag, statuses): (_, &[u16]) = match route {
@@ -71,6 +68,7 @@ impl Document {
         let mut operation =
             Operation { json, schemas: &mut self.schemas, responses: &mut self.responses };
         operation.with_errors(statuses);
+        operation.with_header("X-Request-Id", "Identifies the request in the replica's log.");
         if path != template {
             operation.with_errors(&[404]);
         }
@@ -103,6 +101,11 @@ impl Operation<'_> {
     fn with_request_schema(&mut self, schema: Value) -> &mut Self {
         self.json["requestBody"] = json!({"required": true, "content": describe_json(schema)});
         self.with_errors(&[413])
+    }
+
+    fn with_optional_request<T: ToSchema>(&mut self) -> &mut Self {
+        self.with_request::<T>().json["requestBody"]["required"] = false.into();
+        self
     }
 
     fn with_response<T: ToSchema>(&mut self) -> &mut Self {

@@ -75,7 +75,7 @@ fn add_reads(document: &mut Document) {
     document
         .add_operation("POST", &format!("{ASSISTANT}/list"), "list_memories")
         .with_summary("List a page of an assistant's memories")
-        .with_request::<ListRequest>()
+        .with_optional_request::<ListRequest>()
         .with_response::<ListResponse>();
     document
         .add_operation("POST", "/v1/search", "search_across_assistants")
@@ -115,6 +115,37 @@ fn add_administration(document: &mut Document) {
         .add_operation("POST", "/v1/compact", "start_compaction")
         .with_summary("Start erasing deleted and overwritten content")
         .with_response::<OkResponse>();
+    document
+        .add_operation("GET", "/v1/cluster", "get_cluster")
+        .with_summary("Get the state of every member")
+        .with_response::<ClusterResponse>();
+    document
+        .add_operation("POST", "/v1/cluster/audit", "start_cluster_audit")
+        .with_summary("Start comparing the memories of all members, unless an audit is running")
+        .with_optional_request::<ClusterAuditRequest>()
+        .with_response::<ClusterAuditResponse>();
+    document
+        .add_operation("GET", "/v1/cluster/audit", "get_cluster_audit")
+        .with_summary("Get the report of this replica's latest cluster audit")
+        .with_response::<ClusterAuditResponse>()
+        .with_errors(&[404]);
+    document
+        .add_operation("DELETE", "/v1/cluster/audit", "cancel_cluster_audit")
+        .with_summary("Cancel the running cluster audit. Its report remains")
+        .with_response::<ClusterAuditResponse>()
+        .with_errors(&[404]);
+    document
+        .add_operation("GET", "/metrics", "get_metrics")
+        .with_summary("Get the metrics for Prometheus")
+        .with_untyped_response("text/plain");
+    document
+        .add_operation("GET", "/ui", "get_console")
+        .with_summary("Get the console")
+        .with_untyped_response("text/html");
+    document
+        .add_operation("GET", "/ui/{file}", "get_console_file")
+        .with_summary("Get a file of the console")
+        .with_untyped_response("*/*");
     document
         .add_operation("GET", "/healthz", "check_health")
         .with_summary("Check that the process listens")

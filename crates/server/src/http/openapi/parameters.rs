@@ -53,6 +53,15 @@ pub(super) fn parse_placeholder(segment: &str) -> Option<&str> {
     segment.strip_prefix('{')?.strip_suffix('}')
 }
 
+/// Returns a value of the path parameter `name` that the router accepts.
+pub(super) fn get_sample_value(name: &str) -> &str {
+    match name {
+        "origin" => "r1-1.0",
+        "file" => "index.html",
+        _ => name,
+    }
+}
+
 fn describe_parameter(name: &str) -> (&'static str, Value) {
     let (flag, string) = (json!({"type": "boolean", "default": false}), json!({"type": "string"}));
     let timestamp = build_reference("Timestamp");
@@ -60,6 +69,10 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
         "assistant" => ("An assistant needs no creation.", describe_string(1, MAX_ASSISTANT_BYTES)),
         "id" => ("The id of the memory.", describe_string(1, MAX_ID_BYTES)),
         "origin" => ("The origin whose entries are read.", build_reference("Origin")),
+        "file" => (
+            "A file of the console.",
+            json!({"type": "string", "minLength": 1, "examples": ["main.js"]}),
+        ),
         "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
         "include_embedding" => ("Also return the embedding.", flag),
         "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),

@@ -11,8 +11,8 @@ fn find_undescribed_routes(paths: &Value) -> BTreeSet<String> {
     let patterns = include_str!("../route.rs").lines().filter(|line| line.contains(", ["));
     let literals = patterns.flat_map(|line| line.split('"').skip(1).step_by(2));
     let mut segments: BTreeSet<_> =
-        literals.filter(|text| !text.contains(char::is_uppercase)).collect();
-    segments.insert(SAMPLE_SEGMENT);
+        literals.filter(|text| text.starts_with(char::is_lowercase)).collect();
+    segments.insert("{parameter}");
 
     let templates = paths.as_object().unwrap();
     let mut candidates = BTreeSet::new();
