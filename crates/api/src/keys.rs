@@ -2,11 +2,12 @@
 
 use recallstore_model::{DateTime, KeyId, ReplicaName, Role};
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use crate::ReadFields;
 use crate::serde_adapters::{optional_text, text};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateKeyRequest {
     pub role: Role,
@@ -15,8 +16,10 @@ pub struct CreateKeyRequest {
     /// Limits the key to the assistants whose names start with this.
     pub prefix: Option<String>,
     /// Requests per second on each replica.
+    #[schema(minimum = 1, maximum = 1_000_000)]
     pub rate_limit: Option<u32>,
     /// A label for operators.
+    #[schema(max_length = 256)]
     pub name: Option<String>,
 }
 
@@ -28,7 +31,7 @@ impl CreateKeyRequest {
 }
 
 // Not `Debug`, so that the key cannot reach a log by accident.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize, ToSchema)]
 pub struct CreateKeyResponse {
     /// The value for `Authorization: Bearer`. The cluster stores only its hash.
     pub key: String,
@@ -37,7 +40,7 @@ pub struct CreateKeyResponse {
 }
 
 /// An acknowledged creation or revocation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyReceipt {
     #[serde(with = "text")]
     pub id: KeyId,
@@ -46,7 +49,7 @@ pub struct KeyReceipt {
     pub token: String,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyDescription {
     #[serde(with = "text")]
     pub id: KeyId,
@@ -64,7 +67,7 @@ pub struct KeyDescription {
     pub revoked_at: Option<DateTime>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeysResponse {
     pub keys: Vec<KeyDescription>,
     pub next_cursor: Option<String>,

@@ -49,7 +49,7 @@ pub fn describe_limit() -> Value {
 /// Completes `schemas`, an object from type name to derived schema.
 pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
     let text = describe_string(0, MAX_TEXT_BYTES);
-    let prefix = allow_null(describe_string(1, MAX_ASSISTANT_BYTES));
+    let name_limits = json!({"minLength": 1, "maxLength": MAX_ASSISTANT_BYTES});
     let names = json!({
         "type": "array",
         "items": describe_string(1, MAX_ASSISTANT_BYTES),
@@ -87,11 +87,15 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
             "properties": {
                 "text": allow_null(text.clone()),
                 "k": {"minimum": 1, "maximum": MAX_K, "default": DEFAULT_K},
-                "assistant_prefix": prefix,
+                "assistant_prefix": name_limits,
             },
         },
+        "CreateKeyRequest": {
+            "anyOf": (["assistant", "prefix"].map(|name| json!({"properties": {name: {"type": "null"}}}))),
+            "properties": {"assistant": name_limits, "prefix": name_limits},
+        },
         "ListRequest": {
-            "properties": {"limit": allow_null(describe_limit()), "assistant_prefix": prefix},
+            "properties": {"limit": allow_null(describe_limit()), "assistant_prefix": name_limits},
         },
     });
     merge_patch(schemas, patch);

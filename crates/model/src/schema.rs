@@ -3,7 +3,7 @@
 use utoipa::openapi::{KnownFormat, ObjectBuilder, RefOr, Schema, SchemaFormat, Type};
 use utoipa::{PartialSchema, ToSchema};
 
-use crate::{DateTime, EntityTag, Origin, ReplicaName, Sequence, Timestamp, VectorId};
+use crate::{DateTime, EntityTag, KeyId, Origin, ReplicaName, Sequence, Timestamp, VectorId};
 
 macro_rules! implement_schema {
     ($name:ty: $json_type:ident, $description:literal $(, $keyword:ident = $value:expr)*) => {
@@ -23,6 +23,7 @@ const INT64: SchemaFormat = SchemaFormat::KnownFormat(KnownFormat::Int64);
 
 implement_schema!(DateTime: String, "RFC 3339, kept to the microsecond.", format = DATE_TIME);
 implement_schema!(EntityTag: String, "Identifies one version of a memory, for `If-Match`.");
+implement_schema!(KeyId: String, "The public part of a key.", pattern = "^[0-9a-fA-F]{24}$");
 implement_schema!(
     Origin: String,
     "One run of one replica, as `NAME.INCARNATION`.",

@@ -23,7 +23,9 @@ impl Route {
     #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
     pub fn get_required_access(&self) -> Access<'_> {
         match self {
-            Self::Health | Self::Readiness | Self::Metrics | Self::Console(_) => Access::Public,
+            Self::Health | Self::Readiness | Self::Metrics | Self::OpenApi | Self::Console(_) => {
+                Access::Public
+            }
             Self::Read(
                 ReadRoute::Get { assistant, .. }
                 | ReadRoute::Trace { assistant, .. }

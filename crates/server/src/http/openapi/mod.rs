@@ -10,8 +10,9 @@ use recallstore_api::schema::{build_reference, constrain_schemas};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
-use self::parameters::{get_sample_value, list_parameters, parse_placeholder};
+use self::parameters::{get_sample_value, is_write, list_parameters, parse_placeholder};
 use super::Response;
+use super::authorization::Access;
 use super::response::render_small_json;
 use super::route::Route;
 
@@ -53,10 +54,10 @@ impl Document {
         let fill_segment = |segment| parse_placeholder(segment).map_or(segment, get_sample_value);
         let path = template.split('/').map(fill_segment).collect::<Vec<_>>().join("/");
         let route = Route::parse(method, &path).expect("every operation has a route");
-        let (tag, statuses): (_, &[u16]) = match route {
-            Route::Read(_) => ("reads", &[400]),
-            Route::Write { .. } => ("writes", &[400, 409, 504]),
-            _ => ("administration", &[400]),
+        let tag = match route {
+            Route::Read(_) | Route::Write { .. } => "memories",
+            Route::Keys(_) => "keys",
+            _ => "administration",
         };
         let json = &mut self.paths[template][method.to_lowercase()];
         *json = json!({
@@ -67,12 +68,12 @@ impl Document {
         });
         let mut operation =
             Operation { json, schemas: &mut self.schemas, responses: &mut self.responses };
-        operation.with_errors(statuses);
+        operation.with_errors(if is_write(&route) { &[400, 409, 504] } else { &[400] });
         operation.with_header("X-Request-Id", "Identifies the request in the replica's log.");
         if path != template {
             operation.with_errors(&[404]);
         }
-        if template.starts_with("/v1/") {
+        if !matches!(route.get_required_access(), Access::Public) {
             operation.json["security"] = json!([{"api_key": []}]);
             let description = "The replica's time. A timestamp header may be at most 10 s later.";
             operation.with_header("Recall-Time", description).with_errors(&[401, 403, 429, 503]);
@@ -161,8 +162,8 @@ fn describe_json(schema: Value) -> Value {
 fn describe_error(status: u16) -> (&'static str, &'static str) {
     match status {
         400 => ("Invalid", "The request is invalid. The message names the field and the value."),
-        401 => ("Unauthorized", "The key is missing or wrong."),
-        403 => ("Forbidden", "The request is outside the key's scope."),
+        401 => ("Unauthorized", "The key is missing, wrong or revoked."),
+        403 => ("Forbidden", "The request is outside the key's role or scope."),
         404 => ("NotFound", "The path names nothing that exists."),
         409 => ("Conflict", "The `Idempotency-Key` was used for a different request."),
         412 => ("PreconditionFailed", "The memory is absent or has another `etag`."),

@@ -7,6 +7,7 @@ use super::Document;
 pub(super) fn add_operations(document: &mut Document) {
     add_writes(document);
     add_reads(document);
+    add_keys(document);
     add_administration(document);
 }
 
@@ -92,6 +93,22 @@ fn add_reads(document: &mut Document) {
         .add_operation("GET", "/v1/assistants", "list_assistants")
         .with_summary("List a page of the assistants that have a live memory")
         .with_response::<AssistantsResponse>();
+}
+
+fn add_keys(document: &mut Document) {
+    document
+        .add_operation("POST", "/v1/keys", "create_key")
+        .with_summary("Create an API key")
+        .with_request::<CreateKeyRequest>()
+        .with_response::<CreateKeyResponse>();
+    document
+        .add_operation("GET", "/v1/keys", "list_keys")
+        .with_summary("List a page of the keys, revoked ones included")
+        .with_response::<KeysResponse>();
+    document
+        .add_operation("DELETE", "/v1/keys/{key_id}", "revoke_key")
+        .with_summary("Revoke a key")
+        .with_response::<KeyReceipt>();
 }
 
 fn add_administration(document: &mut Document) {

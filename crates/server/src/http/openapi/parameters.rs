@@ -4,7 +4,7 @@ use recallstore_api::schema::{build_reference, describe_limit, describe_string};
 use recallstore_model::limits::{MAX_ASSISTANT_BYTES, MAX_ID_BYTES, MAX_IDEMPOTENCY_KEY_BYTES};
 use serde_json::{Value, json};
 
-use crate::http::route::{Route, WriteRoute};
+use crate::http::route::{KeyRoute, Route, WriteRoute};
 
 const WRITE_HEADERS: [&str; 5] = [
     "Idempotency-Key",
@@ -32,13 +32,15 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     for name in route.list_parameter_names() {
         add_parameter("query", name, false);
     }
-    if matches!(route, Route::Read(_) | Route::Write { .. }) {
+    if matches!(route, Route::Read(_) | Route::Write { .. } | Route::Keys(_)) {
         add_parameter("header", "Recall-Token", false);
     }
-    if let Route::Write { route, .. } = route {
+    if is_write(route) {
         for name in WRITE_HEADERS {
             add_parameter("header", name, false);
         }
+    }
+    if let Route::Write { route, .. } = route {
         match route {
             WriteRoute::Put { .. } => add_parameter("header", "If-Match", false),
             WriteRoute::Patch { .. } => add_parameter("header", "If-Match", true),
@@ -46,6 +48,10 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
         }
     }
     parameters
+}
+
+pub(super) fn is_write(route: &Route) -> bool {
+    matches!(route, Route::Write { .. } | Route::Keys(KeyRoute::Create | KeyRoute::Revoke { .. }))
 }
 
 /// Returns `name` for the path segment `{name}`.
@@ -57,6 +63,7 @@ pub(super) fn parse_placeholder(segment: &str) -> Option<&str> {
 pub(super) fn get_sample_value(name: &str) -> &str {
     match name {
         "origin" => "r1-1.0",
+        "key_id" => "000000000000000000000000",
         "file" => "index.html",
         _ => name,
     }
@@ -73,6 +80,7 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             "A file of the console.",
             json!({"type": "string", "minLength": 1, "examples": ["main.js"]}),
         ),
+        "key_id" => ("The id of the key.", build_reference("KeyId")),
         "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
         "include_embedding" => ("Also return the embedding.", flag),
         "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),
