@@ -1,4 +1,4 @@
-//! An in-memory disk for tests, which keeps synced and unsynced state apart.
+//! An in-memory disk for tests. The simulator has its own, which models power loss.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,22 +13,9 @@ type FileTable = BTreeMap<(Directory, String), Arc<MemoryFile>>;
 #[derive(Default)]
 pub struct MemoryDisk {
     files: Mutex<FileTable>,
-    synced_files: Mutex<FileTable>,
 }
 
 impl MemoryDisk {
-    /// Returns the disk that a power loss would leave: only synced names and synced bytes.
-    pub fn copy_synced_state(&self) -> Self {
-        let copy_file = |file: &MemoryFile| {
-            let bytes = file.synced_bytes.lock().clone();
-            Arc::new(MemoryFile { bytes: bytes.clone().into(), synced_bytes: bytes.into() })
-        };
-        let synced_files = self.synced_files.lock();
-        let files: FileTable =
-            synced_files.iter().map(|(path, file)| (path.clone(), copy_file(file))).collect();
-        Self { files: files.clone().into(), synced_files: files.into() }
-    }
-
     fn take_file(&self, directory: Directory, name: &str) -> io::Result<Arc<MemoryFile>> {
         Ok(self
             .files
@@ -65,11 +52,7 @@ impl Disk for MemoryDisk {
         self.take_file(directory, name).map(drop)
     }
 
-    fn sync_directory(&self, directory: Directory) -> io::Result<()> {
-        let mut synced_files = self.synced_files.lock();
-        synced_files.retain(|path, _| path.0 != directory);
-        let files = self.files.lock().clone();
-        synced_files.extend(files.into_iter().filter(|(path, _)| path.0 == directory));
+    fn sync_directory(&self, _directory: Directory) -> io::Result<()> {
         Ok(())
     }
 
@@ -81,7 +64,6 @@ impl Disk for MemoryDisk {
 #[derive(Default)]
 struct MemoryFile {
     bytes: Mutex<Vec<u8>>,
-    synced_bytes: Mutex<Vec<u8>>,
 }
 
 impl File for MemoryFile {
@@ -111,7 +93,6 @@ impl File for MemoryFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
-        self.synced_bytes.lock().clone_from(&self.bytes.lock());
         Ok(())
     }
 }
