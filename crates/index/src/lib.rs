@@ -5,6 +5,7 @@
 //! assistant's records are in *chunks* sorted by id. An [`AssistantView`] holds the chunks of one
 //! assistant and marks the winning records. [`Search`] and [`Listing`] read views.
 
+mod audit;
 mod batch;
 mod budget;
 mod chunk;

@@ -60,6 +60,12 @@ impl<'a> Record<'a> {
         self.id.is_empty().then_some(self.slot.version.revision)
     }
 
+    pub fn compute_hash(&self) -> u64 {
+        let Self { slot, id, metadata, factors, code } = *self;
+        let fields = [bytemuck::bytes_of(slot), id, metadata, bytemuck::bytes_of(&factors), code];
+        fields.iter().fold(0, |seed, field| xxhash_rust::xxh3::xxh3_64_with_seed(field, seed))
+    }
+
     /// Orders by id, with the winner of each id first.
     #[inline]
     pub fn get_sort_key(&self) -> (&'a [u8], Reverse<&'a Version>) {

@@ -1,15 +1,22 @@
 //! Reads the log, the rows and the index independently at one snapshot, and compares them.
+//!
+//! Each is read once and in file order, so the audit does not need them to fit the page cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytemuck::bytes_of;
-use recallstore_model::{Entry, KEY_ASSISTANT, LogLocation, LogPosition, VersionVector};
+use recallstore_model::{Entry, LogPosition, OperationKind, VersionVector};
 use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
+use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
 use crate::snapshot::{Snapshot, build_bare_winner_error};
 use crate::{Replica, RequestResult};
 
 const MAX_VIOLATION_COUNT: usize = 100;
+/// About this many entries are also looked up as requests do, which takes random reads.
+const LOOKUP_SAMPLE_COUNT: u64 = 10_000;
+const ASSISTANT_PAGE_SIZE: usize = 16_384;
+const PREFETCHED_ASSISTANT_COUNT: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct AuditReport {
@@ -47,15 +54,31 @@ impl SetHash {
 
     fn insert(&mut self, element: &[u8]) {
         self.count += 1;
-        self.sum = self.sum.wrapping_add(xxhash_rust::xxh3::xxh3_128(element));
+        self.sum = self.sum.wrapping_add(xxh3_128(element));
     }
+}
+
+/// The index records of one assistant's live entries.
+struct ExpectedRecords {
+    count: u64,
+    hash_sum: u64,
+    /// An entry that has the assistant's name, which would take more memory than all the rest.
+    position: LogPosition,
 }
 
 struct Audit<'a> {
     snapshot: &'a Snapshot,
-    expected_rows: SetHash,
-    /// Each assistant's live entries according to the log and the rows.
-    live_entries: BTreeMap<String, SetHash>,
+    hash_seed: u64,
+    rows: SetHash,
+    /// The whole entries that a greater version replaced, in ascending order.
+    superseded_positions: Vec<LogPosition>,
+    /// The `assistant_hash` of each erase.
+    erased_assistants: BTreeSet<u64>,
+    live_entries: SetHash,
+    /// By the seeded hash of the assistant's name.
+    expected_records: BTreeMap<u64, ExpectedRecords>,
+    /// Counts the opportunities for a lookup.
+    visited_count: u64,
     violations: Vec<String>,
     /// An assistant with a bare winner, whose live memories are not known yet.
     incomplete_assistant: Option<String>,
@@ -66,12 +89,17 @@ impl Replica {
         let snapshot = self.load_ready_snapshot()?;
         let mut audit = Audit {
             snapshot: &snapshot,
-            expected_rows: SetHash::default(),
-            live_entries: BTreeMap::new(),
+            hash_seed: self.config.hash_seed(),
+            rows: SetHash::default(),
+            superseded_positions: Vec::new(),
+            erased_assistants: BTreeSet::new(),
+            live_entries: SetHash::default(),
+            expected_records: BTreeMap::new(),
+            visited_count: 0,
             violations: Vec::new(),
             incomplete_assistant: None,
         };
-        let steps = [Audit::check_log, Audit::check_rows, Audit::check_index];
+        let steps = [Audit::read_rows, Audit::check_log, Audit::check_index];
         if let Err(error) = steps.into_iter().try_for_each(|step| step(&mut audit)) {
             self.report_storage_error(&error);
             audit.violations.push(error.to_string());
@@ -79,11 +107,9 @@ impl Replica {
         if let Some(assistant) = audit.incomplete_assistant {
             return Err(build_bare_winner_error(&assistant).into());
         }
-        let live = audit.live_entries.values();
-        let key_count = audit.live_entries.get(KEY_ASSISTANT).map_or(0, |hash| hash.count);
         Ok(AuditReport {
-            row_count: live.clone().map(|hash| hash.count).sum::<u64>() - key_count,
-            digest: format!("{:032x}", live.fold(0, |sum, hash| hash.sum.wrapping_add(sum))),
+            row_count: audit.live_entries.count,
+            digest: format!("{:032x}", audit.live_entries.sum),
             watermark: snapshot.watermark.clone(),
             violations: audit.violations,
         })
@@ -97,13 +123,43 @@ impl Audit<'_> {
         }
     }
 
+    fn select_for_lookup(&mut self) -> bool {
+        self.visited_count += 1;
+        self.visited_count.is_multiple_of(self.rows.count / LOOKUP_SAMPLE_COUNT + 1)
+    }
+
+    fn hash_assistant(&self, assistant: &str) -> u64 {
+        xxh3_64_with_seed(assistant.as_bytes(), self.hash_seed)
+    }
+
+    fn read_rows(&mut self) -> StorageResult<()> {
+        let (snapshot, mut previous) = (self.snapshot, None::<Row>);
+        for row in snapshot.rows().scan_sorted_rows() {
+            let row = row?;
+            self.rows.insert_row(&row, snapshot);
+            if previous > Some(row) {
+                self.add_violation(format!("the row of the entry at {} is out of order", row.position));
+            }
+            if previous.replace(row).is_some_and(|greater| greater.key == row.key)
+                && snapshot.log.get_stored_form(&row) == StoredForm::Whole
+            {
+                self.superseded_positions.push(row.position);
+            }
+            if row.operation() == Some(OperationKind::Erase) {
+                self.erased_assistants.insert(row.key.assistant_hash);
+            }
+        }
+        self.superseded_positions.sort_unstable();
+        Ok(())
+    }
+
     fn check_log(&mut self) -> StorageResult<()> {
         let snapshot = self.snapshot;
-        let mut logged = VersionVector::default();
+        let (mut logged, mut expected_rows) = (VersionVector::default(), SetHash::default());
         for result in snapshot.log.scan_frames(snapshot.log.range()) {
             let (position, frames) = result?;
             for row in RowBatch::new(&frames).iter_at(position).filter(|row| !row.is_request()) {
-                self.expected_rows.insert_row(&row, snapshot);
+                expected_rows.insert_row(&row, snapshot);
             }
             for (offset, entry) in frames.iter_with_offsets() {
                 let previous = logged.get(entry.incarnation());
@@ -111,32 +167,16 @@ impl Audit<'_> {
                     self.add_violation(format!("log entry {entry:?} follows sequence {previous}"));
                 }
                 logged.advance_to(entry.origin(), entry.sequence());
-                if !entry.is_bare() && self.is_live(entry, position + offset)? {
-                    let live = self.live_entries.entry(entry.assistant().to_owned()).or_default();
-                    live.insert(entry.as_bytes());
+                if entry.operation().has_content() && !entry.is_bare() {
+                    self.check_whole_entry(entry, position + offset)?;
                 }
             }
         }
         if logged != snapshot.watermark {
             self.add_violation(format!("the log holds {logged:?}, which is not the watermark"));
         }
-        Ok(())
-    }
-
-    fn is_live(&self, entry: Entry<'_>, position: LogPosition) -> StorageResult<bool> {
-        let key = RowKey::for_memory(entry.assistant(), entry.id());
-        let winner = self.snapshot.rows().find_winner(key, ReadMode::Blocking)?;
-        Ok(winner.is_some_and(|row| row.position == position && row.has_content())
-            && self.snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.is_none())
-    }
-
-    fn check_rows(&mut self) -> StorageResult<()> {
-        let mut rows = SetHash::default();
-        for row in self.snapshot.rows().scan_entry_rows(self.snapshot.log.range()) {
-            rows.insert_row(&row?, self.snapshot);
-        }
-        if rows != self.expected_rows {
-            let (row_count, entry_count) = (rows.count, self.expected_rows.count);
+        if self.rows != expected_rows {
+            let (row_count, entry_count) = (self.rows.count, expected_rows.count);
             self.add_violation(format!(
                 "the {row_count} rows differ from the {entry_count} log entries"
             ));
@@ -144,34 +184,73 @@ impl Audit<'_> {
         Ok(())
     }
 
-    fn check_index(&mut self) -> StorageResult<()> {
-        let index = self.snapshot.index();
-        let mut live_entries = self.live_entries.clone();
-        for assistant in index.list_assistants("", None, usize::MAX) {
-            live_entries.entry(assistant).or_default();
+    fn check_whole_entry(&mut self, entry: Entry<'_>, position: LogPosition) -> StorageResult<()> {
+        let (snapshot, key) = (self.snapshot, RowKey::for_memory(entry.assistant(), entry.id()));
+        let is_winner = self.superseded_positions.binary_search(&position).is_err();
+        if self.select_for_lookup() {
+            let winner = snapshot.rows().find_winner(key, ReadMode::Blocking)?;
+            if winner.is_some_and(|row| row.position == position) != is_winner {
+                self.add_violation(format!("a lookup of {entry:?} disagrees with a scan of the rows"));
+            }
         }
-        for (assistant, expected) in live_entries {
-            let view = index.build_view(&assistant)?;
-            if view.has_bare_winner() {
-                self.incomplete_assistant = Some(assistant);
-                break;
+        if !is_winner
+            || self.erased_assistants.contains(&key.assistant_hash)
+                && snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.is_some()
+        {
+            return Ok(());
+        }
+        self.live_entries.insert(entry.as_bytes());
+        let hash = snapshot.index().hash_expected_record(entry, position);
+        let slot = self.expected_records.entry(self.hash_assistant(entry.assistant()));
+        let expected = slot.or_insert(ExpectedRecords { count: 0, hash_sum: 0, position });
+        expected.count += 1;
+        expected.hash_sum = expected.hash_sum.wrapping_add(hash);
+        Ok(())
+    }
+
+    fn check_index(&mut self) -> StorageResult<()> {
+        let (index, mut after) = (self.snapshot.index(), None::<String>);
+        loop {
+            let mut page = index.list_assistants("", after.as_deref(), ASSISTANT_PAGE_SIZE);
+            for assistants in page.chunks(PREFETCHED_ASSISTANT_COUNT) {
+                assistants.iter().for_each(|assistant| index.prefetch_assistant(assistant));
+                assistants.iter().try_for_each(|assistant| self.check_assistant(assistant))?;
             }
-            let mut indexed = SetHash::default();
-            for location @ LogLocation { position, .. } in view.iter_live() {
-                let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?;
-                indexed.insert(entry.as_entry().as_bytes());
-                if !view.matches_entry(entry.as_entry(), location) {
-                    self.add_violation(format!(
-                        "the index entry of {entry:?} at {position} differs"
-                    ));
-                }
+            let Some(last) = page.pop() else { break };
+            after = Some(last);
+        }
+        // These are in a range that is being rebuilt, or are missing from the index.
+        while let Some((_, expected)) = self.expected_records.first_key_value() {
+            let entry = self.snapshot.log.read_entry_at(expected.position)?;
+            self.check_assistant(entry.as_entry().assistant())?;
+        }
+        Ok(())
+    }
+
+    fn check_assistant(&mut self, assistant: &str) -> StorageResult<()> {
+        let expected = self.expected_records.remove(&self.hash_assistant(assistant));
+        let (expected_count, expected_sum) =
+            expected.map_or((0, 0), |expected| (expected.count, expected.hash_sum));
+        let view = self.snapshot.index().build_view(assistant)?;
+        if view.has_bare_winner() {
+            self.incomplete_assistant = Some(assistant.to_owned());
+            return Ok(());
+        }
+        let (mut count, mut hash_sum) = (0, 0);
+        for (location, hash) in view.iter_record_hashes() {
+            (count, hash_sum) = (count + 1, hash.wrapping_add(hash_sum));
+            if self.select_for_lookup()
+                && let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?
+                && !view.matches_entry(entry.as_entry(), location)
+            {
+                let position = location.position;
+                self.add_violation(format!("the index entry of {entry:?} at {position} differs"));
             }
-            if indexed != expected {
-                self.add_violation(format!(
-                    "the {} index entries of assistant {assistant:?} differ from its {} live rows",
-                    indexed.count, expected.count
-                ));
-            }
+        }
+        if (count, hash_sum) != (expected_count, expected_sum) {
+            self.add_violation(format!(
+                "the {count} index entries of assistant {assistant:?} differ from its {expected_count} live rows"
+            ));
         }
         Ok(())
     }

@@ -15,7 +15,7 @@ pub(crate) use segment::{Segment, ViewChunk};
 use crate::batch::OwnedRecord;
 use crate::budget::{Work, WorkBudget};
 use crate::chunk::{Chunk, build_chunks};
-use crate::record::select_winners;
+use crate::record::{Record, select_winners};
 
 /// Records of one assistant to add to a view. The view may have some of them already.
 pub(crate) struct Changes {
@@ -71,10 +71,14 @@ impl AssistantView {
 
     /// Yields the log entry of each live memory, in no particular order.
     pub fn iter_live(&self) -> impl Iterator<Item = LogLocation> {
+        self.iter_live_records().map(|record| record.slot.location())
+    }
+
+    pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = Record<'_>> {
         self.iter_chunks().flat_map(|view_chunk| {
-            let (slots, live) = (view_chunk.chunk.data().slots, view_chunk.get_live_slots());
-            let indexes = (0..slots.len()).filter(move |index| live.contains(*index));
-            indexes.map(|index| slots[index].location())
+            let (data, live) = (view_chunk.chunk.data(), view_chunk.get_live_slots());
+            let indexes = (0..data.slots.len()).filter(move |index| live.contains(*index));
+            indexes.map(move |index| data.get_record(index))
         })
     }
 
