@@ -3,6 +3,7 @@
 mod disk;
 mod error;
 mod log;
+mod pod_bytes;
 mod rows;
 mod run;
 mod staged_file;

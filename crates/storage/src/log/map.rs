@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
+use bytemuck::{Pod, Zeroable};
 use recallstore_model::{Dependencies, Entry, Incarnation, LogPosition, Sequence};
 use serde::{Deserialize, Serialize};
 
 /// What remains of an entry in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[repr(u8)]
 pub enum StoredForm {
     Whole,
@@ -29,21 +30,30 @@ impl StoredForm {
     }
 }
 
-/// Entries whose distances in the file equal their distances in the log.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// Whole entries that are adjacent in the log, or one bare entry or skip. It ends in the file where
+/// the next extent starts. A store can have two for each memory, so each byte counts.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed(4))]
 pub(super) struct Extent {
-    pub position: LogPosition,
+    /// The position of the first entry, above the two bits of the form.
+    position_and_form: u64,
     /// Offset of the first entry among the file's frames.
-    pub offset: u32,
-    /// Distance from the first entry to the last.
-    pub last_entry_distance: u32,
-    /// The form of all entries of the extent.
-    pub form: StoredForm,
+    offset: u32,
 }
 
 impl Extent {
-    fn last_entry_position(&self) -> LogPosition {
-        self.position + self.last_entry_distance as usize
+    fn position(self) -> LogPosition {
+        LogPosition(self.position_and_form >> 2)
+    }
+
+    fn form(self) -> StoredForm {
+        let forms = [StoredForm::Whole, StoredForm::Bare, StoredForm::Skip, StoredForm::Removed];
+        forms[self.position_and_form as usize % forms.len()]
+    }
+
+    /// The offset of `position`, if the extent reaches that far.
+    fn to_offset(self, position: LogPosition) -> u64 {
+        u64::from(self.offset) + (position - self.position())
     }
 }
 
@@ -51,6 +61,7 @@ impl Extent {
 pub(super) struct SegmentMap {
     pub end: LogPosition,
     pub frame_bytes: u64,
+    #[serde(with = "crate::pod_bytes")]
     pub extents: Vec<Extent>,
     /// The start and the writer of the original segments, which runs refer to.
     pub writers: Vec<(LogPosition, Incarnation)>,
@@ -67,26 +78,54 @@ pub(super) struct SegmentMap {
 }
 
 impl SegmentMap {
+    /// Records the next entry of the file.
+    pub fn push_entry(&mut self, position: LogPosition, entry: Entry<'_>) {
+        let form = StoredForm::of_entry(entry);
+        // Bare entries and skips get their own extents, since their rows have another size.
+        let is_adjacent = self.extents.last().is_some_and(|last| {
+            [last.form(), form] == [StoredForm::Whole; 2] && last.to_offset(position) == self.frame_bytes
+        });
+        if !is_adjacent {
+            let offset = u32::try_from(self.frame_bytes).expect("a segment is smaller than 4 GiB");
+            self.extents.push(Extent { position_and_form: position.0 << 2 | form as u64, offset });
+        }
+        self.first_sequences.entry(entry.incarnation()).or_insert(entry.first_sequence());
+        self.frame_bytes += entry.byte_count() as u64;
+    }
+
     /// Returns the position and offset of the first stored entry at or after `position`, which
     /// must be an original entry's start or lie outside the extents.
     pub fn find_entry(&self, position: LogPosition) -> (LogPosition, u64) {
-        self.find_extent(position).map_or((self.end, self.frame_bytes), |extent| {
-            let position = position.max(extent.position);
-            (position, u64::from(extent.offset) + (position - extent.position))
-        })
+        self.find_extent(position).map_or_else(|next| next, |extent| (position, extent.to_offset(position)))
     }
 
     /// Returns the position that follows the stored entry at `position`.
     pub fn find_next_position(&self, position: LogPosition, byte_count: usize) -> LogPosition {
-        match self.find_extent(position) {
-            Some(extent) if position < extent.last_entry_position() => position + byte_count,
-            _ => self.find_entry(position + 1).0,
-        }
+        let is_whole = self.get_form(position) == StoredForm::Whole;
+        self.find_entry(position + if is_whole { byte_count } else { 1 }).0
+    }
+
+    /// Yields the position that follows each of the consecutive stored entries from `offset` on.
+    pub fn iter_next_positions(
+        &self,
+        mut offset: u64,
+        entry_sizes: impl Iterator<Item = usize>,
+    ) -> impl Iterator<Item = LogPosition> {
+        let mut next_index = self.extents.partition_point(|extent| u64::from(extent.offset) <= offset);
+        entry_sizes.map(move |byte_count| {
+            offset += byte_count as u64;
+            let (next_position, next_offset) = self.get_extent_start(next_index);
+            if offset >= next_offset {
+                next_index += 1;
+                return next_position;
+            }
+            let extent = self.extents[next_index - 1];
+            extent.position() + (offset - u64::from(extent.offset)) as usize
+        })
     }
 
     pub fn get_form(&self, position: LogPosition) -> StoredForm {
-        let extent = self.find_extent(position).filter(|extent| extent.position <= position);
-        extent.map_or(StoredForm::Removed, |extent| extent.form)
+        self.find_extent(position).map_or(StoredForm::Removed, Extent::form)
     }
 
     /// Returns two checksummed copies. No peer has this map, so the second copy is its repair.
@@ -96,16 +135,26 @@ impl SegmentMap {
         copy.repeat(2)
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Self> {
-        <[&[u8]; 2]>::from(bytes.split_at(bytes.len() / 2)).into_iter().find_map(|copy| {
-            let (content, checksum) = copy.split_last_chunk()?;
-            let is_intact = crc32fast::hash(content) == u32::from_le_bytes(*checksum);
-            is_intact.then(|| postcard::from_bytes(content).ok())?
-        })
+    pub fn decode_copy(copy: &[u8]) -> Option<Self> {
+        let (content, checksum) = copy.split_last_chunk()?;
+        let is_intact = crc32fast::hash(content) == u32::from_le_bytes(*checksum);
+        is_intact.then(|| postcard::from_bytes(content).ok())?
     }
 
-    fn find_extent(&self, position: LogPosition) -> Option<&Extent> {
-        self.extents
-            .get(self.extents.partition_point(|extent| extent.last_entry_position() < position))
+    /// Returns the extent that holds `position`, or else the position and offset of the next one.
+    fn find_extent(&self, position: LogPosition) -> Result<Extent, (LogPosition, u64)> {
+        let next_index = self.extents.partition_point(|extent| extent.position() <= position);
+        let next @ (_, next_offset) = self.get_extent_start(next_index);
+        let previous = self.extents[..next_index].last().copied();
+        let holds_position = |extent: &Extent| match extent.form() {
+            StoredForm::Whole => extent.to_offset(position) < next_offset,
+            _ => extent.position() == position,
+        };
+        previous.filter(holds_position).ok_or(next)
+    }
+
+    fn get_extent_start(&self, index: usize) -> (LogPosition, u64) {
+        let extent = self.extents.get(index);
+        extent.map_or((self.end, self.frame_bytes), |extent| (extent.position(), extent.offset.into()))
     }
 }

@@ -187,11 +187,8 @@ impl LogReader {
             }
         };
         let Some(map) = self.find_segment(range.start).0.map() else { return Ok(frames) };
-        let first = map.find_entry(range.start).0;
-        let following = frames.iter().scan(first, |position, entry| {
-            *position = map.find_next_position(*position, entry.byte_count());
-            Some(*position)
-        });
+        let (first, offset) = map.find_entry(range.start);
+        let following = map.iter_next_positions(offset, frames.iter().map(|entry| entry.byte_count()));
         let positions = std::iter::once(first).chain(following);
         let offsets =
             positions.map(|position| (position.min(range.end) - range.start) as usize).collect();

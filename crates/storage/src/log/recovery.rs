@@ -53,7 +53,10 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
                 volume.disk.remove_file(Directory::Log, name)?;
             }
             Some((segment, segment_end)) if start == end => {
-                segment.repair_metadata(volume)?;
+                // A compacted segment was synced as a whole, and the scrub verifies its metadata.
+                if segment.map().is_none() {
+                    segment.repair_metadata(volume)?;
+                }
                 segments.push(segment);
                 end = segment_end;
             }
@@ -85,10 +88,13 @@ fn open_segment(
             (start + content_bytes as usize, SegmentKind::Original(Incarnation(writer)))
         }
         SegmentName::Compacted { frame_bytes, .. } => {
-            let map_bytes = content_bytes.saturating_sub(frame_bytes) as usize;
-            let bytes =
-                file.read_bytes_at(FILE_HEADER_BYTES + frame_bytes, map_bytes, ReadMode::Blocking)?;
-            let Some(map) = SegmentMap::decode(&bytes) else { return Ok(None) };
+            let copy_bytes = content_bytes.saturating_sub(frame_bytes) / 2;
+            let read_copy = |index: u64| {
+                let offset = FILE_HEADER_BYTES + frame_bytes + index * copy_bytes;
+                let bytes = file.read_bytes_at(offset, copy_bytes as usize, ReadMode::Blocking);
+                bytes.map(|bytes| SegmentMap::decode_copy(&bytes)).transpose()
+            };
+            let Some(map) = (0..2).find_map(read_copy).transpose()? else { return Ok(None) };
             (map.end, SegmentKind::Compacted(Arc::new(map)))
         }
     };

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use recallstore_model::{Dependencies, Entry, Incarnation, LogPosition, OwnedEntry, Skip};
 
-use super::map::{Extent, SegmentMap};
+use super::map::SegmentMap;
 use super::segment::{Segment, SegmentKind};
 use crate::staged_file::StagedFile;
-use crate::{Directory, LogRange, LogReader, StorageResult, StoredForm, Volume};
+use crate::{Directory, LogRange, LogReader, StorageResult, Volume};
 
 /// A joined skip takes the position of its last entry, so the entries between its parts wait in
 /// memory. Skips are not joined across more than this.
@@ -158,21 +158,7 @@ impl SegmentRewriter {
     }
 
     fn write_entry(&mut self, position: LogPosition, entry: Entry<'_>) -> StorageResult<()> {
-        let offset = u32::try_from(self.map.frame_bytes).expect("a segment is smaller than 4 GiB");
-        let form = StoredForm::of_entry(entry);
-        match self.map.extents.last_mut() {
-            Some(last)
-                if last.form == form
-                    && position - last.position == u64::from(offset - last.offset)
-                    && form == StoredForm::Whole =>
-            {
-                last.last_entry_distance = offset - last.offset;
-            }
-            // Bare entries and skips get their own extents, since their rows have another size.
-            _ => self.map.extents.push(Extent { position, offset, last_entry_distance: 0, form }),
-        }
-        self.map.first_sequences.entry(entry.incarnation()).or_insert(entry.first_sequence());
-        self.map.frame_bytes += entry.byte_count() as u64;
+        self.map.push_entry(position, entry);
         self.staged.append_parts(&[entry.as_bytes()]).map(drop)
     }
 }

@@ -1,12 +1,13 @@
 //! An immutable file of sorted rows, in pages, with its page directory and filter in memory.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
 
-use super::bloom::BloomFilter;
+use super::bloom::{BloomBlock, BloomFilter};
 use super::{Row, RowKey};
 use crate::{
     BlockHandle, LogReader, LogSummary, ReadMode, Run, RunFile, RunWriter, StorageResult,
@@ -28,15 +29,11 @@ struct Page {
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Footer<'a> {
-    #[serde(serialize_with = "serialize_bytes")]
-    pages: &'a [u8],
-    #[serde(serialize_with = "serialize_bytes")]
-    filter: &'a [u8],
-    summary: std::borrow::Cow<'a, LogSummary>,
-}
-
-fn serialize_bytes<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
+    #[serde(with = "crate::pod_bytes")]
+    pages: Vec<Page>,
+    #[serde(with = "crate::pod_bytes")]
+    filter: Vec<BloomBlock>,
+    summary: Cow<'a, LogSummary>,
 }
 
 pub struct RowRun {
@@ -98,11 +95,7 @@ impl RowRun {
             pages.push(Page { last_key, block });
             page_rows.drain(..).for_each(|row| filter.insert(row.key.to_hash_bytes()));
         }
-        let footer = Footer {
-            pages: bytemuck::cast_slice(&pages),
-            filter: bytemuck::cast_slice(&filter.0),
-            summary: std::borrow::Cow::Borrowed(summary),
-        };
+        let footer = Footer { pages, filter: filter.0, summary: Cow::Borrowed(summary) };
         writer.finish_run(&postcard::to_stdvec(&footer).expect("a footer always serializes"))
     }
 }
@@ -112,8 +105,8 @@ impl Run for RowRun {
         let footer: Footer<'_> = postcard::from_bytes(footer).map_err(|_| file.to_damage())?;
         Ok(Self {
             file,
-            pages: bytemuck::pod_collect_to_vec(footer.pages),
-            filter: BloomFilter(bytemuck::pod_collect_to_vec(footer.filter)),
+            pages: footer.pages,
+            filter: BloomFilter(footer.filter),
             summary: footer.summary.into_owned(),
         })
     }
