@@ -43,6 +43,8 @@ pub struct Settings {
     /// Free disk space below which writes are refused. Flushes and merges may use it.
     pub reserved_disk_bytes: u64,
     pub scrub_bytes_per_second: u64,
+    /// Mean dead data in the log and in the runs, relative to the data that must stay.
+    pub garbage_percent: u64,
     /// How long a dead version stays in the trace, and its idempotency key in force.
     pub history_retention: Duration,
     /// The time within which the content of a dead version leaves every file.
@@ -69,6 +71,7 @@ impl Settings {
             backlog_commit_bytes: 0,
             reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
             scrub_bytes_per_second: 4 << 20,
+            garbage_percent: 20,
             history_retention: Duration::from_hours(1),
             erasure_deadline: Duration::from_hours(7 * 24),
         }
@@ -80,7 +83,7 @@ impl Settings {
     pub fn with_tail_bytes(mut self, tail_bytes: u64) -> Self {
         self.protocol.stream_window_bytes = tail_bytes.div_ceil(4).min(32 << 20);
         // Zero for small tails, where the window also bounds the size of a commit.
-        self.protocol.replay_window_bytes = tail_bytes.saturating_sub(8 << 20);
+        self.protocol.replay_window_bytes = tail_bytes.min(256 << 20).saturating_sub(8 << 20);
         Self {
             tail_bytes,
             backlog_commit_bytes: tail_bytes.div_ceil(4).min(8 << 20) as usize,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::num::{NonZeroU16, NonZeroU32, NonZeroU64};
+use std::num::{NonZeroU8, NonZeroU16, NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -61,6 +61,7 @@ pub struct Tuning {
     pub tail_bytes: Option<NonZeroU64>,
     pub reserved_disk_bytes: Option<u64>,
     pub scrub_bytes_per_second: Option<u64>,
+    pub garbage_percent: Option<NonZeroU8>,
     pub history_retention_seconds: Option<u32>,
     pub erasure_deadline_seconds: Option<NonZeroU32>,
     pub connection_timeout_seconds: Option<NonZeroU32>,

@@ -9,15 +9,18 @@ use recallstore_storage::{
     Directory, LogRange, Run, StorageResult, Volume, read_erasure_time, write_erasure_time,
 };
 
-use super::garbage::{GarbagePolicy, RewriteJob, find_garbage, select_jobs};
+use super::garbage::{GarbageBudget, GarbagePolicy, RewriteJob, find_garbage, select_jobs};
 use crate::snapshot::Snapshot;
 use crate::{Progress, Replica, Worker};
 
-/// A normal pass starts when the log has grown by this fraction, which bounds its cost per write.
+/// A normal pass starts when the log has grown by the unused garbage budget, and at least by this
+/// fraction, which bounds its cost per write.
 const GROWTH_DIVISOR: u64 = 20;
 /// Normal passes per retention period, for garbage that ages while nothing is written.
 const PASSES_PER_RETENTION: u32 = 4;
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the cost of those passes, each of which reads all rows, if the retention is short.
+const SCANNED_BYTES_PER_SECOND: u64 = 64 << 20;
 /// Leaves time for a pass to finish, or to be repeated after a crash.
 const ERASURES_PER_DEADLINE: u32 = 3;
 
@@ -32,6 +35,8 @@ struct CompactionState {
     pass: Option<Pass>,
     last_pass_at: Duration,
     last_pass_log_end: LogPosition,
+    /// The garbage budget that the last pass left unused.
+    spare_bytes: u64,
     last_erasure_time: Timestamp,
 }
 
@@ -102,7 +107,7 @@ impl Replica {
         let did_work = match &mut state.pass {
             None => self.start_pass(state),
             Some(pass @ Pass { jobs: None, .. }) => {
-                self.tolerate_failure(Worker::Compact, self.plan_pass(pass))
+                self.tolerate_failure(Worker::Compact, self.plan_pass(pass, &mut state.spare_bytes))
             }
             Some(pass) => match pass.jobs.as_mut().and_then(Vec::pop) {
                 Some(job) => self.rewrite_segments(pass, job)?,
@@ -137,10 +142,13 @@ impl Replica {
         let log = &snapshot.log;
         let erasure_age = Duration::from_nanos(started_at.0.abs_diff(state.last_erasure_time.0));
         let grown_bytes = log.end() - state.last_pass_log_end;
-        let interval = MIN_PASS_INTERVAL.max(settings.history_retention / PASSES_PER_RETENTION);
+        let row_bytes: u64 = snapshot.layout.row_runs.iter().map(|run| run.file().byte_count()).sum();
+        let interval = MIN_PASS_INTERVAL
+            .max(settings.history_retention / PASSES_PER_RETENTION)
+            .max(Duration::from_secs(row_bytes / SCANNED_BYTES_PER_SECOND));
         let is_erasure =
             is_requested || erasure_age >= settings.erasure_deadline / ERASURES_PER_DEADLINE;
-        let has_grown = grown_bytes >= settings.segment_bytes
+        let has_grown = grown_bytes >= settings.segment_bytes.max(state.spare_bytes)
             && grown_bytes * GROWTH_DIVISOR >= log.count_stored_bytes(log.range());
         let (end, erasure) = if is_erasure {
             self.request_seal(log.end());
@@ -167,7 +175,7 @@ impl Replica {
         true
     }
 
-    fn plan_pass(&self, pass: &mut Pass) -> StorageResult<bool> {
+    fn plan_pass(&self, pass: &mut Pass, spare_bytes: &mut u64) -> StorageResult<bool> {
         let snapshot = self.snapshot.load_full();
         let Some(held_by_contacts) =
             self.update_core(|core, _| core.replicator.compute_held_by_contacts())
@@ -193,8 +201,10 @@ impl Replica {
         };
         let segments =
             find_garbage(&snapshot, LogRange { start: LogPosition(0), end: pass.end }, &policy)?;
-        let jobs =
-            select_jobs(segments, self.config.settings.segment_bytes, pass.erasure.is_some());
+        let budget = GarbageBudget::new(&segments, self.config.settings.garbage_percent);
+        *spare_bytes = budget.spare_bytes;
+        let min_share = if pass.erasure.is_some() { 0.0 } else { budget.min_share };
+        let jobs = select_jobs(segments, self.config.settings.segment_bytes, min_share);
         if let Some(erasure) = &mut pass.erasure {
             erasure.index_end = snapshot.layout.flushed_range().end;
         }

@@ -8,9 +8,8 @@ use recallstore_storage::{LogRange, Row, RowRun, StorageResult, StoredForm};
 
 use crate::snapshot::Snapshot;
 
-/// A segment is rewritten when at least this fraction of it can be freed. The log is then at most
-/// 1.5 times its live data, and a dead byte causes at most two more to be written.
-const GARBAGE_DIVISOR: u64 = 3;
+/// A segment with this share of garbage is rewritten even if the log is within its budget.
+const CHEAP_GARBAGE_SHARE: f64 = 0.75;
 /// Segments below this fraction of the full size are joined, at least this many at a time.
 const SMALL_SEGMENT_DIVISOR: u64 = 4;
 /// Typical sizes, which only steer the choice of segments. Adjacent skips share one header.
@@ -43,6 +42,16 @@ pub(super) struct RewriteJob {
     pub stored_bytes: u64,
     garbage_bytes: u64,
     segment_count: u64,
+}
+
+impl RewriteJob {
+    fn compute_garbage_share(&self) -> f64 {
+        self.garbage_bytes as f64 / self.stored_bytes.max(1) as f64
+    }
+
+    fn count_output_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_sub(self.garbage_bytes)
+    }
 }
 
 impl GarbagePolicy {
@@ -141,25 +150,46 @@ fn estimate_bytes(row: &Row, form: StoredForm) -> u64 {
     limit.min(row.location().byte_count.into())
 }
 
-/// Joins adjacent jobs up to `segment_bytes` of output, and drops those that gain too little.
-/// An erasure keeps every job that has a dead entry.
-pub(super) fn select_jobs(
-    jobs: Vec<RewriteJob>,
-    segment_bytes: u64,
-    is_erasure: bool,
-) -> Vec<RewriteJob> {
-    let has_garbage = |job: &RewriteJob, divisor: u64| {
-        !job.dead_entries.is_empty()
-            && (is_erasure || job.garbage_bytes * divisor >= job.stored_bytes)
+/// One budget for the whole log lets segments without garbage leave their part to the others,
+/// which are then rewritten later and with less live data to copy.
+pub(super) struct GarbageBudget {
+    /// The log is within the budget once the segments with at least this share are rewritten.
+    pub min_share: f64,
+    /// The garbage that may accumulate after that.
+    pub spare_bytes: u64,
+}
+
+impl GarbageBudget {
+    /// Allows garbage of `max_percent` of the data that `jobs` must keep.
+    pub fn new(jobs: &[RewriteJob], max_percent: u64) -> Self {
+        let kept_bytes: u64 = jobs.iter().map(RewriteJob::count_output_bytes).sum();
+        let mut spare_bytes = kept_bytes * max_percent / 100;
+        let mut garbage: Vec<_> =
+            jobs.iter().map(|job| (job.compute_garbage_share(), job.garbage_bytes)).collect();
+        garbage.sort_by(|left, right| left.0.total_cmp(&right.0));
+        for (share, byte_count) in garbage.into_iter().filter(|item| item.0 < CHEAP_GARBAGE_SHARE) {
+            if byte_count > spare_bytes {
+                return Self { min_share: share, spare_bytes };
+            }
+            spare_bytes -= byte_count;
+        }
+        Self { min_share: CHEAP_GARBAGE_SHARE, spare_bytes }
+    }
+}
+
+/// Joins adjacent jobs up to `segment_bytes` of output, and drops those with less than `min_share`
+/// of garbage. With zero, it keeps every job that has a dead entry.
+pub(super) fn select_jobs(jobs: Vec<RewriteJob>, segment_bytes: u64, min_share: f64) -> Vec<RewriteJob> {
+    let has_garbage = |job: &RewriteJob, share: f64| {
+        !job.dead_entries.is_empty() && job.compute_garbage_share() >= share
     };
     let is_small = |job: &RewriteJob| job.stored_bytes * SMALL_SEGMENT_DIVISOR < segment_bytes;
-    let count_output_bytes = |job: &RewriteJob| job.stored_bytes.saturating_sub(job.garbage_bytes);
     let mut groups: Vec<RewriteJob> = Vec::new();
-    for job in jobs.into_iter().filter(|job| has_garbage(job, GARBAGE_DIVISOR) || is_small(job)) {
+    for job in jobs.into_iter().filter(|job| has_garbage(job, min_share) || is_small(job)) {
         match groups.last_mut() {
             Some(group)
                 if group.range.end == job.range.start
-                    && count_output_bytes(group) + count_output_bytes(&job) <= segment_bytes =>
+                    && group.count_output_bytes() + job.count_output_bytes() <= segment_bytes =>
             {
                 group.range.end = job.range.end;
                 group.dead_entries.extend(job.dead_entries);
@@ -172,7 +202,7 @@ pub(super) fn select_jobs(
     }
     // Small neighbours dilute a segment's garbage, so a group needs only half the fraction.
     groups.retain(|group| {
-        has_garbage(group, 2 * GARBAGE_DIVISOR) || group.segment_count >= SMALL_SEGMENT_DIVISOR
+        has_garbage(group, min_share / 2.0) || group.segment_count >= SMALL_SEGMENT_DIVISOR
     });
     groups
 }

@@ -47,7 +47,7 @@ impl Replica {
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
                 None if is_bulk_load && idle_runs.count() < DEFERRED_RUN_COUNT => return None,
-                None => runs.plan_merge(&unavailable, &snapshot.log)?,
+                None => runs.plan_merge(&unavailable, &snapshot.log, self.config.settings.garbage_percent)?,
             };
             Some((range, inputs.to_vec()))
         }) else {
@@ -78,7 +78,7 @@ impl Replica {
         self.remove_dropped_index_files();
         let log = self.snapshot.load().log.clone();
         let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?;
-        let output = R::merge_runs(inputs, writer, &log)?;
+        let output = R::merge_runs(inputs, writer, &log, self.compute_retention_start())?;
         for input in inputs {
             remove_run_file(&self.volume, directory, input.file().range());
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
+use recallstore_model::Timestamp;
 
 use super::bloom::{BloomBlock, BloomFilter};
 use super::{Row, RowKey};
@@ -115,15 +116,20 @@ impl Run for RowRun {
         &self.file
     }
 
-    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter, log: &LogReader) -> StorageResult<Self> {
+    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter, log: &LogReader, retention_start: Timestamp) -> StorageResult<Self> {
         let mut summary = LogSummary::default();
         inputs.iter().for_each(|input| summary.append_summary(&input.summary));
         let expiry = summary.max_timestamp().0.saturating_sub(REQUEST_RETENTION.as_nanos() as u64);
+        let mut previous_key = None;
         let rows = Self::scan_union(inputs).filter_ok(|row| {
             if row.is_request() {
+                // A frame that has lost an entry gives no receipt.
                 row.timestamp().0 >= expiry
+                    && (row.timestamp() > retention_start || log.get_stored_form(row) < StoredForm::Skip)
             } else {
-                log.get_stored_form(row) != StoredForm::Removed
+                // A key's greatest version is seldom removed, and each check misses the CPU cache.
+                previous_key.replace(row.key) != Some(row.key)
+                    || log.get_stored_form(row) != StoredForm::Removed
             }
         });
         let page_count: usize = inputs.iter().map(|input| input.pages.len()).sum();

@@ -97,21 +97,24 @@ impl<R: Run> RunSet<R> {
 
     /// Chooses the adjacent runs that are cheapest to merge per run removed. The output must be
     /// 2.5 times the largest input, which bounds the rewrites of a byte by a logarithm.
-    /// Only a merge of all runs frees the oldest run's dead data, so if there is much, 1.4 suffices.
+    /// Only a merge of all runs frees the oldest run's dead data, so if there is much, growth by
+    /// twice `garbage_percent` suffices for that merge.
     pub fn plan_merge(
         &self,
         busy_ranges: &[LogRange],
         log: &LogReader,
+        garbage_percent: u64,
     ) -> Option<(LogRange, &[Arc<R>])> {
         let is_forced = self.len() > FORCED_MERGE_RUN_COUNT;
         let windows = (MIN_MERGE_INPUTS..=MAX_MERGE_INPUTS).flat_map(|count| self.windows(count));
-        let candidates = windows.filter_map(|inputs| {
+        let full_merge = ((2..=MAX_MERGE_INPUTS).contains(&self.len()) && has_many_dead_entries(log))
+            .then_some((&self[..], 100 + 2 * garbage_percent));
+        let merges = windows.map(|inputs| (inputs, 250)).chain(full_merge);
+        let candidates = merges.filter_map(|(inputs, growth_percent)| {
             let files = inputs.iter().map(|run| run.file());
             let range = get_mergeable_range(inputs, busy_ranges)?;
             let total_bytes: u64 = files.clone().map(RunFile::byte_count).sum();
             let largest_bytes = files.map(RunFile::byte_count).max()?;
-            let growth_percent =
-                if inputs.len() == self.len() && has_many_dead_entries(log) { 140 } else { 250 };
             let is_eligible = is_forced && busy_ranges.is_empty()
                 || 100 * total_bytes >= growth_percent * largest_bytes;
             is_eligible.then_some((total_bytes / (inputs.len() as u64 - 1), range, inputs))
