@@ -145,6 +145,7 @@ impl ReadBuffer {
             if self.bytes.as_bytes().len() < byte_count {
                 self.bytes = BlockBuffer::new(byte_count);
             }
+            run.file.prefetch_ahead(blocks[index].offset, byte_count);
             let buffer = &mut self.bytes.as_bytes_mut()[..byte_count];
             run.file.read_adjacent_blocks(
                 blocks[index..end].iter().copied(),

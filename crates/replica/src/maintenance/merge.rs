@@ -14,6 +14,8 @@ use crate::{Replica, Worker};
 /// During a replay or rebuild, merges wait for this many runs. They are then wider, so each byte is
 /// rewritten less often.
 const DEFERRED_RUN_COUNT: usize = 20;
+/// Replays and rebuilds wait at a few runs more, so from here on every merge thread works.
+const URGENT_RUN_COUNT: usize = 30;
 
 impl Replica {
     pub(crate) fn merge_runs(&self) -> StorageResult<bool> {
@@ -44,9 +46,10 @@ impl Replica {
             let idle_runs = runs
                 .iter()
                 .filter(|run| !busy.iter().any(|range| range.overlaps(run.file().range())));
+            let is_deferred = is_bulk_load && idle_runs.count() < DEFERRED_RUN_COUNT && runs.len() < URGENT_RUN_COUNT;
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
-                None if is_bulk_load && idle_runs.count() < DEFERRED_RUN_COUNT => return None,
+                None if is_deferred => return None,
                 None => runs.plan_merge(&unavailable, &snapshot.log, self.config.settings.garbage_percent)?,
             };
             Some((range, inputs.to_vec()))
@@ -76,8 +79,12 @@ impl Replica {
         // Another thread can take the next merge meanwhile.
         self.host.wake_worker(Worker::Merge);
         self.remove_dropped_index_files();
+        let cache_policy = match directory {
+            Directory::Index => self.select_policy_for_size(input_bytes),
+            _ => self.select_cache_policy(),
+        };
         let log = self.snapshot.load().log.clone();
-        let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?;
+        let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?.with_cache_policy(cache_policy);
         let output = R::merge_runs(inputs, writer, &log, self.compute_retention_start())?;
         for input in inputs {
             remove_run_file(&self.volume, directory, input.file().range());

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use recallstore_index::{IndexBatch, IndexTail};
 use recallstore_storage::{
-    Damage, Directory, LogRange, LogReader, RowBatch, RowRun, RowTail, RunWriter, StorageResult,
+    CachePolicy, Damage, Directory, LogRange, LogReader, RowBatch, RowRun, RowTail, RunWriter, StorageResult,
     Volume,
 };
 
@@ -56,7 +56,7 @@ impl Replica {
                     .settings
                     .rebuild_piece_bytes
                     .min(log.count_stored_bytes(log.range()) / MIN_PIECE_COUNT);
-                Some((join_segments(log, segments, piece_bytes)?, log.to_uncached()))
+                Some((join_segments(log, segments, piece_bytes)?, log.with_cache_policy(CachePolicy::Uncached)))
             })
         else {
             return Ok(false);

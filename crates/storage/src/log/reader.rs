@@ -33,9 +33,9 @@ pub struct LogReader {
 }
 
 impl LogReader {
-    /// Returns a reader for long, blocking scans, which bypass the page cache.
-    pub fn to_uncached(&self) -> Self {
-        Self { cache_policy: CachePolicy::Uncached, ..self.clone() }
+    /// Returns a reader for long, blocking scans, which may bypass the page cache.
+    pub fn with_cache_policy(&self, cache_policy: CachePolicy) -> Self {
+        Self { cache_policy, ..self.clone() }
     }
 
     pub fn end(&self) -> LogPosition {

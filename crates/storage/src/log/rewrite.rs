@@ -8,7 +8,7 @@ use recallstore_model::{Dependencies, Entry, Incarnation, LogPosition, OwnedEntr
 use super::map::SegmentMap;
 use super::segment::{Segment, SegmentKind};
 use crate::staged_file::StagedFile;
-use crate::{Directory, LogRange, LogReader, StorageResult, Volume};
+use crate::{CachePolicy, Directory, LogRange, LogReader, StorageResult, Volume};
 
 /// A joined skip takes the position of its last entry, so the entries between its parts wait in
 /// memory. Skips are not joined across more than this.
@@ -82,6 +82,11 @@ impl SegmentRewriter {
             open_skips: BTreeMap::new(),
             is_inside_frame: false,
         })
+    }
+
+    pub fn with_cache_policy(mut self, cache_policy: CachePolicy) -> Self {
+        self.staged.cache_policy = cache_policy;
+        self
     }
 
     /// Records what superseded an entry that is pushed in bare form.

@@ -157,6 +157,9 @@ impl RowScan<'_> {
     fn read_pages(&mut self) -> StorageResult<()> {
         let pages = &self.pages[..self.page_count.min(self.pages.len())];
         let byte_count: usize = pages.iter().map(|page| page.block.byte_count as usize).sum();
+        if pages.len() == MAX_SCAN_PAGE_COUNT {
+            self.file.prefetch_ahead(pages[0].block.offset, byte_count);
+        }
         self.rows.resize(byte_count / size_of::<Row>(), Row::zeroed());
         let blocks = pages.iter().map(|page| page.block);
         let buffer = bytemuck::cast_slice_mut(&mut self.rows);

@@ -7,6 +7,8 @@ use bytemuck::{Pod, Zeroable};
 use super::{Coverage, LogRange};
 use crate::{Damage, Directory, File, ReadMode, StorageError, StorageResult, Volume};
 
+const PREFETCH_DISTANCE_BYTES: u64 = 512 << 10;
+
 /// Address and checksum of a block. It is stored apart from the block, so that a lost or
 /// misdirected write is detected too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
@@ -97,6 +99,11 @@ impl RunFile {
 
     pub fn prefetch_block(&self, block: BlockHandle) {
         self.file.prefetch_range(block.offset, block.byte_count.into());
+    }
+
+    /// Call for each read of a sequential scan, so that the device works while the scan computes.
+    pub fn prefetch_ahead(&self, offset: u64, byte_count: usize) {
+        self.file.prefetch_range(offset + PREFETCH_DISTANCE_BYTES, byte_count as u64);
     }
 
     /// Reads the footer, after checking that the trailer is intact and has the expected coverage.
