@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use recallstore_testkit::{Cluster, ReplicaProcess};
 
-use super::recovery::{Loss, measure_restarts};
+use super::recovery::{Loss, evict_page_cache, measure_restarts};
 use super::{BulkMeter, compare_digests, count_entries, fetch_status, wait_for_status};
 use crate::driver::RecallstoreTarget;
 use crate::figures::Figures;
@@ -42,6 +42,9 @@ pub fn run_catch_up(
     cluster.partition_network(&[&receiver.region]);
     let sizes = compute_assistant_sizes(options.backlog_count.get());
     let backlog = common.load_workload(&target.select_replicas(0..sender_count), sizes)?;
+    for sender in &cluster.replicas()[..sender_count] {
+        evict_page_cache(&sender.directory.join("data/log"))?;
+    }
     job.measure_during(Duration::ZERO, || measure_heal(cluster, sender_count))?;
 
     job.recorder = backlog;

@@ -120,12 +120,15 @@ fn time_first_search(
     Ok(start.elapsed())
 }
 
-/// Makes the next start read from the device, as after a reboot.
-fn evict_page_cache(path: &Path) -> Result<()> {
+/// Makes the next reads come from the device, as after a reboot.
+pub fn evict_page_cache(path: &Path) -> Result<()> {
     if path.is_dir() {
         return fs::read_dir(path)?.try_for_each(|entry| evict_page_cache(&entry?.path()));
     }
     #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(fs::File::open(path)?, 0, None, rustix::fs::Advice::DontNeed)?;
+    // A running replica may have removed the file meanwhile.
+    if let Ok(file) = fs::File::open(path) {
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed)?;
+    }
     Ok(())
 }
