@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use recallstore_model::{LogPosition, Timestamp, VersionVector};
 use recallstore_storage::{
-    Directory, LogRange, Run, StorageResult, Volume, read_erasure_time, write_erasure_time,
+    Directory, LogRange, Marker, Run, StorageResult, Volume,
 };
 
 use super::garbage::{GarbageBudget, GarbagePolicy, RewriteJob, find_garbage, select_jobs};
@@ -23,6 +23,8 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
 const SCANNED_BYTES_PER_SECOND: u64 = 64 << 20;
 /// Leaves time for a pass to finish, or to be repeated after a crash.
 const ERASURES_PER_DEADLINE: u32 = 3;
+/// When the last complete erasure pass started.
+const ERASURE_MARKER: Marker<1> = Marker { suffix: ".erased" };
 
 pub(super) struct Compaction {
     /// Used by the worker alone, also during I/O.
@@ -67,7 +69,7 @@ struct Erasure {
 impl Compaction {
     pub fn open(volume: &Volume) -> StorageResult<Self> {
         let state = CompactionState {
-            last_erasure_time: read_erasure_time(volume)?,
+            last_erasure_time: Timestamp(ERASURE_MARKER.read_values(volume)?[0]),
             ..CompactionState::default()
         };
         Ok(Self { state: Mutex::new(state), report: Mutex::default() })
@@ -233,29 +235,13 @@ impl Replica {
             if covered.end < *end {
                 return self.merge_index_runs(Some(*end));
             }
-            let names = self.volume.disk.list_files(Directory::Index)?;
-            // A failed merge can leave a file that is in no layout. The claim keeps a rebuild away.
-            let Some(_claim) =
-                self.claim_range(&self.maintenance.busy_index_ranges, |snapshot, busy| {
-                    let is_idle = !busy.iter().any(|range| range.overlaps(covered));
-                    let is_current =
-                        covered.byte_count() == 0 || snapshot.layout.index_runs.has_run(covered);
-                    (is_idle && is_current).then_some((covered, ()))
-                })
-            else {
+            if !self.remove_orphaned_runs(Directory::Index, covered)? {
                 return Ok(false);
-            };
-            for name in names {
-                let range = LogRange::from_file_name(&name);
-                if range.is_some_and(|range| range != covered && range.overlaps(covered)) {
-                    tracing::debug!("erasing an orphaned index run");
-                    self.volume.disk.remove_file(Directory::Index, &name)?;
-                }
             }
             for directory in [Directory::Log, Directory::Index] {
                 self.volume.disk.sync_directory(directory)?;
             }
-            write_erasure_time(&self.volume, erasure.started_at)?;
+            ERASURE_MARKER.write_values(&self.volume, [erasure.started_at.0])?;
             state.last_erasure_time = erasure.started_at;
             tracing::info!("finished an erasure pass");
         }

@@ -13,11 +13,12 @@ mod salvage;
 mod scrub;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use parking_lot::Mutex;
-use recallstore_storage::{LogRange, LogReader, StorageError, StorageResult, Volume};
+use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageResult, Volume};
 
 pub(crate) use rebuild::derive_row_run;
 
@@ -52,7 +53,7 @@ impl Maintenance {
             busy_index_ranges: Mutex::default(),
             failed_workers: Mutex::default(),
             damage: Mutex::new(damage::DamageRegistry::new(salvage.file_count())),
-            scrub: Mutex::new(scrub::ScrubState::new(snapshot)),
+            scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),
             salvage: Mutex::new(salvage),
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
@@ -115,6 +116,35 @@ impl Replica {
         let (range, job) = plan(&self.snapshot.load(), &busy)?;
         busy.push(range);
         Some((RangeClaim { busy_ranges, range }, job))
+    }
+
+    /// Removes the runs in `range` that a failed job left in no layout. Returns `false` if it had to
+    /// skip the range of a running job. `range` must be flushed, since a flush claims nothing.
+    fn remove_orphaned_runs(&self, directory: Directory, range: LogRange) -> StorageResult<bool> {
+        let names = self.volume.disk.list_files(directory)?;
+        // A job publishes its runs before it releases its range.
+        let busy_ranges = match directory {
+            Directory::Rows => self.maintenance.busy_row_ranges.lock(),
+            _ => self.maintenance.busy_index_ranges.lock(),
+        };
+        let is_idle = |range| !busy_ranges.iter().any(|busy| busy.overlaps(range));
+        let layout = self.snapshot.load().layout.clone();
+        let is_published = |run| match directory {
+            Directory::Rows => layout.row_runs.has_run(run),
+            _ => layout.index_runs.has_run(run),
+        };
+        for name in names {
+            let run = LogRange::from_file_name(&name);
+            if run.is_some_and(|run| run.overlaps(range) && is_idle(run) && !is_published(run)) {
+                tracing::debug!(directory = directory.as_str(), name, "removing an orphaned run");
+                match self.volume.disk.remove_file(directory, &name) {
+                    // A merge has removed its input since the listing.
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    result => result?,
+                }
+            }
+        }
+        Ok(is_idle(range))
     }
 
     fn publish_layout(&self, update: impl FnOnce(&mut Layout)) {

@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use recallstore_model::LogPosition;
 use recallstore_storage::{
-    Directory, LogRange, Run, RunSet, StorageResult, Volume, remove_run_file,
+    Directory, LogRange, LogReader, Marker, Run, RunSet, StorageResult, Volume,
 };
 
-use super::Maintenance;
 use crate::Replica;
 use crate::snapshot::Snapshot;
 
@@ -15,9 +14,15 @@ use crate::snapshot::Snapshot;
 const PASS_OVERHEAD_BYTES: u64 = 32 << 20;
 /// Unused budget accumulates for at most this long.
 const MAX_BURST: Duration = Duration::from_millis(500);
+/// A pass over a large store takes days, so it continues after a restart.
+const CURSOR_MARKER: Marker<3> = Marker { suffix: ".scrubbed" };
+const SAVE_INTERVAL: Duration = Duration::from_mins(1);
 
 pub(super) struct ScrubState {
     cursor: Cursor,
+    /// Whether an earlier process began this pass, which is then not counted.
+    is_resumed: bool,
+    unsaved_time: Duration,
     next_step_at: Duration,
 }
 
@@ -36,9 +41,38 @@ struct RunCursor {
     block_index: usize,
 }
 
+impl Cursor {
+    fn encode(&self) -> [u64; 3] {
+        match self {
+            Self::Log(remaining) => [0, remaining.start.0, 0],
+            Self::Rows(cursor) => [1, cursor.position.0, cursor.block_index as u64],
+            Self::Index(cursor) => [2, cursor.position.0, cursor.block_index as u64],
+        }
+    }
+
+    fn decode([kind, position, block_index]: [u64; 3], log: &LogReader) -> Self {
+        let (position, block_index) = (LogPosition(position), block_index as usize);
+        match kind {
+            1 => Self::Rows(RunCursor { position, block_index }),
+            2 => Self::Index(RunCursor { position, block_index }),
+            // If recovery has cut the log since, `position` may not be a frame boundary.
+            _ if position < log.end() => {
+                Self::Log(LogRange { end: log.end(), ..log.get_segment_range(position) })
+            }
+            _ => Self::Log(log.range()),
+        }
+    }
+}
+
 impl ScrubState {
-    pub fn new(snapshot: &Snapshot) -> Self {
-        Self { cursor: Cursor::Log(snapshot.log.range()), next_step_at: Duration::ZERO }
+    pub fn open(volume: &Volume, snapshot: &Snapshot) -> StorageResult<Self> {
+        let values = CURSOR_MARKER.read_values(volume)?;
+        Ok(Self {
+            cursor: Cursor::decode(values, &snapshot.log),
+            is_resumed: values != [0; 3],
+            unsaved_time: Duration::ZERO,
+            next_step_at: Duration::ZERO,
+        })
     }
 }
 
@@ -55,6 +89,7 @@ impl Replica {
             Cursor::Rows(cursor) => scrub_runs(&self.volume, &snapshot.layout.row_runs, cursor),
             Cursor::Index(cursor) => scrub_runs(&self.volume, &snapshot.layout.index_runs, cursor),
         };
+        let is_within_pass = matches!(result, Ok(Some(_)));
         let byte_count = match (result, &state.cursor) {
             (Ok(Some(byte_count)), _) => byte_count,
             (Err(error), _) => {
@@ -71,8 +106,14 @@ impl Replica {
             }
             (Ok(None), Cursor::Index(_)) => {
                 state.cursor = Cursor::Log(snapshot.log.range());
-                if let Err(error) = self.remove_orphaned_runs() {
-                    self.report_storage_error(&error);
+                state.unsaved_time = Duration::ZERO;
+                if std::mem::take(&mut state.is_resumed) {
+                    return true;
+                }
+                for directory in [Directory::Rows, Directory::Index] {
+                    if let Err(error) = self.remove_orphaned_runs(directory, snapshot.layout.flushed_range()) {
+                        self.report_storage_error(&error);
+                    }
                 }
                 self.update_core(|core, _| core.counters.scrub_pass_count += 1);
                 PASS_OVERHEAD_BYTES
@@ -81,35 +122,16 @@ impl Replica {
         let seconds = byte_count as f64 / self.config.settings.scrub_bytes_per_second.max(1) as f64;
         state.next_step_at = state.next_step_at.max(now.saturating_sub(MAX_BURST))
             + Duration::from_secs_f64(seconds);
-        true
-    }
-}
-
-impl Replica {
-    /// A job that fails midway can leave finished runs that are in no layout.
-    fn remove_orphaned_runs(&self) -> StorageResult<()> {
-        let Maintenance { busy_row_ranges, busy_index_ranges, .. } = &self.maintenance;
-        for (directory, busy_ranges) in
-            [(Directory::Rows, busy_row_ranges), (Directory::Index, busy_index_ranges)]
-        {
-            let names = self.volume.disk.list_files(directory)?;
-            // A job publishes its runs before it releases its range, and a flush writes past the flushed range.
-            let busy_ranges = busy_ranges.lock();
-            let layout = self.snapshot.load().layout.clone();
-            for range in names.iter().filter_map(|name| LogRange::from_file_name(name)) {
-                let is_published = match directory {
-                    Directory::Rows => layout.row_runs.has_run(range),
-                    _ => layout.index_runs.has_run(range),
-                };
-                let is_pending = range.end > layout.flushed_range().end
-                    || busy_ranges.iter().any(|busy| busy.overlaps(range));
-                if !is_published && !is_pending {
-                    tracing::debug!(directory = directory.as_str(), %range, "removing an orphaned run");
-                    remove_run_file(&self.volume, directory, range);
-                }
+        if is_within_pass {
+            state.unsaved_time += Duration::from_secs_f64(seconds);
+        }
+        if state.unsaved_time >= SAVE_INTERVAL {
+            state.unsaved_time = Duration::ZERO;
+            if let Err(error) = CURSOR_MARKER.write_values(&self.volume, state.cursor.encode()) {
+                self.report_storage_error(&error);
             }
         }
-        Ok(())
+        true
     }
 }
 

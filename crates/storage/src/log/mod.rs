@@ -1,7 +1,7 @@
 //! The operation log: frames of all origins, appended to segment files in commit order.
 
-mod erasure_marker;
 mod map;
+mod marker;
 mod reader;
 mod recovery;
 mod rewrite;
@@ -10,7 +10,7 @@ mod segment;
 mod summary;
 mod writer;
 
-pub use erasure_marker::{read_erasure_time, write_erasure_time};
+pub use marker::Marker;
 pub use map::StoredForm;
 pub use reader::LogReader;
 pub use recovery::{open_log, truncate_log};

@@ -1,7 +1,7 @@
 //! S6: damage is found and repaired, and a repair endangers no write.
 
 use recallstore_replica::{Directory, Worker};
-use recallstore_simulator::{DiskFaults, Simulation, get_count};
+use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, put_memories};
 
@@ -15,6 +15,24 @@ fn the_scrub_repairs_both_ends_of_every_file() {
             cluster.flip_bit(0, directory, 0, offset);
             cluster.wait_for_convergence();
         }
+    }
+}
+
+#[test]
+fn the_scrub_continues_after_a_restart() {
+    let mut parameters = Parameters::for_script(&[2]);
+    // Each process verifies one segment, and the next is due only after a minute.
+    parameters.settings.scrub_bytes_per_second = 50;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    put_memories(&mut cluster, 0, 150);
+    cluster.wait_for_convergence();
+    cluster.flip_bit(0, Directory::Log, 2, 100);
+    for expected_count in [0, 0, 1] {
+        cluster.crash_process(0, Crash::Kill);
+        cluster.start_process(0);
+        cluster.run_for(2 * SECOND);
+        assert_eq!(get_count("found damaged data"), expected_count);
     }
 }
 
