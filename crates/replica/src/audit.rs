@@ -138,7 +138,10 @@ impl Audit<'_> {
             let row = row?;
             self.rows.insert_row(&row, snapshot);
             if previous > Some(row) {
-                self.add_violation(format!("the row of the entry at {} is out of order", row.position));
+                self.add_violation(format!(
+                    "the row of the entry at {} is out of order",
+                    row.position
+                ));
             }
             if previous.replace(row).is_some_and(|greater| greater.key == row.key)
                 && snapshot.log.get_stored_form(&row) == StoredForm::Whole
@@ -190,7 +193,9 @@ impl Audit<'_> {
         if self.select_for_lookup() {
             let winner = snapshot.rows().find_winner(key, ReadMode::Blocking)?;
             if winner.is_some_and(|row| row.position == position) != is_winner {
-                self.add_violation(format!("a lookup of {entry:?} disagrees with a scan of the rows"));
+                self.add_violation(format!(
+                    "a lookup of {entry:?} disagrees with a scan of the rows"
+                ));
             }
         }
         if !is_winner

@@ -58,7 +58,9 @@ impl Resources {
         let tail_bytes = tuning.tail_bytes.map_or(base.tail_bytes, NonZero::get);
         Settings {
             segment_bytes: tuning.segment_bytes.map_or(base.segment_bytes, NonZero::get),
-            garbage_percent: tuning.garbage_percent.map_or(base.garbage_percent, |percent| percent.get().into()),
+            garbage_percent: tuning
+                .garbage_percent
+                .map_or(base.garbage_percent, |percent| percent.get().into()),
             reserved_disk_bytes: tuning.reserved_disk_bytes.unwrap_or(base.reserved_disk_bytes),
             scrub_bytes_per_second: tuning
                 .scrub_bytes_per_second

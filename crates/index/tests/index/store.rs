@@ -88,7 +88,8 @@ impl Store {
         let ranges: Vec<_> = inputs.iter().map(|run| run.file().range()).collect();
         if ranges.windows(2).all(|pair| pair[0].end == pair[1].start) {
             let writer = self.create_writer(ranges[0].start, ranges[ranges.len() - 1].end);
-            let merged = IndexRun::merge_runs(inputs, writer, &LogReader::default(), Default::default())?;
+            let merged =
+                IndexRun::merge_runs(inputs, writer, &LogReader::default(), Default::default())?;
             self.runs.splice(indexes, [Arc::new(merged)]);
         }
         Ok(())

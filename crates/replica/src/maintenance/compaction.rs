@@ -5,22 +5,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_model::{LogPosition, Timestamp, VersionVector};
-use recallstore_storage::{
-    Directory, LogRange, Marker, Run, StorageResult, Volume,
-};
+use recallstore_storage::{Directory, LogRange, Marker, Run, StorageResult, Volume};
 
 use super::garbage::{GarbageBudget, GarbagePolicy, RewriteJob, find_garbage, select_jobs};
 use crate::snapshot::Snapshot;
 use crate::{Progress, Replica, Worker};
 
-/// A normal pass starts when the log has grown by the unused garbage budget, and at least by this
-/// fraction, which bounds its cost per write.
-const GROWTH_DIVISOR: u64 = 20;
 /// Normal passes per retention period, for garbage that ages while nothing is written.
 const PASSES_PER_RETENTION: u32 = 4;
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the cost of those passes, each of which reads all rows, if the retention is short.
-const SCANNED_BYTES_PER_SECOND: u64 = 64 << 20;
+const SCANNED_BYTES_PER_SECOND: u64 = 16 << 20;
 /// Leaves time for a pass to finish, or to be repeated after a crash.
 const ERASURES_PER_DEADLINE: u32 = 3;
 /// When the last complete erasure pass started.
@@ -37,7 +32,7 @@ struct CompactionState {
     pass: Option<Pass>,
     last_pass_at: Duration,
     last_pass_log_end: LogPosition,
-    /// The garbage budget that the last pass left unused.
+    /// The growth of the log after which its garbage may exceed the budget.
     spare_bytes: u64,
     last_erasure_time: Timestamp,
 }
@@ -144,14 +139,14 @@ impl Replica {
         let log = &snapshot.log;
         let erasure_age = Duration::from_nanos(started_at.0.abs_diff(state.last_erasure_time.0));
         let grown_bytes = log.end() - state.last_pass_log_end;
-        let row_bytes: u64 = snapshot.layout.row_runs.iter().map(|run| run.file().byte_count()).sum();
+        let row_bytes: u64 =
+            snapshot.layout.row_runs.iter().map(|run| run.file().byte_count()).sum();
         let interval = MIN_PASS_INTERVAL
             .max(settings.history_retention / PASSES_PER_RETENTION)
             .max(Duration::from_secs(row_bytes / SCANNED_BYTES_PER_SECOND));
         let is_erasure =
             is_requested || erasure_age >= settings.erasure_deadline / ERASURES_PER_DEADLINE;
-        let has_grown = grown_bytes >= settings.segment_bytes.max(state.spare_bytes)
-            && grown_bytes * GROWTH_DIVISOR >= log.count_stored_bytes(log.range());
+        let has_grown = grown_bytes >= settings.segment_bytes.max(state.spare_bytes);
         let (end, erasure) = if is_erasure {
             self.request_seal(log.end());
             let watermark = snapshot.watermark.clone();

@@ -4,7 +4,7 @@
 use recallstore_model::{
     Incarnation, LogPosition, OperationKind, Sequence, Timestamp, VersionVector, is_erased,
 };
-use recallstore_storage::{LogRange, Row, RowRun, StorageResult, StoredForm};
+use recallstore_storage::{LogRange, LogReader, Row, RowRun, StorageResult, StoredForm};
 
 use crate::snapshot::Snapshot;
 
@@ -33,6 +33,8 @@ pub(super) struct DeadEntry {
     pub target_form: StoredForm,
     /// Rows name an assistant only by a hash, so the rewrite checks the erase against the entry.
     pub is_erased: bool,
+    original_form: StoredForm,
+    byte_count: u32,
 }
 
 /// Adjacent segments to rewrite as one.
@@ -44,7 +46,32 @@ pub(super) struct RewriteJob {
     segment_count: u64,
 }
 
+impl DeadEntry {
+    fn estimate_bytes(&self, form: StoredForm) -> u64 {
+        let limit = match form {
+            StoredForm::Whole => u64::MAX,
+            StoredForm::Bare => BARE_ENTRY_BYTES,
+            StoredForm::Skip | StoredForm::Removed => SKIPPED_ENTRY_BYTES,
+        };
+        limit.min(self.byte_count.into())
+    }
+}
+
 impl RewriteJob {
+    /// Drops the entries that have their target form already. Done for one segment at a time, its
+    /// map stays in the CPU cache.
+    fn measure_garbage(&mut self, log: &LogReader) {
+        self.dead_entries.retain(|dead| {
+            let form = log.find_compacted_form(dead.position).unwrap_or(dead.original_form);
+            let can_shrink = form < dead.target_form;
+            if can_shrink {
+                self.garbage_bytes +=
+                    dead.estimate_bytes(form) - dead.estimate_bytes(dead.target_form);
+            }
+            can_shrink
+        });
+    }
+
     fn compute_garbage_share(&self) -> f64 {
         self.garbage_bytes as f64 / self.stored_bytes.max(1) as f64
     }
@@ -94,20 +121,16 @@ pub(super) fn find_garbage(
         let target_form = allowed.min(policy.get_aged_form(row));
         let can_shrink =
             target_form == StoredForm::Skip || target_form == StoredForm::Bare && row.has_content();
-        if can_shrink
-            && range.contains(row.position)
-            && let form = snapshot.log.get_stored_form(row)
-            && form < target_form
-        {
+        if can_shrink && range.contains(row.position) {
             let index = jobs.partition_point(|job| job.range.end <= row.position);
             let superseder = (superseder.version.incarnation, superseder.version.sequence);
-            jobs[index].garbage_bytes +=
-                estimate_bytes(row, form) - estimate_bytes(row, target_form);
             jobs[index].dead_entries.push(DeadEntry {
                 position: row.position,
                 superseder,
                 target_form,
                 is_erased,
+                original_form: row.original_form(),
+                byte_count: row.location().byte_count,
             });
         }
     };
@@ -138,16 +161,8 @@ pub(super) fn find_garbage(
             add_dead_entry(&row, &erase, StoredForm::Bare, true);
         }
     }
+    jobs.iter_mut().for_each(|job| job.measure_garbage(&snapshot.log));
     Ok(jobs)
-}
-
-fn estimate_bytes(row: &Row, form: StoredForm) -> u64 {
-    let limit = match form {
-        StoredForm::Whole => u64::MAX,
-        StoredForm::Bare => BARE_ENTRY_BYTES,
-        StoredForm::Skip | StoredForm::Removed => SKIPPED_ENTRY_BYTES,
-    };
-    limit.min(row.location().byte_count.into())
 }
 
 /// One budget for the whole log lets segments without garbage leave their part to the others,
@@ -155,20 +170,22 @@ fn estimate_bytes(row: &Row, form: StoredForm) -> u64 {
 pub(super) struct GarbageBudget {
     /// The log is within the budget once the segments with at least this share are rewritten.
     pub min_share: f64,
-    /// The garbage that may accumulate after that.
+    /// The garbage that may accumulate until the next pass.
     pub spare_bytes: u64,
 }
 
 impl GarbageBudget {
-    /// Allows garbage of `max_percent` of the data that `jobs` must keep.
-    pub fn new(jobs: &[RewriteJob], max_percent: u64) -> Self {
+    /// Allows garbage of `mean_percent` of the data that `jobs` must keep: a quarter less after
+    /// a pass, and a quarter more before the next. Each pass reads all rows, so they must be rare.
+    pub fn new(jobs: &[RewriteJob], mean_percent: u64) -> Self {
         let kept_bytes: u64 = jobs.iter().map(RewriteJob::count_output_bytes).sum();
-        let mut spare_bytes = kept_bytes * max_percent / 100;
+        let mean_bytes = kept_bytes * mean_percent / 100;
+        let mut spare_bytes = mean_bytes + mean_bytes / 4;
         let mut garbage: Vec<_> =
             jobs.iter().map(|job| (job.compute_garbage_share(), job.garbage_bytes)).collect();
         garbage.sort_by(|left, right| left.0.total_cmp(&right.0));
         for (share, byte_count) in garbage.into_iter().filter(|item| item.0 < CHEAP_GARBAGE_SHARE) {
-            if byte_count > spare_bytes {
+            if byte_count + mean_bytes / 2 > spare_bytes {
                 return Self { min_share: share, spare_bytes };
             }
             spare_bytes -= byte_count;
@@ -179,7 +196,11 @@ impl GarbageBudget {
 
 /// Joins adjacent jobs up to `segment_bytes` of output, and drops those with less than `min_share`
 /// of garbage. With zero, it keeps every job that has a dead entry.
-pub(super) fn select_jobs(jobs: Vec<RewriteJob>, segment_bytes: u64, min_share: f64) -> Vec<RewriteJob> {
+pub(super) fn select_jobs(
+    jobs: Vec<RewriteJob>,
+    segment_bytes: u64,
+    min_share: f64,
+) -> Vec<RewriteJob> {
     let has_garbage = |job: &RewriteJob, share: f64| {
         !job.dead_entries.is_empty() && job.compute_garbage_share() >= share
     };

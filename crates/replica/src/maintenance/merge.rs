@@ -46,11 +46,17 @@ impl Replica {
             let idle_runs = runs
                 .iter()
                 .filter(|run| !busy.iter().any(|range| range.overlaps(run.file().range())));
-            let is_deferred = is_bulk_load && idle_runs.count() < DEFERRED_RUN_COUNT && runs.len() < URGENT_RUN_COUNT;
+            let is_deferred = is_bulk_load
+                && idle_runs.count() < DEFERRED_RUN_COUNT
+                && runs.len() < URGENT_RUN_COUNT;
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
                 None if is_deferred => return None,
-                None => runs.plan_merge(&unavailable, &snapshot.log, self.config.settings.garbage_percent)?,
+                None => runs.plan_merge(
+                    &unavailable,
+                    &snapshot.log,
+                    self.config.settings.garbage_percent,
+                )?,
             };
             Some((range, inputs.to_vec()))
         }) else {
@@ -84,7 +90,8 @@ impl Replica {
             _ => self.select_cache_policy(),
         };
         let log = self.snapshot.load().log.clone();
-        let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?.with_cache_policy(cache_policy);
+        let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?
+            .with_cache_policy(cache_policy);
         let output = R::merge_runs(inputs, writer, &log, self.compute_retention_start())?;
         for input in inputs {
             remove_run_file(&self.volume, directory, input.file().range());

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use recallstore_index::{IndexBatch, IndexTail};
 use recallstore_storage::{
-    CachePolicy, Damage, Directory, LogRange, LogReader, RowBatch, RowRun, RowTail, RunWriter, StorageResult,
-    Volume,
+    CachePolicy, Damage, Directory, LogRange, LogReader, RowBatch, RowRun, RowTail, RunWriter,
+    StorageResult, Volume,
 };
 
 use crate::write::IndexBacklog;
@@ -37,7 +37,11 @@ impl Replica {
                 // Each piece adds a run, and too many runs would make the replica refuse writes.
                 let garbage_percent = self.config.settings.garbage_percent;
                 let can_shrink = !busy.is_empty()
-                    || snapshot.layout.index_runs.plan_merge(busy, &snapshot.log, garbage_percent).is_some();
+                    || snapshot
+                        .layout
+                        .index_runs
+                        .plan_merge(busy, &snapshot.log, garbage_percent)
+                        .is_some();
                 if can_shrink
                     && !IndexBacklog::measure(snapshot, &self.config.settings)
                         .allows_background_work()
@@ -56,7 +60,10 @@ impl Replica {
                     .settings
                     .rebuild_piece_bytes
                     .min(log.count_stored_bytes(log.range()) / MIN_PIECE_COUNT);
-                Some((join_segments(log, segments, piece_bytes)?, log.with_cache_policy(CachePolicy::Uncached)))
+                Some((
+                    join_segments(log, segments, piece_bytes)?,
+                    log.with_cache_policy(CachePolicy::Uncached),
+                ))
             })
         else {
             return Ok(false);

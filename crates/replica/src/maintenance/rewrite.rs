@@ -14,13 +14,15 @@ use crate::{Replica, Worker};
 impl Replica {
     pub(super) fn copy_live_entries(&self, mut job: RewriteJob) -> StorageResult<SegmentRewriter> {
         let snapshot = self.snapshot.load_full();
-        let cache_policy = self.select_policy_for_size(snapshot.log.count_stored_bytes(snapshot.log.range()));
+        let cache_policy =
+            self.select_policy_for_size(snapshot.log.count_stored_bytes(snapshot.log.range()));
         let mut rewriter = SegmentRewriter::create(
             &self.volume,
             &snapshot.log,
             job.range,
             self.config.origin.incarnation,
-        )?.with_cache_policy(cache_policy);
+        )?
+        .with_cache_policy(cache_policy);
         job.dead_entries.sort_unstable_by_key(|dead| dead.position);
         let mut dead_entries = job.dead_entries.into_iter().peekable();
         for result in snapshot.log.with_cache_policy(cache_policy).scan_frames(job.range) {

@@ -111,7 +111,9 @@ impl Replica {
                     return true;
                 }
                 for directory in [Directory::Rows, Directory::Index] {
-                    if let Err(error) = self.remove_orphaned_runs(directory, snapshot.layout.flushed_range()) {
+                    if let Err(error) =
+                        self.remove_orphaned_runs(directory, snapshot.layout.flushed_range())
+                    {
                         self.report_storage_error(&error);
                     }
                 }

@@ -83,7 +83,8 @@ impl SegmentMap {
         let form = StoredForm::of_entry(entry);
         // Bare entries and skips get their own extents, since their rows have another size.
         let is_adjacent = self.extents.last().is_some_and(|last| {
-            [last.form(), form] == [StoredForm::Whole; 2] && last.to_offset(position) == self.frame_bytes
+            [last.form(), form] == [StoredForm::Whole; 2]
+                && last.to_offset(position) == self.frame_bytes
         });
         if !is_adjacent {
             let offset = u32::try_from(self.frame_bytes).expect("a segment is smaller than 4 GiB");
@@ -96,7 +97,8 @@ impl SegmentMap {
     /// Returns the position and offset of the first stored entry at or after `position`, which
     /// must be an original entry's start or lie outside the extents.
     pub fn find_entry(&self, position: LogPosition) -> (LogPosition, u64) {
-        self.find_extent(position).map_or_else(|next| next, |extent| (position, extent.to_offset(position)))
+        self.find_extent(position)
+            .map_or_else(|next| next, |extent| (position, extent.to_offset(position)))
     }
 
     /// Returns the position that follows the stored entry at `position`.
@@ -111,7 +113,8 @@ impl SegmentMap {
         mut offset: u64,
         entry_sizes: impl Iterator<Item = usize>,
     ) -> impl Iterator<Item = LogPosition> {
-        let mut next_index = self.extents.partition_point(|extent| u64::from(extent.offset) <= offset);
+        let mut next_index =
+            self.extents.partition_point(|extent| u64::from(extent.offset) <= offset);
         entry_sizes.map(move |byte_count| {
             offset += byte_count as u64;
             let (next_position, next_offset) = self.get_extent_start(next_index);
@@ -155,6 +158,8 @@ impl SegmentMap {
 
     fn get_extent_start(&self, index: usize) -> (LogPosition, u64) {
         let extent = self.extents.get(index);
-        extent.map_or((self.end, self.frame_bytes), |extent| (extent.position(), extent.offset.into()))
+        extent.map_or((self.end, self.frame_bytes), |extent| {
+            (extent.position(), extent.offset.into())
+        })
     }
 }

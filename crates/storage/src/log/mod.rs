@@ -10,8 +10,8 @@ mod segment;
 mod summary;
 mod writer;
 
-pub use marker::Marker;
 pub use map::StoredForm;
+pub use marker::Marker;
 pub use reader::LogReader;
 pub use recovery::{open_log, truncate_log};
 pub use rewrite::{RewrittenSegment, SegmentRewriter};

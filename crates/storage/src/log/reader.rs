@@ -107,9 +107,13 @@ impl LogReader {
     }
 
     pub fn get_stored_form(&self, row: &Row) -> StoredForm {
-        let is_closed = row.position < self.closed_end;
-        let map = is_closed.then(|| self.find_segment(row.position).0.map()).flatten();
-        map.map_or(row.original_form(), |map| map.get_form(row.position))
+        self.find_compacted_form(row.position).unwrap_or(row.original_form())
+    }
+
+    /// Returns `None` if the segment at `position` was never rewritten.
+    pub fn find_compacted_form(&self, position: LogPosition) -> Option<StoredForm> {
+        let map = (position < self.closed_end).then(|| self.find_segment(position).0.map())??;
+        Some(map.get_form(position))
     }
 
     /// What superseded the bare and the removed entries of the compacted segments in `range`.
@@ -188,7 +192,8 @@ impl LogReader {
         };
         let Some(map) = self.find_segment(range.start).0.map() else { return Ok(frames) };
         let (first, offset) = map.find_entry(range.start);
-        let following = map.iter_next_positions(offset, frames.iter().map(|entry| entry.byte_count()));
+        let following =
+            map.iter_next_positions(offset, frames.iter().map(|entry| entry.byte_count()));
         let positions = std::iter::once(first).chain(following);
         let offsets =
             positions.map(|position| (position.min(range.end) - range.start) as usize).collect();

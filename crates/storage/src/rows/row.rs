@@ -95,7 +95,7 @@ impl Row {
     }
 
     /// The entry's form when the row was derived. Compaction may have changed it since.
-    pub(crate) fn original_form(&self) -> StoredForm {
+    pub fn original_form(&self) -> StoredForm {
         match (self.operation(), self.is_bare) {
             (Some(OperationKind::Skip), _) => StoredForm::Skip,
             (_, 0) => StoredForm::Whole,

@@ -116,7 +116,12 @@ impl Run for RowRun {
         &self.file
     }
 
-    fn merge_runs(inputs: &[Arc<Self>], writer: RunWriter, log: &LogReader, retention_start: Timestamp) -> StorageResult<Self> {
+    fn merge_runs(
+        inputs: &[Arc<Self>],
+        writer: RunWriter,
+        log: &LogReader,
+        retention_start: Timestamp,
+    ) -> StorageResult<Self> {
         let mut summary = LogSummary::default();
         inputs.iter().for_each(|input| summary.append_summary(&input.summary));
         let expiry = summary.max_timestamp().0.saturating_sub(REQUEST_RETENTION.as_nanos() as u64);
@@ -125,7 +130,8 @@ impl Run for RowRun {
             if row.is_request() {
                 // A frame that has lost an entry gives no receipt.
                 row.timestamp().0 >= expiry
-                    && (row.timestamp() > retention_start || log.get_stored_form(row) < StoredForm::Skip)
+                    && (row.timestamp() > retention_start
+                        || log.get_stored_form(row) < StoredForm::Skip)
             } else {
                 // A key's greatest version is seldom removed, and each check misses the CPU cache.
                 previous_key.replace(row.key) != Some(row.key)

@@ -92,7 +92,8 @@ impl<'a> RowTable<'a> {
 
     /// Yields the rows of all entries in order. An error sorts first, so it is yielded at once.
     pub fn scan_sorted_rows(self) -> impl Iterator<Item = StorageResult<Row>> + 'a {
-        let in_tails = self.tails.iter().flat_map(|tail| tail.collect_rows(|row| row.position < self.end));
+        let in_tails =
+            self.tails.iter().flat_map(|tail| tail.collect_rows(|row| row.position < self.end));
         let in_tails = in_tails.sorted_unstable().map(Ok);
         RowRun::scan_union(self.runs)
             .merge_by(in_tails, |left, right| left.as_ref().ok() < right.as_ref().ok())

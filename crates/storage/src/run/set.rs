@@ -107,8 +107,9 @@ impl<R: Run> RunSet<R> {
     ) -> Option<(LogRange, &[Arc<R>])> {
         let is_forced = self.len() > FORCED_MERGE_RUN_COUNT;
         let windows = (MIN_MERGE_INPUTS..=MAX_MERGE_INPUTS).flat_map(|count| self.windows(count));
-        let full_merge = ((2..=MAX_MERGE_INPUTS).contains(&self.len()) && has_many_dead_entries(log))
-            .then_some((&self[..], 100 + 2 * garbage_percent));
+        let full_merge = ((2..=MAX_MERGE_INPUTS).contains(&self.len())
+            && has_many_dead_entries(log))
+        .then_some((&self[..], 100 + 2 * garbage_percent));
         let merges = windows.map(|inputs| (inputs, 250)).chain(full_merge);
         let candidates = merges.filter_map(|(inputs, growth_percent)| {
             let files = inputs.iter().map(|run| run.file());

@@ -21,7 +21,7 @@ use crate::recorder::Recorder;
 use crate::threads::run_on_threads;
 use crate::workload::{Operation, OperationKind, SESSIONS_PER_ASSISTANT, Workload};
 
-const WRITERS_PER_THREAD: usize = 64;
+const WRITERS_PER_THREAD: usize = 128;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
@@ -64,8 +64,9 @@ fn measure_disk_use(
     let (start, duration) = (Instant::now(), options.job.duration());
     let thread_count = common.thread_count();
     thread::scope(|scope| {
-        let writers = scope
-            .spawn(|| overwrite_memories(target, recorder, thread_count, options, start + duration));
+        let writers = scope.spawn(|| {
+            overwrite_memories(target, recorder, thread_count, options, start + duration)
+        });
         // In the first half, garbage accumulates up to its budget.
         thread::sleep(duration / 2);
         let (start, initial_count) = (Instant::now(), recorder.count_stored_contents());
@@ -120,7 +121,8 @@ fn overwrite_memories(
     options: &DiskUseOptions,
     deadline: Instant,
 ) -> Result<()> {
-    let interval = Duration::from_secs((thread_count * WRITERS_PER_THREAD) as u64) / options.overwrite_rate.get();
+    let interval = Duration::from_secs((thread_count * WRITERS_PER_THREAD) as u64)
+        / options.overwrite_rate.get();
     let sizes = recorder.workload.assistant_sizes.iter().enumerate();
     let owners: Vec<usize> =
         sizes.rev().flat_map(|(index, &size)| std::iter::repeat_n(index, size as usize)).collect();
