@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytemuck::bytes_of;
-use recallstore_model::{Entry, LogPosition, OperationKind, VersionVector};
+use recallstore_model::{Entry, KEY_ASSISTANT, LogPosition, OperationKind, VersionVector};
 use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
@@ -22,7 +22,7 @@ const PREFETCHED_ASSISTANT_COUNT: usize = 64;
 pub struct AuditReport {
     /// The number of live memories.
     pub row_count: u64,
-    /// Covers the whole entry of each live memory and API key. Equal watermarks give equal digests.
+    /// Covers the whole entry of each live memory. Equal watermarks give equal digests.
     pub digest: String,
     pub watermark: VersionVector,
     pub violations: Vec<String>,
@@ -75,6 +75,7 @@ struct Audit<'a> {
     /// The `assistant_hash` of each erase.
     erased_assistants: BTreeSet<u64>,
     live_entries: SetHash,
+    api_key_count: u64,
     /// By the seeded hash of the assistant's name.
     expected_records: BTreeMap<u64, ExpectedRecords>,
     /// Counts the opportunities for a lookup.
@@ -95,6 +96,7 @@ impl Replica {
             erased_assistants: BTreeSet::new(),
             live_entries: SetHash::default(),
             expected_records: BTreeMap::new(),
+            api_key_count: 0,
             visited_count: 0,
             violations: Vec::new(),
             incomplete_assistant: None,
@@ -108,7 +110,7 @@ impl Replica {
             return Err(build_bare_winner_error(&assistant).into());
         }
         Ok(AuditReport {
-            row_count: audit.live_entries.count,
+            row_count: audit.live_entries.count - audit.api_key_count,
             digest: format!("{:032x}", audit.live_entries.sum),
             watermark: snapshot.watermark.clone(),
             violations: audit.violations,
@@ -134,8 +136,11 @@ impl Audit<'_> {
 
     fn read_rows(&mut self) -> StorageResult<()> {
         let (snapshot, mut previous) = (self.snapshot, None::<Row>);
-        for row in snapshot.rows().scan_sorted_rows() {
+        for row in snapshot.rows().scan_hash_range(0..=u64::MAX) {
             let row = row?;
+            if row.is_request() {
+                continue;
+            }
             self.rows.insert_row(&row, snapshot);
             if previous > Some(row) {
                 self.add_violation(format!(
@@ -205,6 +210,7 @@ impl Audit<'_> {
             return Ok(());
         }
         self.live_entries.insert(entry.as_bytes());
+        self.api_key_count += u64::from(entry.assistant() == KEY_ASSISTANT);
         let hash = snapshot.index().hash_expected_record(entry, position);
         let slot = self.expected_records.entry(self.hash_assistant(entry.assistant()));
         let expected = slot.or_insert(ExpectedRecords { count: 0, hash_sum: 0, position });

@@ -18,8 +18,7 @@ impl Replica {
 
     /// Of data that exceeds the page cache, little is cached before a copy or stays so after it.
     pub(crate) fn select_policy_for_size(&self, byte_count: u64) -> CachePolicy {
-        let is_large =
-            byte_count > self.config.settings.cache_bytes && std::env::var_os("X_CACHED").is_none();
+        let is_large = byte_count > self.config.settings.cache_bytes;
         if is_large { CachePolicy::Uncached } else { self.select_cache_policy() }
     }
 

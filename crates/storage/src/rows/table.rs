@@ -90,16 +90,6 @@ impl<'a> RowTable<'a> {
             .chain(in_tails.map(Ok))
     }
 
-    /// Yields the rows of all entries in order. An error sorts first, so it is yielded at once.
-    pub fn scan_sorted_rows(self) -> impl Iterator<Item = StorageResult<Row>> + 'a {
-        let in_tails =
-            self.tails.iter().flat_map(|tail| tail.collect_rows(|row| row.position < self.end));
-        let in_tails = in_tails.sorted_unstable().map(Ok);
-        RowRun::scan_union(self.runs)
-            .merge_by(in_tails, |left, right| left.as_ref().ok() < right.as_ref().ok())
-            .filter_ok(|row| !row.is_request())
-    }
-
     /// Returns a short range of frames that held the entry, and the last sequence that it held.
     /// If the entry was removed, the skip that stands for it is in this range or a later one.
     pub fn locate_sequence(
