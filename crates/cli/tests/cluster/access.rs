@@ -28,6 +28,7 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("GET /readyz", "", Anyone),
     ("HEAD /readyz", "", Anyone),
     ("GET /metrics", "", Anyone),
+    ("GET /openapi.json", "", Anyone),
     ("GET /ui", "", Anyone),
     ("GET /ui/icon.svg", "", Anyone),
     ("GET /v1/cluster", "", AnyKey),
