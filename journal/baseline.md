@@ -15,7 +15,7 @@ default settings, 200,000 memories and no RAM limit. One run each.
 | 3 x 4, 40,000/s for 8 s, synthetic clustered vectors | 2,764 | 0.85 / 23.4 | 7.0 / 36.6 | 70,387 (one in four), 0 |
 
 ```sh
-python tools/bench/embed_sentences.py real.fvecs --count 40000
+python -m tools.bench.embed_sentences real.fvecs --count 40000
 recallstore-bench run --vectors real.fvecs --rate 10000 --seconds 10 --warmup-seconds 1
 recallstore-bench run --replicas-per-region 4 --rate 40000 --seconds 8 --warmup-seconds 2 --verify-one-in 4
 ```

@@ -18,7 +18,7 @@ bound is looser, and each vector that it cannot exclude costs a log read: 5 to 2
 ## Method
 
 ```sh
-python tools/bench/embed_sentences.py experiments/code-format/real.fvecs --count 13100 --seed 1
+python -m tools.bench.embed_sentences experiments/code-format/real.fvecs --count 13100 --seed 1
 cd experiments/code-format && cargo run --release -- real.fvecs 13000
 ```
 

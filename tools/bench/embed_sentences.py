@@ -1,7 +1,6 @@
-#!/usr/bin/env python3
 """Write all-MiniLM-L6-v2 embeddings in the fvecs format that `--vectors` reads.
 
-Requires: pip install onnxruntime 'tokenizers>=1' huggingface_hub numpy
+Run it as `python -m tools.bench.embed_sentences`, with examples/requirements.txt installed.
 """
 
 import argparse
@@ -11,14 +10,8 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-import numpy as np
-import onnxruntime  # type: ignore[import-untyped]
-from huggingface_hub import hf_hub_download
-from numpy.typing import NDArray
-from tokenizers import Padding, Tokenizer, Truncation
+from examples.embedder import Embedder
 
-MODEL_REPOSITORY = "Xenova/all-MiniLM-L6-v2"
-MAX_TOKEN_COUNT = 256
 BATCH_SIZE = 128
 # The load generator gives an assistant consecutive rows, half of which are queries.
 SENTENCES_PER_ASSISTANT = 266
@@ -72,36 +65,6 @@ def generate_sentences(seed: int | None) -> Iterator[str]:
 def read_sentences(path: Path) -> Iterator[str]:
     """Return the non-empty lines of `path`."""
     return filter(None, map(str.strip, path.read_text(encoding="utf-8").splitlines()))
-
-
-class Embedder:
-    """The model with mean pooling, as sentence-transformers applies it."""
-
-    def __init__(self) -> None:
-        tokenizer = Tokenizer.from_file(hf_hub_download(MODEL_REPOSITORY, "tokenizer.json"))
-        tokenizer.truncation = Truncation(max_length=MAX_TOKEN_COUNT)
-        # Pads to the longest sentence of a batch, instead of the file's fixed length.
-        tokenizer.padding = Padding()
-        self.tokenizer = tokenizer.compile()
-        self.session = onnxruntime.InferenceSession(
-            hf_hub_download(MODEL_REPOSITORY, "onnx/model.onnx"),
-            providers=["CPUExecutionProvider"],
-        )
-
-    def embed_sentences(self, sentences: list[str]) -> NDArray[np.float32]:
-        """Return one unit vector for each of `sentences`."""
-        encodings = self.tokenizer.encode_batch(sentences)
-        token_ids = np.array([item.ids for item in encodings], dtype=np.int64)
-        mask = np.array([item.attention_mask for item in encodings], dtype=np.int64)
-        inputs = {
-            "input_ids": token_ids,
-            "attention_mask": mask,
-            "token_type_ids": np.zeros_like(token_ids),
-        }
-        (token_vectors,) = self.session.run(["last_hidden_state"], inputs)
-        sums = (token_vectors * mask[:, :, np.newaxis]).sum(axis=1)
-        norms = np.linalg.norm(sums, axis=1, keepdims=True)
-        return np.asarray(sums / norms, dtype=np.float32)
 
 
 def parse_arguments() -> argparse.Namespace:

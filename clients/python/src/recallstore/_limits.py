@@ -1,0 +1,12 @@
+"""The input limits of the HTTP API that the client has to know."""
+
+MAX_ASSISTANT_BYTES = 256
+MAX_ID_BYTES = 512
+MAX_METADATA_BYTES = 64 << 10
+MAX_BODY_BYTES = 32 << 20
+MAX_K = 1000
+MAX_NAMED_ASSISTANTS = 100
+MAX_FILTER_VALUES = 10_000
+
+BATCH_SIZE = 200
+"""This many memories with the largest text, metadata and embedding fit in one request body."""

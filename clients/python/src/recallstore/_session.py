@@ -1,0 +1,289 @@
+"""The operations on memories, written once as steps for both clients."""
+
+import functools
+import secrets
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass
+from datetime import datetime
+from typing import Any, Generic, Literal, Unpack
+from urllib.parse import quote
+
+import msgspec
+from msgspec import UNSET, UnsetType
+
+from recallstore._dispatch import Dispatcher, Request
+from recallstore._inputs import (
+    Add,
+    BatchOperation,
+    Durability,
+    Embedding,
+    JsonObject,
+    Prefix,
+    Put,
+    Scope,
+    Update,
+    WriteOptions,
+    encode_body,
+    encode_embedding,
+    encode_fields,
+    encode_header,
+    encode_segment,
+)
+from recallstore._limits import MAX_ASSISTANT_BYTES, MAX_ID_BYTES
+from recallstore._responses import (
+    AssistantPage,
+    BatchResponse,
+    Deletion,
+    EraseReceipt,
+    Memory,
+    MemoryPage,
+    Receipt,
+    SearchResponse,
+    Trace,
+)
+from recallstore._steps import Steps, T
+from recallstore._token import SessionToken
+
+PAGE_SIZE = 500
+LONG_BODY_BYTES = 64 << 10
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    items: list[T]
+    fetch_next: "Callable[[], Steps[Page[T]]] | None"
+
+
+@dataclass(frozen=True)
+class Session:
+    dispatcher: Dispatcher
+    token: SessionToken
+    durability: Durability
+
+    def add_memory(
+        self,
+        assistant: str,
+        text: str,
+        *,
+        metadata: JsonObject | None = None,
+        embedding: Embedding | UnsetType | None = UNSET,
+        created_at: datetime | None = None,
+        updated_at: datetime | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> Steps[Receipt]:
+        """Stores a memory under a generated id.
+
+        Without `embedding`, the replica hashes the words of `text`. `None` stores no embedding.
+        """
+        operation = Add(
+            text,
+            metadata=metadata,
+            embedding=embedding,
+            created_at=created_at,
+            updated_at=updated_at,
+        )
+        request = build_request(b"POST", assistant, "/memories", encode_fields(operation))
+        return self._send_write(request, Receipt, **options)
+
+    def put_memory(
+        self,
+        assistant: str,
+        id: str,
+        text: str,
+        *,
+        metadata: JsonObject | None = None,
+        embedding: Embedding | UnsetType | None = UNSET,
+        created_at: datetime | None = None,
+        updated_at: datetime | None = None,
+        if_match: str | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> Steps[Receipt]:
+        """Creates or replaces the memory `id`. With `if_match` (an ETag or `*`), only replaces."""
+        operation = Put(
+            id,
+            text,
+            metadata=metadata,
+            embedding=embedding,
+            created_at=created_at,
+            updated_at=updated_at,
+        )
+        body = encode_fields(operation)
+        body.pop("id", None)
+        request = build_request(b"PUT", assistant, build_memory_path(id), body)
+        if if_match is not None:
+            request.headers.append((b"If-Match", encode_header("if_match", if_match)))
+        return self._send_write(request, Receipt, **options)
+
+    def update_memory(
+        self,
+        assistant: str,
+        id: str,
+        *,
+        text: str | None = None,
+        metadata: JsonObject | None = None,
+        embedding: Embedding | UnsetType | None = UNSET,
+        if_match: str | None = None,
+        **options: Unpack[WriteOptions],
+    ) -> Steps[Receipt]:
+        """Replaces the given fields of an existing memory, if its ETag is `if_match`."""
+        # Unlike PATCH, a batch does not require an ETag.
+        operation = Update(id, text=text, metadata=metadata, embedding=embedding, if_match=if_match)
+        (receipt,) = yield from self.write_batch(assistant, [operation], **options)
+        return receipt
+
+    def delete_memory(
+        self, assistant: str, id: str, **options: Unpack[WriteOptions]
+    ) -> Steps[Receipt]:
+        """Deletes the memory `id`. Succeeds also if it is absent."""
+        request = build_request(b"DELETE", assistant, build_memory_path(id))
+        return self._send_write(request, Receipt, **options)
+
+    def write_batch(
+        self, assistant: str, operations: Iterable[BatchOperation], **options: Unpack[WriteOptions]
+    ) -> Steps[list[Receipt]]:
+        """Applies up to 1,000 `operations` atomically, in order."""
+        if not (encoded := [{"op": each.op, **encode_fields(each)} for each in operations]):
+            return []
+        request = build_request(b"POST", assistant, "/batch", {"operations": encoded})
+        return (yield from self._send_write(request, BatchResponse, **options)).receipts
+
+    def delete_matching(
+        self, assistant: str, filter: JsonObject, **options: Unpack[WriteOptions]
+    ) -> Steps[Deletion]:
+        """Deletes up to 10,000 matches of `filter` atomically. Repeat it while `has_more`."""
+        request = build_request(b"POST", assistant, "/delete", {"filter": filter})
+        request.is_long = True
+        return self._send_write(request, Deletion, **options)
+
+    def erase_assistant(
+        self, assistant: str, **options: Unpack[WriteOptions]
+    ) -> Steps[EraseReceipt]:
+        """Deletes all memories of `assistant` that were written before, in any region."""
+        return self._send_write(build_request(b"DELETE", assistant, ""), EraseReceipt, **options)
+
+    def get_memory(
+        self, assistant: str, id: str, *, include_embedding: bool = False
+    ) -> Steps[Memory | None]:
+        """Returns the memory `id`, or `None` if it is absent."""
+        path = build_memory_path(id) + ("?include_embedding=true" if include_embedding else "")
+        return self._send_lookup(build_request(b"GET", assistant, path), Memory)
+
+    def trace_memory(self, assistant: str, id: str) -> Steps[Trace | None]:
+        """Returns the log entries of the memory `id`, or `None` if it was never written."""
+        request = build_request(b"GET", assistant, build_memory_path(id) + "/trace")
+        return self._send_lookup(request, Trace)
+
+    def search_memories(
+        self,
+        scope: Scope,
+        text: str | None = None,
+        *,
+        embedding: Embedding | None = None,
+        k: int = 10,
+        filter: JsonObject | None = None,
+        min_score: float | None = None,
+        include_embedding: bool = False,
+    ) -> Steps[SearchResponse]:
+        """Finds the `k` matches of `filter` that are nearest to either `text` or `embedding`."""
+        body = {
+            "text": text,
+            "embedding": None if embedding is None else encode_embedding(embedding),
+            "k": k,
+            "filter": filter,
+            "min_score": min_score,
+            "include_embedding": include_embedding,
+        }
+        return self._send_request(build_scan_request(scope, "/search", body), SearchResponse)
+
+    def list_memories(
+        self,
+        scope: Scope,
+        *,
+        filter: JsonObject | None = None,
+        order: Literal["id", "newest"] = "id",
+        limit: int | None = None,
+        include_embedding: bool = False,
+        page_size: int = PAGE_SIZE,
+    ) -> Steps[Page[Memory]]:
+        """Iterates over the matches of `filter`: all, or the first `limit`."""
+        if limit is not None and limit < 0:
+            raise ValueError(f"limit is {limit}, but must not be negative")
+        body = {"filter": filter, "order": order, "include_embedding": include_embedding}
+
+        def fetch_page(cursor: str | None, listed_count: int) -> Steps[Page[Memory]]:
+            if listed_count == limit:
+                return Page([], None)
+            count = page_size if limit is None else min(page_size, limit - listed_count)
+            request = build_scan_request(scope, "/list", {**body, "limit": count, "cursor": cursor})
+            page = yield from self._send_request(request, MemoryPage)
+            listed_count += len(page.memories)
+            fetch_next = functools.partial(fetch_page, page.next_cursor, listed_count)
+            return Page(page.memories, fetch_next if page.next_cursor else None)
+
+        return fetch_page(None, 0)
+
+    def list_assistants(self, prefix: str = "", *, page_size: int = PAGE_SIZE) -> Steps[Page[str]]:
+        """Iterates over the assistants that start with `prefix` and have a live memory."""
+        target = f"/v1/assistants?limit={page_size:d}&prefix={quote(prefix, safe='')}&cursor="
+
+        def fetch_page(cursor: str) -> Steps[Page[str]]:
+            request = Request(b"GET", target + quote(cursor, safe=""), prefix, is_long=True)
+            page = yield from self._send_request(request, AssistantPage)
+            if page.next_cursor is None:
+                return Page(page.assistants, None)
+            return Page(page.assistants, functools.partial(fetch_page, page.next_cursor))
+
+        return fetch_page("")
+
+    def _send_write(
+        self,
+        request: Request,
+        response_type: type[T],
+        *,
+        idempotency_key: str | None = None,
+        durability: Durability | None = None,
+    ) -> Steps[T]:
+        key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
+        request.idempotency_key = key
+        request.headers.append((b"Idempotency-Key", encode_header("idempotency_key", key)))
+        if (durability := durability or self.durability) != "replica":
+            request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
+            request.is_long = True
+        return self._send_request(request, response_type)
+
+    def _send_request(self, request: Request, response_type: type[T]) -> Steps[T]:
+        response = yield from self._send_lookup(request, response_type)
+        assert response is not None, "only a get or a trace reports an absent memory"
+        return response
+
+    def _send_lookup(self, request: Request, response_type: type[T]) -> Steps[T | None]:
+        if sent_parts := self.token.parts:
+            request.headers.append((b"Recall-Token", b",".join(sent_parts)))
+        envelope, body = yield from self.dispatcher.dispatch_request(request)
+        assert envelope.token is not None
+        self.token.merge_response(sent_parts, envelope.token.encode())
+        return None if envelope.error else msgspec.json.decode(body, type=response_type)
+
+
+def build_memory_path(id: str) -> str:
+    return "/memories/" + encode_segment("id", id, MAX_ID_BYTES)
+
+
+def build_request(
+    method: bytes, assistant: str, path: str, body: JsonObject | None = None
+) -> Request:
+    target = f"/v1/assistants/{encode_segment('assistant', assistant, MAX_ASSISTANT_BYTES)}{path}"
+    if body is None:
+        return Request(method, target, assistant)
+    content = encode_body(body)
+    return Request(method, target, assistant, content, is_long=len(content) > LONG_BODY_BYTES)
+
+
+def build_scan_request(scope: Scope, path: str, fields: JsonObject) -> Request:
+    body: dict[str, Any] = {name: value for name, value in fields.items() if value is not None}
+    if isinstance(scope, str):
+        return build_request(b"POST", scope, path, body)
+    if not isinstance(scope, Prefix):
+        return Request(b"POST", "/v1" + path, body=encode_body(body | {"assistants": list(scope)}))
+    body |= {"assistant_prefix": scope.text} if scope.text != "" else {"assistants": "all"}
+    return Request(b"POST", "/v1" + path, scope.text, encode_body(body), is_long=True)

@@ -1,0 +1,112 @@
+"""Finds a cluster's URLs and credentials in arguments, the environment or its directory."""
+
+import ipaddress
+import os
+import ssl
+import tomllib
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import NamedTuple
+from urllib.parse import urlsplit
+
+from recallstore._inputs import encode_header
+
+Urls = str | Sequence[str] | Mapping[str, str | Sequence[str]]
+FilePath = str | os.PathLike[str]
+
+
+class Address(NamedTuple):
+    url: str
+    scheme: bytes
+    host: bytes
+    port: int | None
+
+
+@dataclass(frozen=True)
+class Settings:
+    address_groups: list[list[Address]]
+    """In failover order. The replicas of one group are equally near."""
+    authorization: bytes = field(repr=False)
+    ssl_context: ssl.SSLContext | None
+    """`None` selects the system's certificate store."""
+
+
+def load_settings(
+    urls: Urls | None,
+    api_key: str | None,
+    directory: FilePath | None,
+    region: str | None,
+    ca_file: FilePath | None,
+) -> Settings:
+    if urls is not None and directory is not None:
+        raise ValueError("pass either urls or directory, but not both")
+    if urls is None and directory is None:
+        urls = os.getenv("RECALLSTORE_URL") or None
+    if api_key is None:
+        api_key = os.getenv("RECALLSTORE_API_KEY") or None
+    ca_file = ca_file or os.getenv("RECALLSTORE_CA_CERT")
+    if urls is None:
+        root = Path(directory or os.getenv("RECALLSTORE_DIR") or "cluster")
+        urls, cluster_ca_file = read_members(root)
+        ca_file = ca_file or cluster_ca_file
+        if api_key is None:
+            api_key = (root / "admin.key").read_text()
+    elif api_key is None:
+        # The admin key of a directory must never reach a URL that came from elsewhere.
+        raise ValueError("urls needs api_key, or the variable RECALLSTORE_API_KEY")
+
+    groups = [list(map(parse_address, group)) for group in group_urls(urls, region) if group]
+    if not groups:
+        raise ValueError("urls is empty, but must name at least one replica")
+    uses_tls = any(address.scheme == b"https" for group in groups for address in group)
+    ssl_context = ssl.create_default_context(cafile=ca_file) if uses_tls and ca_file else None
+    return Settings(groups, b"Bearer " + encode_header("api_key", api_key.strip()), ssl_context)
+
+
+def read_members(directory: Path) -> tuple[dict[str, list[str]], Path]:
+    """Returns the URLs of each region and the path of the CA certificate."""
+    path = min(directory.glob("*/replica.toml"), default=None)
+    if path is None:
+        raise FileNotFoundError(
+            f"there is no cluster in {directory.absolute()}; "
+            "run `recallstore cluster up`, or pass directory or urls"
+        )
+    config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    urls: dict[str, list[str]] = {}
+    for member in config["members"]:
+        urls.setdefault(member["region"], []).append(member["url"])
+    return urls, path.parent / config["ca_certificate_file"]
+
+
+def group_urls(urls: Urls, region: str | None) -> list[list[str]]:
+    if not isinstance(urls, Mapping):
+        if region is not None:
+            raise ValueError(f"region is {region!r}, so urls must map each region to its URLs")
+        return [[url] for url in split_urls(urls)]
+    if region is not None and region not in urls:
+        raise ValueError(f"region is {region!r}, but must be one of {list(urls)}")
+    return [split_urls(urls[name]) for name in sorted(urls, key=lambda name: name != region)]
+
+
+def split_urls(urls: str | Sequence[str]) -> list[str]:
+    return urls.replace(",", " ").split() if isinstance(urls, str) else list(urls)
+
+
+def parse_address(url: str) -> Address:
+    parts = urlsplit(url)
+    url = url.rstrip("/")
+    if "@" in parts.netloc:
+        raise ValueError("a URL must not contain credentials; pass api_key instead")
+    if not parts.hostname or url not in (f"http://{parts.netloc}", f"https://{parts.netloc}"):
+        raise ValueError(f"URL {url!r} must have the form http[s]://HOST[:PORT]")
+    if parts.scheme == "http" and not is_loopback(parts.hostname):
+        raise ValueError(f"URL {url!r} would send the API key unencrypted; use https")
+    return Address(url, parts.scheme.encode(), parts.hostname.encode("idna"), parts.port)
+
+
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,160 @@
+"""A LangChain `VectorStore`. Needs the extra `recallstore[langchain]`."""
+
+import uuid
+from collections.abc import Callable, Iterable, Sequence
+from typing import Any, Self
+
+import numpy as np
+from langchain_core.documents import Document
+from langchain_core.embeddings import Embeddings
+from langchain_core.vectorstores import VectorStore
+from langchain_core.vectorstores.utils import maximal_marginal_relevance
+
+from recallstore import Client, Delete, Memory, Put, ScoredMemory
+from recallstore._batches import write_operations
+from recallstore._inputs import JsonObject
+
+__all__ = ["RecallVectorStore"]
+
+
+class RecallVectorStore(VectorStore):
+    """Keeps each document as a memory of `assistant`.
+
+    Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines.
+    """
+
+    def __init__(self, embedding: Embeddings, *, client: Client, assistant: str) -> None:
+        self._embedding = embedding
+        self._client = client
+        self._assistant = assistant
+
+    @property
+    def embeddings(self) -> Embeddings:
+        return self._embedding
+
+    @classmethod
+    def from_texts(
+        cls,
+        texts: list[str],
+        embedding: Embeddings,
+        metadatas: list[dict[str, Any]] | None = None,
+        *,
+        ids: list[str] | None = None,
+        **kwargs: Any,
+    ) -> Self:
+        store = cls(embedding, **kwargs)
+        store.add_texts(texts, metadatas, ids=ids)
+        return store
+
+    def add_texts(
+        self,
+        texts: Iterable[str],
+        metadatas: list[dict[str, Any]] | None = None,
+        *,
+        ids: Sequence[str | None] | None = None,
+        **kwargs: Any,
+    ) -> list[str]:
+        """Creates or replaces documents. Ignores `kwargs`, such as an indexer's `batch_size`."""
+        texts = list(texts)
+        metadatas = metadatas or [{}] * len(texts)
+        ids = ids or [None] * len(texts)
+        if not len(texts) == len(metadatas) == len(ids):
+            raise ValueError(
+                f"texts, metadatas and ids have {len(texts)}, {len(metadatas)} and {len(ids)} "
+                "elements, but must have equally many"
+            )
+        memory_ids = [str(uuid.uuid4()) if id is None else id for id in ids]
+        vectors = self._embedding.embed_documents(texts) if texts else []
+        operations = [
+            Put(id, text, metadata=metadata, embedding=vector)
+            for id, text, metadata, vector in zip(
+                memory_ids, texts, metadatas, vectors, strict=True
+            )
+        ]
+        write_operations(self._client, self._assistant, operations)
+        return memory_ids
+
+    def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
+        """Deletes `ids`, or the matches of `filter`. Without either, deletes all documents."""
+        if kwargs.keys() - {"filter"} or (kwargs and ids is not None):
+            raise TypeError(f"delete takes either ids or filter, but got {ids=} and {list(kwargs)}")
+        if kwargs:
+            while self._client.delete_matching(self._assistant, kwargs["filter"]).has_more:
+                pass
+        elif ids is None:
+            self._client.erase_assistant(self._assistant)
+        else:
+            write_operations(self._client, self._assistant, map(Delete, list_distinct_ids(ids)))
+        return True
+
+    def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
+        memories = (self._client.get_memory(self._assistant, id) for id in list_distinct_ids(ids))
+        return [to_document(memory) for memory in memories if memory]
+
+    def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
+        return self.similarity_search_by_vector(self._embedding.embed_query(query), k, **kwargs)
+
+    def similarity_search_by_vector(
+        self, embedding: list[float], k: int = 4, **kwargs: Any
+    ) -> list[Document]:
+        return list(map(to_document, self._search_memories(embedding, k, **kwargs)))
+
+    def similarity_search_with_score(
+        self, query: str, k: int = 4, **kwargs: Any
+    ) -> list[tuple[Document, float]]:
+        memories = self._search_memories(self._embedding.embed_query(query), k, **kwargs)
+        return [(to_document(memory), memory.score) for memory in memories]
+
+    def max_marginal_relevance_search(
+        self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
+    ) -> list[Document]:
+        return self.max_marginal_relevance_search_by_vector(
+            self._embedding.embed_query(query), k, fetch_k, lambda_mult, **kwargs
+        )
+
+    def max_marginal_relevance_search_by_vector(
+        self,
+        embedding: list[float],
+        k: int = 4,
+        fetch_k: int = 20,
+        lambda_mult: float = 0.5,
+        **kwargs: Any,
+    ) -> list[Document]:
+        memories = self._search_memories(
+            embedding, max(k, fetch_k), include_embedding=True, **kwargs
+        )
+        vectors = [memory.embedding or [] for memory in memories]
+        indexes = maximal_marginal_relevance(np.array(embedding), vectors, lambda_mult, k)
+        return [to_document(memories[index]) for index in indexes]
+
+    def _select_relevance_score_fn(self) -> Callable[[float], float]:
+        # LangChain requires a relevance from 0 to 1.
+        return lambda cosine: min(max(cosine, 0.0), 1.0)
+
+    def _search_memories(
+        self,
+        embedding: list[float],
+        k: int,
+        *,
+        filter: JsonObject | None = None,
+        score_threshold: float | None = None,
+        include_embedding: bool = False,
+    ) -> list[ScoredMemory]:
+        return self._client.search_memories(
+            self._assistant,
+            embedding=embedding,
+            k=k,
+            filter=filter,
+            min_score=score_threshold,
+            include_embedding=include_embedding,
+        ).results
+
+
+def list_distinct_ids(ids: Sequence[str]) -> list[str]:
+    if isinstance(ids, str):
+        raise TypeError(f"ids is the string {ids!r}, but must be a list of strings")
+    return list(dict.fromkeys(ids))
+
+
+def to_document(memory: Memory) -> Document:
+    return Document(id=memory.id, page_content=memory.text, metadata=memory.metadata)

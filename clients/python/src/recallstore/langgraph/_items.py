@@ -1,0 +1,83 @@
+"""The memories that represent an item.
+
+The primary memory `0:KEY` has the value as JSON text, and the first vector. Each further vector
+is a memory `N:KEY` without text. One batch writes them all, with one random `version`. Concurrent
+writes of a key can leave vectors of the losing version, which a search recognizes by that field.
+"""
+
+import json
+import secrets
+from collections.abc import Sequence
+from typing import Any
+
+from langgraph.store.base import PutOp
+
+from recallstore import BatchOperation, Delete, Embedding, Memory, Put
+from recallstore._inputs import encode_json
+from recallstore._limits import MAX_METADATA_BYTES
+from recallstore.langgraph._filters import build_filter_metadata, compute_digest
+
+IS_PRIMARY = {"vector_index": 0}
+HAS_NO_VECTOR = {"vector_count": 0}
+
+
+def build_assistant(store_name: str, namespace: tuple[str, ...]) -> str:
+    """Labels have no dots, so the final dot makes a prefix match whole labels."""
+    return ".".join((store_name, *namespace, ""))
+
+
+def parse_namespace(assistant: str) -> tuple[str, ...]:
+    return tuple(assistant.split(".")[1:-1])
+
+
+def build_memory_id(key: str, vector_index: int = 0) -> str:
+    return f"{vector_index}:{key}"
+
+
+def parse_key(memory: Memory) -> str:
+    return memory.id.partition(":")[2]
+
+
+def parse_item_fields(primary: Memory) -> dict[str, Any]:
+    return {
+        "namespace": parse_namespace(primary.assistant),
+        "key": parse_key(primary),
+        "value": json.loads(primary.text),
+        "created_at": primary.created_at,
+        "updated_at": primary.updated_at,
+    }
+
+
+def plan_write(
+    op: PutOp, vectors: Sequence[Embedding], stored: list[Memory]
+) -> list[BatchOperation]:
+    """Returns the operations that replace `stored`, the current memories of `op.key`."""
+    primary_id = build_memory_id(op.key)
+    operations: dict[str, BatchOperation] = {
+        id: Delete(id) for id in (primary_id, *(memory.id for memory in stored))
+    }
+    if op.value is None:
+        return list(operations.values())
+
+    text = encode_json(dict(op.value))
+    metadata: dict[str, Any] = build_filter_metadata(json.loads(text)) | {
+        "key": compute_digest(op.key),
+        "version": secrets.token_urlsafe(12),
+        "vector_count": len(vectors),
+    }
+    if len(encode_json(metadata)) > MAX_METADATA_BYTES:
+        raise ValueError(
+            f"the value of key {op.key!r} has {len(metadata['digests'])} fields outside arrays, "
+            f"whose filter data exceeds {MAX_METADATA_BYTES} bytes"
+        )
+    created_at = next((memory.created_at for memory in stored if memory.id == primary_id), None)
+    for index in range(max(1, len(vectors))):
+        id = build_memory_id(op.key, index)
+        operations[id] = Put(
+            id,
+            text if index == 0 else "",
+            metadata=metadata | {"vector_index": index},
+            embedding=vectors[index] if vectors else None,
+            created_at=created_at,
+        )
+    return list(operations.values())

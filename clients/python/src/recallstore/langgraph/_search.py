@@ -1,0 +1,72 @@
+"""Answers a `SearchOp`."""
+
+import itertools
+
+from langgraph.store.base import SearchItem, SearchOp
+
+from recallstore import Client, Embedding, Memory, Prefix, ScoredMemory
+from recallstore._inputs import JsonObject
+from recallstore._limits import MAX_FILTER_VALUES, MAX_K
+from recallstore.langgraph._filters import translate_filter
+from recallstore.langgraph._items import HAS_NO_VECTOR, IS_PRIMARY, parse_item_fields
+
+
+def search_items(
+    client: Client, scope: Prefix, op: SearchOp, query: Embedding | None
+) -> list[SearchItem]:
+    """Items rank by their best vector. Those without a score follow, the latest update first."""
+    conditions = translate_filter(op.filter)
+    count = op.offset + op.limit
+    ranked: list[SearchItem] = []
+    if query is not None:
+        ranked = rank_items(client, scope, query, conditions, count)
+        conditions.append(HAS_NO_VECTOR)
+    memories = client.list_memories(
+        scope, filter={"$and": [IS_PRIMARY, *conditions]}, order="newest", limit=count - len(ranked)
+    )
+    # A write between the two requests can have removed the vectors of a ranked item.
+    ranked_keys = {(item.namespace, item.key) for item in ranked}
+    items = (SearchItem(**parse_item_fields(memory)) for memory in memories)
+    unranked = (item for item in items if (item.namespace, item.key) not in ranked_keys)
+    return list(itertools.islice(itertools.chain(ranked, unranked), op.offset, None))
+
+
+def rank_items(
+    client: Client, scope: Prefix, query: Embedding, conditions: list[JsonObject], count: int
+) -> list[SearchItem]:
+    """Searches again, without the versions found so far, until it has `count` distinct items."""
+    if count > MAX_FILTER_VALUES:
+        raise ValueError(
+            f"offset + limit is {count}, but must be at most {MAX_FILTER_VALUES} with a query"
+        )
+    items: dict[tuple[str, str], tuple[float, Memory]] = {}
+    seen_versions: list[str] = []
+    k = min(count, MAX_K)
+    while missing_count := count - len(items):
+        filter = {"$and": [{"version": {"$nin": seen_versions}}, *conditions]}
+        hits = client.search_memories(scope, embedding=query, k=k, filter=filter).results
+        best_hits: dict[str, ScoredMemory] = {}
+        for hit in hits:
+            if len(best_hits) < missing_count:
+                best_hits.setdefault(hit.metadata["version"], hit)
+        seen_versions += best_hits
+        primaries = fetch_primaries(client, scope, best_hits)
+        for primary in primaries:
+            score = best_hits[primary.metadata["version"]].score
+            items[primary.assistant, primary.id] = score, primary
+        # A version without a primary was replaced, and the next search finds its successor.
+        if len(hits) < k and len(primaries) == len(best_hits) < missing_count:
+            break
+        k = min(2 * k, MAX_K)
+    ranked = sorted(items.values(), key=lambda item: (-item[0], item[1].assistant, item[1].id))
+    return [SearchItem(**parse_item_fields(primary), score=score) for score, primary in ranked]
+
+
+def fetch_primaries(client: Client, scope: Prefix, hits: dict[str, ScoredMemory]) -> list[Memory]:
+    """Returns the primary memory of each version in `hits` that is still current."""
+    primaries: list[Memory] = [hit for hit in hits.values() if hit.metadata["vector_index"] == 0]
+    if versions := [version for version, hit in hits.items() if hit.metadata["vector_index"] > 0]:
+        primaries += client.list_memories(
+            scope, filter={**IS_PRIMARY, "version": {"$in": versions}}
+        )
+    return primaries

@@ -1,0 +1,170 @@
+"""Runs batches of LangGraph's operations."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+
+from langgraph.store.base import (
+    BaseStore,
+    GetOp,
+    IndexConfig,
+    Item,
+    ListNamespacesOp,
+    MatchCondition,
+    Op,
+    PutOp,
+    Result,
+    SearchOp,
+    ensure_embeddings,
+    get_text_at_path,
+    tokenize_path,
+    validate_op_namespace,
+)
+
+from recallstore import Client, Embedding, Memory, Prefix
+from recallstore._batches import write_groups
+from recallstore._limits import MAX_FILTER_VALUES
+from recallstore.langgraph._filters import compute_digest
+from recallstore.langgraph._items import (
+    build_assistant,
+    build_memory_id,
+    parse_item_fields,
+    parse_key,
+    parse_namespace,
+    plan_write,
+)
+from recallstore.langgraph._search import search_items
+
+Namespace = tuple[str, ...]
+
+
+@dataclass(frozen=True)
+class Batch:
+    ops: list[Op]
+    puts: dict[Namespace, dict[str, PutOp]]
+    """The last put of each key."""
+    queries: list[str]
+    documents: list[str]
+
+
+class RecallStore(BaseStore):
+    """Keeps each namespace as an assistant whose name starts with `name` and a dot.
+
+    `index` configures search by meaning, as it does for LangGraph's own stores.
+    """
+
+    def __init__(
+        self, client: Client, *, name: str = "langgraph", index: IndexConfig | None = None
+    ) -> None:
+        if not name or "." in name:
+            raise ValueError(f"name is {name!r}, but must be non-empty and without dots")
+        self._client = client
+        self._name = name
+        self._indexed_fields = (index or {}).get("fields") or ["$"]
+        self.embeddings = ensure_embeddings(index.get("embed")) if index else None
+
+    def batch(self, ops: Iterable[Op]) -> list[Result]:
+        batch = self._prepare_batch(ops)
+        if self.embeddings is None:
+            return self._run_batch(batch, [], [])
+        queries = [self.embeddings.embed_query(query) for query in batch.queries]
+        documents = self.embeddings.embed_documents(batch.documents) if batch.documents else []
+        return self._run_batch(batch, queries, documents)
+
+    async def abatch(self, ops: Iterable[Op]) -> list[Result]:
+        batch = self._prepare_batch(ops)
+        if (model := self.embeddings) is None:
+            return await asyncio.to_thread(self._run_batch, batch, [], [])
+        queries = await asyncio.gather(*map(model.aembed_query, batch.queries))
+        documents = await model.aembed_documents(batch.documents) if batch.documents else []
+        return await asyncio.to_thread(self._run_batch, batch, queries, documents)
+
+    def _prepare_batch(self, ops: Iterable[Op]) -> Batch:
+        ops = list(ops)
+        puts: dict[Namespace, dict[str, PutOp]] = defaultdict(dict)
+        for op in ops:
+            validate_operation(op)
+            if isinstance(op, PutOp):
+                puts[op.namespace][op.key] = op
+        if self.embeddings is None:
+            return Batch(ops, puts, [], [])
+        queries = {op.query for op in ops if isinstance(op, SearchOp) and op.query}
+        final_puts = (op for by_key in puts.values() for op in by_key.values())
+        documents = {text for op in final_puts for text in self._extract_texts(op)}
+        return Batch(ops, puts, sorted(queries), sorted(documents))
+
+    def _extract_texts(self, op: PutOp) -> list[str]:
+        if self.embeddings is None or op.value is None or op.index is False:
+            return []
+        paths = self._indexed_fields if op.index is None else map(tokenize_path, op.index)
+        return sorted({text for path in paths for text in get_text_at_path(op.value, path)})
+
+    def _run_batch(
+        self, batch: Batch, queries: Sequence[Embedding], documents: Sequence[Embedding]
+    ) -> list[Result]:
+        query_vectors = dict(zip(batch.queries, queries, strict=True))
+        document_vectors = dict(zip(batch.documents, documents, strict=True))
+        # As in `InMemoryStore`, the reads of a batch precede its writes.
+        results = [self._run_read(op, query_vectors) for op in batch.ops]
+        for namespace, puts in batch.puts.items():
+            self._write_items(build_assistant(self._name, namespace), puts, document_vectors)
+        return results
+
+    def _run_read(self, op: Op, query_vectors: dict[str, Embedding]) -> Result:
+        if isinstance(op, GetOp):
+            assistant = build_assistant(self._name, op.namespace)
+            primary = self._client.get_memory(assistant, build_memory_id(op.key))
+            return Item(**parse_item_fields(primary)) if primary else None
+        if isinstance(op, SearchOp):
+            scope = Prefix(build_assistant(self._name, op.namespace_prefix))
+            return search_items(self._client, scope, op, query_vectors.get(op.query or ""))
+        if isinstance(op, ListNamespacesOp):
+            return self._list_namespaces(op)
+        return None
+
+    def _list_namespaces(self, op: ListNamespacesOp) -> list[Namespace]:
+        conditions = op.match_conditions or ()
+        path = next((tuple(each.path) for each in conditions if each.match_type == "prefix"), ())
+        literal_prefix = path[: path.index("*")] if "*" in path else path
+        assistants = self._client.list_assistants(build_assistant(self._name, literal_prefix))
+        namespaces = {
+            namespace[: op.max_depth]
+            for namespace in map(parse_namespace, assistants)
+            if all(matches_condition(namespace, condition) for condition in conditions)
+        }
+        # Assistants order by bytes, which differs from the order of tuples.
+        return sorted(namespaces)[op.offset : op.offset + op.limit]
+
+    def _write_items(
+        self, assistant: str, puts: dict[str, PutOp], vectors: dict[str, Embedding]
+    ) -> None:
+        stored: dict[str, list[Memory]] = defaultdict(list)
+        digests = list(map(compute_digest, puts))
+        for start in range(0, len(digests), MAX_FILTER_VALUES):
+            filter = {"key": {"$in": digests[start : start + MAX_FILTER_VALUES]}}
+            for memory in self._client.list_memories(assistant, filter=filter):
+                stored[parse_key(memory)].append(memory)
+        groups = [
+            plan_write(op, [vectors[text] for text in self._extract_texts(op)], stored[key])
+            for key, op in puts.items()
+        ]
+        write_groups(self._client, assistant, groups)
+
+
+def validate_operation(op: Op) -> None:
+    if not isinstance(op, Op):
+        raise TypeError(f"an operation has the unknown type {type(op).__name__}")
+    validate_op_namespace(op)
+    if isinstance(op, PutOp) and op.ttl is not None:
+        raise NotImplementedError(f"ttl is {op.ttl}, but RecallStore does not expire items")
+    if isinstance(op, SearchOp | ListNamespacesOp) and min(op.offset, op.limit) < 0:
+        raise ValueError(f"offset is {op.offset} and limit is {op.limit}; neither may be negative")
+
+
+def matches_condition(namespace: Namespace, condition: MatchCondition) -> bool:
+    step = {"prefix": 1, "suffix": -1}[condition.match_type]
+    pairs = zip(namespace[::step], condition.path[::step], strict=False)
+    return len(namespace) >= len(condition.path) and all(
+        pattern in ("*", label) for label, pattern in pairs
+    )

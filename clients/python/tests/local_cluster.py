@@ -1,0 +1,50 @@
+"""A real cluster under `recallstore cluster up`."""
+
+import contextlib
+import os
+import re
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from tools.blackbox.harness.cluster import DEFAULT_BINARY, find_free_ports
+
+BINARY = os.getenv("RECALLSTORE_BINARY", DEFAULT_BINARY)
+# LangChain's standard suite uses this dimension.
+DIMENSION = 6
+
+
+@dataclass
+class LocalCluster:
+    directory: Path
+    urls: dict[str, str]
+    process_ids: dict[str, int]
+
+    def read_key(self):
+        return (self.directory / "admin.key").read_text()
+
+
+@contextlib.contextmanager
+def start_cluster(directory, regions=1, replicas_per_region=2, dimension=DIMENSION, scheme="http"):
+    options = [
+        f"--dir={directory}",
+        f"--regions={regions}",
+        f"--replicas-per-region={replicas_per_region}",
+        f"--dimension={dimension}",
+        f"--base-port={find_free_ports(2 * regions * replicas_per_region)}",
+    ]
+    subprocess.run([BINARY, "cluster", "init", *options], check=True, stdout=subprocess.DEVNULL)
+    for path in directory.glob("*/replica.toml"):
+        path.write_text(path.read_text().replace("http://", f"{scheme}://"))
+    command = [BINARY, "cluster", "up", f"--dir={directory}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            cluster = LocalCluster(directory, {}, {})
+            while "The cluster is ready" not in (line := process.stdout.readline()):
+                assert line, "`cluster up` exited"
+                if match := re.match(r"\s*(r\d+-\d+)\s+(http\S+)\s+(\d+)", line):
+                    cluster.urls[match[1]] = match[2]
+                    cluster.process_ids[match[1]] = int(match[3])
+            yield cluster
+        finally:
+            process.terminate()

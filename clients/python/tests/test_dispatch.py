@@ -1,0 +1,196 @@
+"""The retry rule and failover, with scripted responses and a virtual clock."""
+
+import itertools
+import json
+import pickle
+import random
+
+import pytest
+
+from recallstore import RefusedError, UnavailableError, UnknownOutcomeError
+from recallstore._dispatch import Dispatcher
+from recallstore._session import Session
+from recallstore._settings import load_settings
+from recallstore._steps import NoResponse, Response, Sleep
+from recallstore._token import SessionToken
+
+URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
+MILLISECOND = 1_000_000
+RECEIPT = {"id": "m", "origin": "r1-1.1", "sequence": 1, "etag": "e", "token": "t"}
+NO_RESPONSES = {
+    "not_sent": NoResponse("connection refused", was_sent=False),
+    "lost": NoResponse("connection reset", was_sent=True),
+    "timeout": NoResponse("timed out", was_sent=True, is_timeout=True),
+}
+IN_DOUBT = ["lost", "timeout", "replication_timeout", "proxy_error"]
+REFUSALS = ["not_sent", "no_peer", "overloaded", "not_after_exceeded"]
+
+
+class Simulation:
+    def __init__(self, urls=URLS, region=None, timeout=10, clock_skews=None):
+        self.time = 0.0
+        self.clock_skews = clock_skews or {}
+        self.time_sample = None
+        self.status_result = "ok"
+        self.status_request_count = 0
+        self.attempts = []
+        settings = load_settings(urls, "key", None, region, None)
+        dispatcher = Dispatcher(settings, timeout, lambda: self.time)
+        self.session = Session(dispatcher, SessionToken(), "replica")
+
+    def run_write(self, results, assistant="a"):
+        results, result = iter(results), None
+        steps = self.session.delete_memory(assistant, "m")
+        self.attempts = []
+        while True:
+            try:
+                step = steps.send(result)
+            except StopIteration as stop:
+                return stop.value
+            if isinstance(step, Sleep):
+                self.time += step.duration_s
+                result = None
+            elif step.target == b"/v1/status":
+                self.status_request_count += 1
+                result = self.build_result(step, self.status_result)
+            else:
+                name = next(results)
+                now = self.time_sample[0] + round((self.time - self.time_sample[1]) * 1e9)
+                headers = {key.decode(): value.decode() for key, value in step.headers}
+                self.attempts.append(
+                    {**headers, "url": step.address.url, "now": now, "result": name}
+                )
+                result = self.build_result(step, name)
+
+    def build_result(self, attempt, name):
+        self.time += attempt.timeout_s if name == "timeout" else 0.0002
+        if name in NO_RESPONSES:
+            return NO_RESPONSES[name]
+        if name == "proxy_error":
+            return Response(503, [], b"<html>\xff</html>")
+        skew = self.clock_skews.get(attempt.address.url, 0)
+        self.time_sample = 10**18 + round((self.time + skew) * 1e9), self.time
+        error = {
+            "code": name,
+            "message": f"message of {name}",
+            "outcome": "unknown" if name == "replication_timeout" else "refused",
+            "retryable": name in IN_DOUBT + REFUSALS,
+        }
+        status, body = (200, RECEIPT) if name == "ok" else (503, {"error": error})
+        headers = [(b"recall-time", b"%d" % self.time_sample[0])]
+        return Response(status, headers, json.dumps(body).encode())
+
+    def list_urls(self):
+        return [attempt["url"] for attempt in self.attempts]
+
+
+def check_retry_rule(attempts):
+    """The table under T2 in docs/guarantees.md."""
+    assert len({attempt["Idempotency-Key"] for attempt in attempts}) == 1
+    in_doubt, window = [], 250 * MILLISECOND
+    for attempt in attempts:
+        expected_after = in_doubt[-1]["Recall-Not-After"] if in_doubt else None
+        expected_replay_after = in_doubt[-1]["Recall-After"] if len(in_doubt) >= 2 else None
+        assert attempt.get("Recall-After") == expected_after
+        assert attempt.get("Recall-Replay-After") == expected_replay_after
+        after = int(expected_after or 0)
+        assert int(attempt["Recall-Not-After"]) == max(attempt["now"] + window, after + MILLISECOND)
+        assert after <= attempt["now"] + 250 * MILLISECOND
+        if attempt["result"] in IN_DOUBT:
+            in_doubt.append(attempt)
+        if attempt["result"] == "not_after_exceeded":
+            window = min(2 * window, 4000 * MILLISECOND)
+
+
+def test_random_failures_follow_the_retry_rule_and_report_the_outcome():
+    rng = random.Random(1)
+    seen_outcomes = set()
+    for _ in range(1000):
+        simulation = Simulation(clock_skews={url: rng.uniform(-1, 1) for url in URLS})
+        failures = rng.choices(rng.sample(IN_DOUBT + REFUSALS, 3), k=rng.randrange(10))
+        last_result = rng.choice(["ok", "no_peer", "invalid_request"])
+        outcome = None
+        try:
+            simulation.run_write(itertools.chain(failures, itertools.repeat(last_result)))
+        except (RefusedError, UnknownOutcomeError) as error:
+            outcome = type(error)
+        check_retry_rule(simulation.attempts)
+        results = [attempt["result"] for attempt in simulation.attempts]
+        if results[-1] == "ok":
+            assert outcome is None
+        elif set(results) & set(IN_DOUBT):
+            assert outcome is UnknownOutcomeError
+        else:
+            assert outcome is (RefusedError if "invalid_request" in results else UnavailableError)
+        assert simulation.time <= 10.001
+        seen_outcomes.add(outcome)
+    assert len(seen_outcomes) == 4
+
+
+def test_unknown_outcome_has_the_idempotency_key_also_after_pickling():
+    simulation = Simulation()
+    with pytest.raises(UnknownOutcomeError, match="message of precondition_failed") as raised:
+        simulation.run_write(["lost", "precondition_failed"])
+    error = pickle.loads(pickle.dumps(raised.value))
+    assert error.idempotency_key == simulation.attempts[0]["Idempotency-Key"]
+
+
+def test_error_reports_a_replica_answer_rather_than_a_connection_failure():
+    simulation = Simulation()
+    with pytest.raises(UnavailableError, match="message of no_peer") as raised:
+        simulation.run_write(itertools.chain(["no_peer"], itertools.repeat("not_sent")))
+    assert raised.value.code == "no_peer"
+    assert len(simulation.attempts) < 100
+
+
+def test_server_time_is_fetched_when_stale_even_if_the_status_is_forbidden():
+    simulation = Simulation()
+    simulation.status_result = "forbidden"
+    for idle_seconds, expected_count in [(0, 1), (4, 1), (4, 1), (6, 2)]:
+        simulation.time += idle_seconds
+        simulation.run_write(["ok"])
+        assert simulation.status_request_count == expected_count
+
+
+def test_write_is_refused_if_the_server_time_cannot_be_fetched():
+    simulation = Simulation()
+    simulation.status_result = "lost"
+    with pytest.raises(UnavailableError, match="connection reset"):
+        simulation.run_write([])
+
+
+def test_failed_replica_is_avoided_and_later_probed():
+    simulation = Simulation()
+    simulation.run_write(["timeout", "ok"])
+    assert simulation.list_urls() == URLS[:2]
+    for idle_seconds, expected_url in [(0, URLS[1]), (1, URLS[0]), (0, URLS[0])]:
+        simulation.time += idle_seconds
+        simulation.run_write(["ok"])
+        assert simulation.list_urls() == [expected_url]
+
+
+def test_assistants_spread_over_the_preferred_region_which_is_left_last():
+    simulation = Simulation({"far": URLS[0], "near": URLS[1:]}, region="near")
+    used_urls = set()
+    for index in range(20):
+        simulation.run_write(["ok"], f"assistant-{index}")
+        used_urls.update(simulation.list_urls())
+    assert used_urls == set(URLS[1:])
+    simulation.run_write(["not_sent", "not_sent", "ok"])
+    assert simulation.list_urls()[2] == URLS[0]
+
+
+def test_token_stays_complete_with_at_most_one_part_per_concurrent_request():
+    rng = random.Random(1)
+    token, in_flight = SessionToken(), []
+    writes_of_part, acknowledged = {}, set()
+    for write in range(500):
+        while len(in_flight) < rng.randint(1, 8):
+            in_flight.append(token.parts)
+        sent_parts = in_flight.pop(rng.randrange(len(in_flight)))
+        received = b"%d" % write
+        writes_of_part[received] = {write}.union(*map(writes_of_part.get, sent_parts))
+        token.merge_response(sent_parts, received)
+        acknowledged.add(write)
+        assert set().union(*map(writes_of_part.get, token.parts)) == acknowledged
+        assert len(token.parts) <= 8
