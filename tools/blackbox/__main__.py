@@ -14,7 +14,7 @@ from tools.blackbox.harness.disk import probe_loop_mounts
 from tools.blackbox.harness.faults import FaultInjector
 from tools.blackbox.harness.loaded_run import RunOptions, Schedule, record_run
 from tools.blackbox.harness.story import run_story
-from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, WorkloadOptions
+from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -52,6 +52,7 @@ def add_run_parser(
     add("--fault-interval", type=float, default=0.6, help="mean seconds between steps of a fault")
     add("--rate", type=float, default=300, help="target operations per second, in total")
     add("--clients", type=int, default=1, help="number of client processes")
+    add("--python-client", action="store_true", help="send the load through clients/python")
     add("--sessions", type=int, default=48, help="concurrent sessions per client process")
     add("--tenants", type=int, default=8, help="number of groups of three assistants")
     add("--disk-gib", type=int, default=1, help="size of each loop disk; 0 uses plain directories")
@@ -68,6 +69,15 @@ def build_schedule(arguments: argparse.Namespace) -> Schedule:
     return lambda cluster: FaultInjector(cluster, arguments.seed, interval_s).run_schedule(
         arguments.faults, arguments.duration
     )
+
+
+def load_workload_type(arguments: argparse.Namespace) -> type[Workload]:
+    if not arguments.python_client:
+        return Workload
+    # Other runs import no code of the product.
+    from tools.blackbox.python_client.workload import PythonWorkload
+
+    return PythonWorkload
 
 
 def build_run_options(arguments: argparse.Namespace) -> RunOptions:
@@ -100,6 +110,7 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
             region_durability_ratio=0.05 if arguments.regions > 1 else 0.0,
         ),
         client_count=arguments.clients,
+        workload_type=load_workload_type(arguments),
     )
 
 

@@ -24,6 +24,7 @@ class RunOptions:
     workload: WorkloadOptions
     """The load of each client process."""
     client_count: int
+    workload_type: type[Workload] = Workload
 
 
 async def record_run(directory: Path, options: RunOptions, run_schedule: Schedule) -> None:
@@ -39,7 +40,7 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
         clients = []
         for index in range(options.client_count):
             recorder = Recorder(cluster.recorder.directory, f"client{index}")
-            arguments = (cluster.transport.endpoints, recorder, options.workload, stop_receiver)
+            arguments = (cluster.transport.endpoints, recorder, options, stop_receiver)
             clients.append(context.Process(target=run_client, args=arguments, daemon=True))
             clients[-1].start()
         try:
@@ -53,14 +54,14 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
 
 
 def run_client(
-    endpoints: Endpoints, recorder: Recorder, options: WorkloadOptions, stop_receiver: Connection
+    endpoints: Endpoints, recorder: Recorder, options: RunOptions, stop_receiver: Connection
 ) -> None:
     """Runs until the parent closes the pipe or exits."""
 
     async def run_workload() -> None:
         async with (
             contextlib.aclosing(Transport(endpoints)) as transport,
-            Workload(transport, recorder, options).run_in_background(),
+            options.workload_type(transport, recorder, options.workload).run_in_background(),
         ):
             await asyncio.to_thread(stop_receiver.poll, None)
 

@@ -75,14 +75,17 @@ class Workload:
         if failure:
             raise failure
 
+    def create_client(self, name: str, rng: RequestGenerator) -> "Client":
+        session = Session(name, self._transport, self._recorder, self._result_counts)
+        return Client(self, session, rng)
+
     async def _run_sessions(self, index: int) -> None:
         writer_name = self._recorder.writer_name
         rng = RequestGenerator(f"{self.options.seed}/{writer_name}/{index}")
         rate = self.options.operations_per_second / self.options.session_count
         while True:
             name = f"{writer_name}.{next(self._session_ids)}"
-            session = Session(name, self._transport, self._recorder, self._result_counts)
-            client = Client(self, session, rng)
+            client = self.create_client(name, rng)
             for operation_index in range(OPERATIONS_PER_SESSION):
                 if self._is_stopping:
                     return
