@@ -34,6 +34,8 @@ pub struct MemberReport {
     pub origin: Origin,
     pub state: ReplicaState,
     pub uptime_seconds: f64,
+    #[serde(with = "text")]
+    pub certificate_expires_at: DateTime,
     /// The sum of the watermark.
     pub entry_count: u64,
     pub lag: u64,

@@ -124,10 +124,9 @@ export class HealthTracker {
     const title = describePartition(cluster);
     if (!title) return this.#assessHealing(cluster, time) ?? this.#assessReplicas(cluster);
     this.#partition = { startTime: this.#partition?.startTime ?? time };
-    const entryCount = countSingleRegionEntries(cluster);
     const detail =
-      `Seen from ${cluster.replica} since ${formatTime(this.#partition.startTime)}.` +
-      (entryCount ? ` Entries in one region only: ${formatCount(entryCount)}.` : "");
+      `Seen from ${cluster.replica} since ${formatTime(this.#partition.startTime)}. ` +
+      "The figures cover the replicas that it reaches.";
     return { phase: "partitioned", severity: "critical", title, detail };
   }
 

@@ -13,7 +13,13 @@ import {
   formatLatency,
   formatTime,
 } from "./format.js";
-import { countSingleRegionEntries, getMemberState, HealthTracker, listReports } from "./health.js";
+import {
+  countSingleRegionEntries,
+  getMemberState,
+  groupByRegion,
+  HealthTracker,
+  listReports,
+} from "./health.js";
 import { createLinkMatrix, createReplicaTable } from "./tables.js";
 import { createTopology } from "./topology.js";
 import { estimateLatency, sumTraffic, TrafficMeter } from "./traffic.js";
@@ -83,6 +89,10 @@ function createCharts() {
  */
 function createTotals(cluster, sample) {
   const ready = cluster.members.filter((member) => getMemberState(cluster, member) === "ready");
+  // A region that does not report may have further entries of its own.
+  const isLowerBound = groupByRegion(cluster).some(([, members]) =>
+    members.every((member) => !member.report),
+  );
   return [
     createField("Replicas ready", `${ready.length} of ${cluster.members.length}`),
     createField("Reads per second", formatCount(sample.reads?.rate ?? null)),
@@ -91,7 +101,10 @@ function createTotals(cluster, sample) {
       createField(label, formatLatency(getValue(sample))),
     ),
     createField("Largest lag", formatCount(sample.largestLag)),
-    createField("Entries in one region", formatCount(sample.singleRegionEntryCount)),
+    createField(
+      "Entries in one region",
+      (isLowerBound ? "≥ " : "") + formatCount(sample.singleRegionEntryCount),
+    ),
   ];
 }
 

@@ -206,7 +206,7 @@ impl Simulation {
     }
 
     /// Makes a call that does not block, and executes its outputs.
-    pub(crate) fn call_replica<T>(&mut self, node: usize, call: impl FnOnce(&Replica) -> T) -> T {
+    pub fn call_replica<T>(&mut self, node: usize, call: impl FnOnce(&Replica) -> T) -> T {
         let result = call(self.get_replica(node));
         self.execute_outputs(node);
         result

@@ -134,7 +134,10 @@ impl ClusterAuditor {
             let mut slices = DigestsByMember::new();
             for (name, result) in members.clone().into_iter().zip(join_all(calls).await) {
                 match result {
-                    Ok(slice) => drop(slices.insert(name, slice)),
+                    Ok(slice) => {
+                        first_failures.remove(&name);
+                        slices.insert(name, slice);
+                    }
                     Err(cause) => {
                         tracing::debug!(member = %name, cause, "a slice of the cluster audit failed");
                         let first_failure = first_failures.entry(name).or_insert_with(Instant::now);

@@ -66,6 +66,7 @@ impl Api {
             origin: status.origin,
             state: status.state,
             uptime_seconds: self.host.get_monotonic_time().as_secs_f64(),
+            certificate_expires_at: status.certificate_expires_at,
             entry_count: status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum(),
             lag: status.lag,
             single_region_entry_count,

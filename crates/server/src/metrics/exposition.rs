@@ -65,6 +65,7 @@ impl MetricsSample {
             ("log_bytes", "The stored size of the log.", convert(counters.log_bytes)),
             ("disk_free_bytes", "Free space in the file system of the data directory.", resources.disk_free_bytes.and_then(convert)),
             ("disk_reserved_bytes", "Free space below which writes are refused.", convert(resources.disk_reserved_bytes)),
+            ("certificate_expiry_timestamp_seconds", "When the first of the replica's certificates expires.", Some(report.certificate_expires_at.0 as f64 / 1e6)),
             ("damage_pending", "Damaged entries and files that wait for repair.", convert(counters.damage_pending_count)),
             ("cluster_audit_progress_ratio", "Progress of the latest cluster audit on its coordinator.", audit.map(|audit| audit.progress)),
             ("cluster_audit_findings", "Assistants that differ in the latest cluster audit.", audit.and_then(|audit| convert(audit.finding_count))),

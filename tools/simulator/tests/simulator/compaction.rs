@@ -12,7 +12,7 @@ use crate::{SECOND, UNTIL_HEALED, put_memories};
 
 const SECRET: &str = "the door code is 4711";
 
-fn start_without_history(region_sizes: &[usize]) -> Simulation {
+pub fn start_without_history(region_sizes: &[usize]) -> Simulation {
     let mut parameters = Parameters::for_script(region_sizes);
     parameters.settings.history_retention = Duration::ZERO;
     // Peers are then served from the compacted log.
@@ -26,7 +26,7 @@ fn start_with(parameters: Parameters) -> Simulation {
     cluster
 }
 
-fn delete_memory(cluster: &mut Simulation, node: usize, id: &str) {
+pub fn delete_memory(cluster: &mut Simulation, node: usize, id: &str) {
     let session = cluster.create_session();
     let write = cluster.begin_write(session, Operation::Delete { id: id.to_owned() });
     cluster.complete_write(write, node).unwrap();

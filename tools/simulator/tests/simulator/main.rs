@@ -4,6 +4,7 @@ mod backpressure;
 mod compaction;
 mod conflicts;
 mod damage;
+mod digests;
 mod readiness;
 mod retries;
 mod seeds;

@@ -1,0 +1,140 @@
+groups:
+  # Each of these fires while the replica still accepts writes.
+  - name: recallstore-capacity
+    rules:
+      # Replays and rebuilds hold the backlog at about 0.55 by design.
+      - alert: RecallstoreIndexBacklogHigh
+        expr: recallstore_index_backlog_ratio > 0.65
+        for: 15s
+        labels: { severity: warning }
+        annotations:
+          summary: The index backlog is {{ $value | humanizePercentage }}. Writes are refused at 100%.
+
+      - alert: RecallstoreDiskFillingUp
+        expr: predict_linear(recallstore_disk_free_bytes[6h], 24 * 3600) < recallstore_disk_reserved_bytes
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: At the rate of the last 6 hours, the disk is full within a day.
+
+      # An erasure needs space for a copy of the index, which is up to half the size of the log.
+      - alert: RecallstoreDiskSpaceLow
+        expr: recallstore_disk_free_bytes < 4 * recallstore_disk_reserved_bytes + recallstore_log_bytes / 2
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Only {{ $value | humanize1024 }}B of disk space is free.
+
+      - alert: RecallstoreOneReadyPeerLeft
+        expr: |
+          sum without (peer, peer_region) (recallstore_peer_ready) == 1
+          and count without (peer, peer_region) (recallstore_peer_ready) > 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: One more failure leaves no peer for second copies, and writes are then refused.
+
+      - alert: RecallstoreCertificateExpiring
+        expr: recallstore_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: A certificate expires within 21 days. Peers and clients then cannot connect.
+
+      - alert: RecallstoreMemoryAboveBudget
+        expr: process_resident_memory_bytes > 1.5 * recallstore_memory_budget_bytes + 96 * 2 ^ 20
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Resident memory is {{ $value | humanize1024 }}B, far above memory_budget_mb.
+
+  - name: recallstore-service
+    rules:
+      - alert: RecallstoreReplicaDown
+        expr: up{job="recallstore"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The replica does not answer scrapes.
+
+      - alert: RecallstoreReplicaNotReady
+        expr: recallstore_ready == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The replica has been catching up for 5 minutes, and serves no requests.
+
+      # Clients avoid a replica that catches up, and RecallstoreReplicaNotReady covers it.
+      - alert: RecallstoreRequestsFailing
+        expr: |
+          rate(recallstore_request_errors_total{outcome!="client_error", code!="catching_up"}[1m])
+          / ignoring (code, outcome) group_left
+          sum without (operation, outcome) (rate(recallstore_requests_total[1m])) > 0.01
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: Error {{ $labels.code }} ends {{ $value | humanizePercentage }} of the requests.
+
+      - alert: RecallstoreRequestsSlow
+        expr: |
+          histogram_quantile(0.99, rate(
+            recallstore_request_duration_seconds_bucket{operation=~"search|get|add|put|patch|delete"}[5m]
+          )) > 0.5
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The 99th percentile of {{ $labels.operation }} latency exceeds 500 ms.
+
+  # Backlogs are compared with the recent growth of the log, so no threshold depends on the traffic.
+  - name: recallstore-replication
+    rules:
+      - alert: RecallstorePeerUnreachable
+        expr: recallstore_peer_reachable == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: The link to {{ $labels.peer }} is down.
+
+      - alert: RecallstoreReplicationLagging
+        expr: recallstore_replication_lag_entries > clamp_min(delta(recallstore_applied_entries[1m]), 0)
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: The replica lacks {{ $value | humanize }} entries, more than it applies in a minute.
+
+      - alert: RecallstoreEntriesInOneRegion
+        expr: recallstore_single_region_entries > clamp_min(delta(recallstore_applied_entries[1m]), 0)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Losing this region would lose up to {{ $value | humanize }} entries.
+
+  - name: recallstore-integrity
+    rules:
+      # The second term covers damage that is found between a start and the first scrape.
+      - alert: RecallstoreDamageFound
+        expr: |
+          increase(recallstore_damage_found_total[1h]) > 0
+          or (recallstore_damage_found_total > 0 and recallstore_uptime_seconds < 3600)
+        labels: { severity: warning }
+        annotations:
+          summary: Stored data failed its checksum in the last hour. Check the disk.
+
+      - alert: RecallstoreDamageNotRepaired
+        expr: recallstore_damage_pending > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: Damaged data has waited for repair for 10 minutes.
+
+      - alert: RecallstoreRebuildStalled
+        expr: recallstore_rebuild_remaining_bytes > 0 and changes(recallstore_rebuild_remaining_bytes[5m]) == 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The index rebuild has stopped with {{ $value | humanize1024 }}B of the log left.
+
+      - alert: RecallstoreReplicasDiffer
+        expr: recallstore_cluster_audit_findings > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The replicas differ. `recallstore audit --cluster --latest` names the assistants.

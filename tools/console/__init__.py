@@ -1,0 +1,1 @@
+"""Checks of the console and the metrics, with real replicas and a real browser."""

@@ -1,0 +1,39 @@
+import re
+import subprocess
+from pathlib import Path
+
+import aiohttp
+import pytest
+
+ROOT = Path(__file__).parents[3]
+
+
+@pytest.mark.asyncio(loop_scope="session")
+async def test_metrics_pass_promtool_and_match_the_alerts_and_the_manual(cluster):
+    async def has_audit_passed():
+        _, report = await cluster.transport.send_request("r1-1", "GET", "/v1/cluster/audit")
+        return report.get("state") == "passed"
+
+    await cluster.post_until_accepted(cluster.replicas[0], "/v1/cluster/audit")
+    await cluster.wait_until("passed audit", has_audit_passed)
+    async with aiohttp.request(
+        "GET", cluster.transport.endpoints.urls["r1-1"] + "/metrics"
+    ) as response:
+        metrics = await response.text()
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+
+    rules = (ROOT / "deploy/prometheus/alerts.yml").read_text()
+    used_names = set(re.findall(r"\b(?:recallstore|process)_\w+", rules))
+    assert used_names - set(re.findall(r"^\w+", metrics, re.MULTILINE)) == set()
+    manual = (ROOT / "docs/monitoring.md").read_text()
+    names = re.findall(r"# TYPE (?:recallstore_)?(\w+)", metrics)
+    assert [name for name in names if f"`{name}" not in manual] == []
+
+
+def test_every_alert_is_tested_and_documented():
+    def find_alert_names(path):
+        return set(re.findall(r"Recallstore[A-Z]\w+", (ROOT / path).read_text()))
+
+    expected = find_alert_names("deploy/prometheus/alerts.yml")
+    assert find_alert_names("deploy/prometheus/alerts.test.yml") == expected
+    assert find_alert_names("docs/monitoring.md") == expected

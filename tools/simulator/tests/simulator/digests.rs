@@ -1,0 +1,82 @@
+//! The basis of the cluster audit: a digest as of an earlier watermark is exact or refused.
+
+use std::collections::BTreeMap;
+
+use recallstore_model::{ErrorCode, VersionVector};
+use recallstore_replica::{AssistantDigest, RequestError, RequestResult};
+use recallstore_simulator::Simulation;
+
+use crate::compaction::{delete_memory, start_without_history};
+use crate::{SECOND, UNTIL_HEALED};
+
+/// Digests all assistants in two slices, which meet at `boundary`.
+fn compute_digests(
+    cluster: &mut Simulation,
+    node: usize,
+    cut: &VersionVector,
+    boundary: u64,
+) -> RequestResult<BTreeMap<String, AssistantDigest>> {
+    cluster.call_replica(node, |replica| {
+        let digest_slice = |hashes| replica.digest_assistants(hashes, cut, &mut |_| Ok(()));
+        let mut digests = digest_slice(0..=boundary - 1)?;
+        digests.extend(digest_slice(boundary..=u64::MAX)?);
+        Ok(digests)
+    })
+}
+
+fn run_random_step(cluster: &mut Simulation, node: usize, rng: &mut fastrand::Rng) {
+    let id = format!("m{}", rng.usize(..4));
+    match rng.usize(..16) {
+        0 => cluster.partition_nodes(&[0, 1], UNTIL_HEALED),
+        1 => cluster.heal_faults(),
+        2 | 3 => {
+            cluster.run_for(3 * SECOND);
+            cluster.compact_nodes([node]);
+        }
+        4 => {
+            let erase = cluster.begin_erase();
+            cluster.complete_write(erase, node).unwrap();
+        }
+        5..8 => delete_memory(cluster, node, &id),
+        _ => cluster.put_memory(node, &id, "likes tea").unwrap(),
+    }
+}
+
+#[test]
+fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused() {
+    let (mut equal_count, mut refusal_count) = (0, 0);
+    for seed in 0..8 {
+        let (mut cluster, mut rng) =
+            (start_without_history(&[2, 2]), fastrand::Rng::with_seed(seed));
+        let mut audits = Vec::new();
+        for _ in 0..60 {
+            let node = rng.usize(..4);
+            run_random_step(&mut cluster, node, &mut rng);
+            audits.push(cluster.call_replica(node, |replica| replica.run_audit()).unwrap());
+            for audit in audits.iter().rev().take(12) {
+                match compute_digests(&mut cluster, node, &audit.watermark, rng.u64(1..)) {
+                    Ok(digests) => {
+                        let expected = AssistantDigest {
+                            memory_count: audit.row_count,
+                            hash_sum: u128::from_str_radix(&audit.digest, 16).unwrap(),
+                            has_index_mismatch: false,
+                        };
+                        assert_eq!(
+                            digests.get("user").copied().unwrap_or_default(),
+                            expected,
+                            "seed {seed}"
+                        );
+                        equal_count += 1;
+                    }
+                    Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {}
+                    Err(error) => {
+                        assert!(error.to_string().starts_with("compaction has removed"), "{error}");
+                        refusal_count += 1;
+                    }
+                }
+            }
+        }
+    }
+    println!("{equal_count} digests were equal, and {refusal_count} were refused");
+    assert!(0 < refusal_count && refusal_count < equal_count);
+}
