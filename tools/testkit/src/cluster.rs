@@ -25,6 +25,7 @@ pub struct ClusterBuilder {
     dimension: usize,
     has_proxies: bool,
     memory_limit_bytes: Option<u64>,
+    limits_last_region_only: bool,
     log_level: Option<String>,
     tuning: Vec<(String, u64)>,
 }
@@ -40,6 +41,7 @@ impl ClusterBuilder {
             dimension: 384,
             has_proxies: false,
             memory_limit_bytes: None,
+            limits_last_region_only: false,
             log_level: None,
             tuning: Vec::new(),
         }
@@ -65,9 +67,14 @@ impl ClusterBuilder {
 
     /// Limits the memory of each replica with a cgroup, page cache included.
     pub fn with_memory_limit(self, megabytes: u64) -> Self {
-        // The default budget assumes that the replicas of one host share one limit.
+        // The default budget of a replica that is alone on its host. These would divide the limit.
         Self { memory_limit_bytes: Some(megabytes << 20), ..self }
-            .with_tuning("memory_budget_mb", megabytes.div_ceil(2))
+            .with_tuning("memory_budget_mb", (megabytes.saturating_sub(96) / 2).max(16))
+    }
+
+    /// Applies the memory limit only to the last region, so that the others can use tmpfs.
+    pub fn with_unlimited_other_regions(self) -> Self {
+        Self { limits_last_region_only: true, ..self }
     }
 
     pub fn with_log_level(self, level: &str) -> Self {
@@ -129,6 +136,7 @@ impl ClusterBuilder {
                 let value = member.get(key).and_then(toml::Value::as_str);
                 value.with_context(|| format!("member has no {key}"))
             };
+            let is_in_last_region = get_field("region")? == format!("r{}", self.region_count);
             Ok(ReplicaProcess {
                 name: get_field("name")?.to_owned(),
                 region: get_field("region")?.to_owned(),
@@ -142,6 +150,7 @@ impl ClusterBuilder {
                 child: Default::default(),
                 memory_cgroup: self
                     .memory_limit_bytes
+                    .filter(|_| is_in_last_region || !self.limits_last_region_only)
                     .map(Cgroup::create_with_memory_limit)
                     .transpose()?,
                 disk_cgroup: Default::default(),

@@ -40,7 +40,8 @@ pub struct RecallstoreOptions {
     /// Where the cluster's temporary directory is created. On tmpfs, fsync does nothing
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
     data_directory: PathBuf,
-    /// Where the replicas outside the last region keep their data, so that it has the disk alone
+    /// Where the replicas outside the last region keep their data, so that it has the disk alone.
+    /// They get no memory limit
     #[arg(long, value_name = "DIRECTORY")]
     other_regions_directory: Option<PathBuf>,
     /// Limit on each replica's memory, page cache included. It needs the right to create cgroups
@@ -108,6 +109,9 @@ impl RecallstoreTarget {
             .with_parent_directory(&options.data_directory);
         if let Some(megabytes) = options.memory_limit_mb {
             builder = builder.with_memory_limit(megabytes);
+        }
+        if options.other_regions_directory.is_some() {
+            builder = builder.with_unlimited_other_regions();
         }
         if options.round_trip_ms.is_some() {
             builder = builder.with_proxies();
