@@ -5,7 +5,7 @@
 
 use std::ops::Bound;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use recallstore_model::{
     DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, ReplicaName, StoreError, Token,
@@ -27,6 +27,8 @@ pub struct ApiKey {
     pub record: KeyRecord,
     /// The rate limiter's state. All snapshots of a process share it.
     pub next_request_at: AtomicU64,
+    /// Tells a request in progress about a revocation, without a second lookup.
+    pub is_revoked: AtomicBool,
 }
 
 /// What a replica knows about one id. A revocation can arrive before its key.
@@ -68,7 +70,8 @@ impl KeyTable {
         if revoked_id.is_some() {
             self.merge_state(id, KeyState { revocation: stamp, ..KeyState::default() });
         } else if let Some(record) = KeyRecord::decode(entry.text()) {
-            let key = Some(Arc::new(ApiKey { id, record, next_request_at: 0.into() }));
+            let (next_request_at, is_revoked) = Default::default();
+            let key = Some(Arc::new(ApiKey { id, record, next_request_at, is_revoked }));
             self.merge_state(id, KeyState { key, creation: stamp, revocation: None });
         }
     }
@@ -83,6 +86,9 @@ impl KeyTable {
         state.key = state.key.take().or(other.key);
         state.creation = state.creation.max(other.creation);
         state.revocation = state.revocation.max(other.revocation);
+        if let (Some(key), Some(_)) = (&state.key, state.revocation) {
+            key.is_revoked.store(true, Ordering::Release);
+        }
     }
 
     fn read_from(snapshot: &Snapshot) -> StorageResult<Self> {

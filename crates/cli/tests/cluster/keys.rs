@@ -1,6 +1,8 @@
 //! The life of an API key, also under partitions, compaction, damage and old disks.
 
 use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::process::Command;
 
 use recallstore_testkit::{ReplicaProcess, Request, Response, wait_until};
@@ -176,6 +178,22 @@ fn a_damaged_revocation_does_not_revive_its_key() {
         assert_revoked(replica, &revoked);
         kept.request_status(replica).expect_ok();
     }
+}
+
+#[test]
+fn a_body_that_arrives_after_the_revocation_is_refused() {
+    let cluster = start_pair();
+    let (replica, body) = (&cluster["r1-1"], r#"{"role": "admin"}"#);
+    let key = create_key(replica, body.parse().unwrap());
+    let stream = TcpStream::connect(replica.address).unwrap();
+    let head = "POST /v1/keys HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\nContent-Length: 17";
+    write!(&stream, "{head}\r\nAuthorization: Bearer {}\r\n\r\n", key.text).unwrap();
+    let mut lines = BufReader::new(&stream).lines().map(Result::unwrap);
+    // The server asks for the body only after it has accepted the key.
+    assert_eq!(lines.next().unwrap(), "HTTP/1.1 100 Continue");
+    revoke_key(&cluster["r1-2"], &key);
+    write!(&stream, "{body}").unwrap();
+    assert_eq!(lines.nth(1).unwrap(), "HTTP/1.1 401 Unauthorized");
 }
 
 #[test]

@@ -20,7 +20,6 @@ const KEY_BYTES: usize = 60;
 const NANOSECONDS_PER_SECOND: u64 = 1_000_000_000;
 
 /// Who sent a request.
-#[derive(Clone)]
 pub(super) enum Caller {
     /// The key of `admin_key_hash`. It works whatever the state of the replica is.
     Root,
@@ -39,11 +38,8 @@ impl Api {
             || refuse_key("the key in the Authorization header is not a key of this cluster");
         let id = parse_key_id(text).ok_or_else(refuse_unknown)?;
         let state = self.replica.find_key(id)?;
-        let revoked_at = state.revoked_at();
         let key = state.key.filter(|key| hash == key.record.hash).ok_or_else(refuse_unknown)?;
-        if let Some(time) = revoked_at {
-            return Err(refuse_key(format!("key {id} was revoked at {time}")));
-        }
+        check_not_revoked(&key)?;
         if let Some(rate) = key.record.rate_limit
             && !try_admit_request(&key.next_request_at, rate, self.host.get_monotonic_time())
         {
@@ -67,6 +63,11 @@ impl Api {
         let hash = hash_parts(&[&cluster_id.0.to_le_bytes(), &number.to_le_bytes()]);
         KeyId { number, checksum: u128::from_le_bytes(hash) as u32 }
     }
+}
+
+pub(super) fn check_not_revoked(key: &ApiKey) -> ApiResult<()> {
+    let is_revoked = key.is_revoked.load(Ordering::Acquire);
+    if is_revoked { Err(refuse_key(format!("key {} was revoked", key.id))) } else { Ok(()) }
 }
 
 pub(super) fn parse_bearer_key(headers: &HeaderMap) -> ApiResult<&[u8]> {

@@ -1,5 +1,6 @@
 //! Receives and parses request bodies within limits on size, memory and time.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,17 +9,21 @@ use hyper::body::{Body, Incoming};
 use recallstore_api::parse_object;
 use recallstore_model::limits::MAX_BODY_BYTES;
 use recallstore_model::{ErrorCode, StoreError};
+use recallstore_replica::ApiKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::SemaphorePermit;
 use tokio::time::timeout;
 
+use super::authentication::check_not_revoked;
 use super::execution::MAX_INLINE_BYTES;
 use super::{Api, ApiResult};
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(super) struct RequestBody {
+    /// Checked again after the body, which a client could withhold until after a revocation.
+    pub key: Option<Arc<ApiKey>>,
     api: &'static Api,
     stream: Incoming,
     is_complete: bool,
@@ -28,7 +33,7 @@ pub(super) struct RequestBody {
 
 impl RequestBody {
     pub fn new(api: &'static Api, stream: Incoming) -> Self {
-        Self { api, is_complete: stream.is_end_stream(), stream, memory_permit: None }
+        Self { key: None, api, is_complete: stream.is_end_stream(), stream, memory_permit: None }
     }
 
     /// Parses the body as JSON, whatever its Content-Type. An empty body counts as `{}`.
@@ -45,6 +50,7 @@ impl RequestBody {
         let bytes = timeout(limit, self.receive_bytes()).await.map_err(|_| {
             StoreError::invalid_request(format!("body did not arrive within {limit:?}"))
         })??;
+        self.key.as_deref().map_or(Ok(()), check_not_revoked)?;
         self.api.process_bytes(bytes.len(), move || convert(parse_object("body", &bytes)?)).await?
     }
 

@@ -34,6 +34,7 @@ use tokio::sync::Semaphore;
 
 pub(crate) use connection::serve_clients;
 
+use self::authentication::Caller;
 use self::authorization::Access;
 use self::body::RequestBody;
 use self::cluster::OverviewCache;
@@ -146,6 +147,9 @@ impl Api {
         match route.get_required_access() {
             Access::Public => {}
             access => caller.as_ref().map_err(Clone::clone)?.check_access(&access)?,
+        }
+        if let Ok(Caller::Key(key)) = &caller {
+            body.key = Some(key.clone());
         }
         let query = head.uri.query().unwrap_or_default();
         let parameters = Parameters::parse(query, route.list_parameter_names())?;
