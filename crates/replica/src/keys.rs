@@ -7,6 +7,8 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
+use foldhash::fast::FixedState;
+use imbl::shared_ptr::DefaultSharedPtr;
 use recallstore_model::{
     DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, ReplicaName, StoreError, Token,
     Version,
@@ -20,6 +22,8 @@ use crate::{
 };
 
 const REVOCATION_SUFFIX: &str = "/revoked";
+/// Keys are scattered over the log, so their reads are overlapped.
+const PREFETCH_COUNT: usize = 64;
 
 #[derive(Debug)]
 pub struct ApiKey {
@@ -52,7 +56,9 @@ impl KeyState {
 
 #[derive(Clone, Default)]
 pub(crate) struct KeyTable {
-    states: imbl::OrdMap<KeyId, KeyState>,
+    /// With 100,000 keys, a lookup in an ordered map takes four times as long.
+    states: imbl::GenericHashMap<KeyId, KeyState, FixedState, DefaultSharedPtr>,
+    ordered_ids: imbl::OrdSet<KeyId>,
     /// False while damage hides entries from before this start, any of which may be a revocation.
     is_loaded: bool,
 }
@@ -82,6 +88,7 @@ impl KeyTable {
     }
 
     fn merge_state(&mut self, id: KeyId, other: KeyState) {
+        self.ordered_ids.insert(id);
         let state = self.states.entry(id).or_default();
         state.key = state.key.take().or(other.key);
         state.creation = state.creation.max(other.creation);
@@ -91,7 +98,7 @@ impl KeyTable {
         }
     }
 
-    fn read_from(snapshot: &Snapshot) -> StorageResult<Self> {
+    pub fn read_from(snapshot: &Snapshot) -> StorageResult<Self> {
         let (flushed, rows) = (snapshot.layout.flushed_range(), snapshot.rows());
         let mut key_rows = rows.list_assistant_rows(KEY_ASSISTANT, flushed)?;
         let assistant_hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
@@ -99,8 +106,12 @@ impl KeyTable {
             key_rows.extend(Some(row?).filter(|row| row.key.assistant_hash == assistant_hash));
         }
         let mut table = Self { is_loaded: true, ..Self::default() };
-        for row in key_rows.iter().filter(|row| snapshot.has_entry(row)) {
-            table.apply_entry(snapshot.read_row_entry(row, ReadMode::Blocking)?.as_entry());
+        key_rows.retain(|row| snapshot.has_entry(row));
+        for batch in key_rows.chunks(PREFETCH_COUNT) {
+            batch.iter().for_each(|row| snapshot.log.prefetch_entry(row.location()));
+            for row in batch {
+                table.apply_entry(snapshot.read_row_entry(row, ReadMode::Blocking)?.as_entry());
+            }
         }
         Ok(table)
     }
@@ -112,7 +123,7 @@ impl KeyTable {
 }
 
 impl Replica {
-    /// Reads the stored keys unless that has succeeded before. Returns whether it did.
+    /// Reads the stored keys if recovery could not. Returns whether it did.
     pub(crate) fn load_keys(&self) -> StorageResult<bool> {
         let snapshot = self.snapshot.load_full();
         if !snapshot.keys.is_loaded {
@@ -128,7 +139,7 @@ impl Replica {
 
     /// It takes no lock and reads no file. It fails if the replica may lack a revocation of `id`.
     pub fn find_key(&self, id: KeyId) -> Result<KeyState, StoreError> {
-        let snapshot = self.load_ready_snapshot()?;
+        let snapshot = self.borrow_ready_snapshot()?;
         snapshot.keys.check_loaded()?;
         Ok(snapshot.keys.states.get(&id).cloned().unwrap_or_default())
     }
@@ -145,7 +156,7 @@ impl Replica {
             let table = &attempt.snapshot.keys;
             table.check_loaded()?;
             let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-            let states = (table.states.range(range).map(|(_, state)| state))
+            let states = (table.ordered_ids.range(range).map(|id| &table.states[id]))
                 .filter(|state| state.key.as_ref().is_some_and(|key| predicate(&key.record)));
             Ok(states.take(limit).cloned().collect())
         })

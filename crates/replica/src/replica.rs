@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use recallstore_index::ViewCache;
 use recallstore_model::{ErrorCode, StoreError, Timestamp};
@@ -90,7 +90,7 @@ impl Replica {
         let end = snapshot.log.end();
         let writer =
             LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
-        let replica = Self {
+        Ok(Self {
             views: ViewCache::new(settings.cache_bytes * 2 / 3, config.hash_seed()),
             entries: EntryCache::new(settings.cache_bytes / 3),
             clock: LogicalClock::new(snapshot.max_timestamp),
@@ -105,10 +105,7 @@ impl Replica {
             volume,
             host,
             config,
-        };
-        // After a failure the scrub worker reports the damage, and tries again until its repair.
-        _ = replica.load_keys();
-        Ok(replica)
+        })
     }
 
     pub fn config(&self) -> &ReplicaConfig {
@@ -172,8 +169,13 @@ impl Replica {
     }
 
     pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
+        self.borrow_ready_snapshot().map(Guard::into_inner)
+    }
+
+    /// For a brief use. It does not touch the reference count that all threads share.
+    pub(crate) fn borrow_ready_snapshot(&self) -> Result<Guard<Arc<Snapshot>>, StoreError> {
         let was_paused = self.was_paused(self.host.get_monotonic_time());
-        let snapshot = self.snapshot.load_full();
+        let snapshot = self.snapshot.load();
         if snapshot.cluster.state == ReplicaState::Ready && snapshot.is_complete() && !was_paused {
             return Ok(snapshot);
         }

@@ -121,6 +121,7 @@ fn a_revocation_survives_erasure_restarts_and_old_or_empty_disks() {
 
     // The repeat makes the first revocation a dead entry, which the erasure removes.
     revoke_key(first, &revoked);
+    cluster.wait_until_converged();
     revoke_key(second, &revoked);
     cluster.wait_until_converged();
     cluster.replicas().iter().for_each(run_erasure);
