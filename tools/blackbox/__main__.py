@@ -11,6 +11,7 @@ from pathlib import Path
 from tools.blackbox.checks.report import check_history
 from tools.blackbox.harness.cluster import DEFAULT_BINARY, ClusterOptions
 from tools.blackbox.harness.disk import probe_loop_mounts
+from tools.blackbox.harness.drill import Drill, check_restore
 from tools.blackbox.harness.faults import FaultInjector
 from tools.blackbox.harness.loaded_run import RunOptions, Schedule, record_run
 from tools.blackbox.harness.story import run_story
@@ -29,6 +30,8 @@ def parse_arguments() -> argparse.Namespace:
     summary = "check a history in which a region is cut off, then an index and a disk are lost"
     add = add_run_parser(commands, "story", summary).add_argument
     add("--partition", type=float, default=5, help="seconds for which the region is cut off")
+    summary = "check a history of an operator's routine tasks, then restore its backup"
+    add_run_parser(commands, "drill", summary).set_defaults(disk_gib=0, fault_interval=1.0)
     arguments = parser.parse_args()
     if arguments.command == "story" and min(arguments.regions, arguments.replicas_per_region) < 2:
         parser.error("story needs --regions and --replicas-per-region of at least 2")
@@ -66,6 +69,8 @@ def build_schedule(arguments: argparse.Namespace) -> Schedule:
     interval_s = arguments.fault_interval
     if arguments.command == "story":
         return lambda cluster: run_story(cluster, arguments.partition, interval_s)
+    if arguments.command == "drill":
+        return lambda cluster: Drill(cluster, arguments.seed).run_steps(interval_s)
     return lambda cluster: FaultInjector(cluster, arguments.seed, interval_s).run_schedule(
         arguments.faults, arguments.duration
     )
@@ -120,7 +125,10 @@ def main() -> int:
     if arguments.command != "check":
         directory.mkdir(parents=True, exist_ok=not arguments.output)
         print(f"seed {arguments.seed}, output in {directory}", flush=True)
-        asyncio.run(record_run(directory, build_run_options(arguments), build_schedule(arguments)))
+        options = build_run_options(arguments)
+        asyncio.run(record_run(directory, options, build_schedule(arguments)))
+        if arguments.command == "drill":
+            asyncio.run(check_restore(directory, options.cluster))
     report = check_history(directory / "history")
     report.require_progress(READ_WEIGHTS | WRITE_WEIGHTS)
     print(report.format_text())

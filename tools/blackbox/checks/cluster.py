@@ -15,6 +15,7 @@ def check_logs(history: ClusterHistory) -> Iterator[str]:
     """Each sequence names one operation everywhere, appears once in a log, and leaves no gap.
 
     Compaction may remove an entry from a final log, so gaps are sought in the union of all pages.
+    No page lists a change of keys or members, so each must account for exactly one gap.
     """
     fingerprints: dict[str, array[int]] = defaultdict(lambda: array("q"))
     final_positions: dict[tuple[str, str], int] = defaultdict(int)
@@ -31,10 +32,15 @@ def check_logs(history: ClusterHistory) -> Iterator[str]:
             known[sequence - 1], previous = fingerprint, sequence
         if page["is_final"]:
             final_positions[key] = previous
+    unlisted_counts = Counter(event["origin"] for event in history.events["unlisted_entry"])
     for origin, last_sequence in history.events["recorded"][0]["watermark"].items():
         known = fingerprints[origin]
-        if missing_count := known.count(UNSEEN) + max(0, last_sequence - len(known)):
-            yield f"{missing_count} sequences of {origin} up to {last_sequence} are in no log"
+        missing_count = known.count(UNSEEN) + max(0, last_sequence - len(known))
+        if missing_count != unlisted_counts[origin]:
+            yield (
+                f"{missing_count} sequences of {origin} up to {last_sequence} are in no log, "
+                f"expected {unlisted_counts[origin]}"
+            )
 
 
 def check_convergence(history: ClusterHistory) -> Iterator[str]:

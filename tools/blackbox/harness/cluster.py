@@ -34,6 +34,8 @@ class ClusterOptions:
     loop_disk_bytes: int | None = None
     timeout_s: float = 120.0
     tuning: Json = field(default_factory=dict)
+    backup: Path | None = None
+    """The cluster is restored from this file."""
 
 
 @dataclass
@@ -111,18 +113,28 @@ class Cluster:
         await self.wait_for_status(replica, "end of rebuild", lambda status: not status["rebuild"])
 
     async def post_until_accepted(self, replica: Replica, path: str) -> Json:
+        return await self.send_until_accepted(replica, "POST", path)
+
+    async def send_until_accepted(
+        self,
+        replica: Replica,
+        method: str,
+        path: str,
+        body: Json | None = None,
+        headers: dict[str, str] | None = None,
+    ) -> Json:
         response: Json = {}
 
         async def is_accepted() -> bool:
             nonlocal response
             status, response = await self.transport.send_request(
-                replica.name, "POST", path, timeout_s=self.options.timeout_s
+                replica.name, method, path, body, headers, timeout_s=self.options.timeout_s
             )
             if status > 200 and not response.get("error", {}).get("retryable"):
-                raise RuntimeError(f"POST {path} on {replica.name} got {status}: {response}")
+                raise RuntimeError(f"{method} {path} on {replica.name} got {status}: {response}")
             return status == 200
 
-        await self.wait_until(f"success of POST {path} on {replica.name}", is_accepted)
+        await self.wait_until(f"success of {method} {path} on {replica.name}", is_accepted)
         return response
 
     async def record_audit(self, replica: Replica) -> None:
@@ -225,8 +237,7 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         base_port = find_free_ports(2 * options.region_count * options.replicas_per_region)
         run_command(
             binary,
-            "cluster",
-            "init",
+            *(("restore", "cluster", options.backup) if options.backup else ("cluster", "init")),
             f"--dir={root}",
             f"--regions={options.region_count}",
             f"--replicas-per-region={options.replicas_per_region}",

@@ -19,10 +19,11 @@ SYNCED_CANARY = b"s" * 4096
 UNSYNCED_CANARY = b"u" * 8192
 
 
-def run_command(*arguments: str | Path) -> None:
+def run_command(*arguments: str | Path) -> str:
     result = subprocess.run(arguments, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         raise OSError(f"{arguments} exited with {result.returncode}: {result.stderr.strip()}")
+    return result.stdout
 
 
 class LoopDisk:

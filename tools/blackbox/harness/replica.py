@@ -74,6 +74,14 @@ class Replica:
         exit_code = await asyncio.to_thread(process.wait)
         self._recorder.record_control("exit", replica=self.name, exit_code=exit_code)
 
+    async def terminate(self) -> None:
+        """Stops the process as a supervisor does, and raises unless it exits with status 0."""
+        process, self._process = self._process, None
+        assert process is not None, f"{self.name} is not running"
+        process.terminate()
+        if exit_code := await asyncio.to_thread(process.wait):
+            raise RuntimeError(f"{self.name} exited with {exit_code} after SIGTERM")
+
     async def delete_data(self, subdirectory: str = "") -> None:
         await asyncio.to_thread(shutil.rmtree, self.data_directory / subdirectory)
 

@@ -87,6 +87,11 @@ def skip_sequence(history):
         del page["sequences"][0], page["fingerprints"][0]
 
 
+@detected_by(cluster.check_logs)
+def lose_change_of_keys(history):
+    history.control.append({"type": "unlisted_entry", "origin": FIRST})
+
+
 @detected_by(cluster.check_audits)
 def keep_orphan_that_the_audit_accepts(history):
     history.get_last_control("final")["audit"]["row_count"] += 1
