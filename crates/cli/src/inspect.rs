@@ -1,6 +1,9 @@
 //! `status` and `audit`, which ask every selected replica.
 
+use std::time::Duration;
+
 use anyhow::{Result, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
 use recallstore_client::api::{AuditResponse, PeerState, ReplicaState, StatusResponse};
 use serde::Serialize;
 
@@ -49,12 +52,16 @@ pub async fn run_audit(AuditArguments { comparison, client }: AuditArguments) ->
 
 async fn audit_replicas(arguments: ClientArguments) -> Result<()> {
     let replicas = arguments.create_client()?.list_replicas();
+    let spinner = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template("{spinner} auditing, {elapsed}")?);
+    spinner.enable_steady_tick(Duration::from_millis(200));
     let answers = query_replicas(replicas, async |replica| {
         // Unlike the audit, this has a timeout, so a paused replica cannot block the command.
         let name = replica.get_status().await?.name.to_string();
         anyhow::Ok(NamedAudit { name, audit: replica.run_audit().await? })
     })
     .await?;
+    spinner.finish_and_clear();
     let header = ["URL", "RESULT", "REPLICA", "MEMORIES", "DIGEST"];
     print_answers(&answers, arguments.json, header, |url, NamedAudit { name, audit }| {
         let result = if audit.ok { "ok" } else { "failed" };
