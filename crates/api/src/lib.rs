@@ -4,6 +4,7 @@
 //! server. A response type with a lifetime borrows from log entries when it is serialized, and
 //! owns its data (`'static`) when it is deserialized.
 
+mod backup;
 mod cluster;
 mod embedding;
 mod error;
@@ -18,6 +19,7 @@ mod serde_adapters;
 mod status;
 mod write;
 
+pub use backup::{BackupSource, OpenBackupRequest, OpenBackupResponse};
 pub use cluster::{
     AuditFinding, AuditState, AuditSummary, ClusterAuditRequest, ClusterAuditResponse,
     ClusterResponse, DEFAULT_AUDIT_BYTES_PER_SECOND, DEFAULT_MEMBER_TIMEOUT_SECONDS, MemberReport,

@@ -1,6 +1,7 @@
 //! The `recallstore` command.
 
 mod answers;
+mod backup;
 mod cluster;
 mod cluster_audit;
 mod compact;
@@ -68,6 +69,12 @@ enum Command {
     Audit(inspect::AuditArguments),
     /// Remove deleted and overwritten content from the files
     Compact(compact::CompactArguments),
+    /// Create or verify a backup, or export the deletions since one
+    #[command(subcommand)]
+    Backup(backup::BackupCommand),
+    /// Bring back a lost cluster, or one replica, from a backup
+    #[command(subcommand)]
+    Restore(backup::RestoreCommand),
 }
 
 #[derive(Subcommand)]
@@ -107,6 +114,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Status(arguments) => block_on(inspect::run_status(arguments)),
         Command::Audit(arguments) => block_on(inspect::run_audit(arguments)),
         Command::Compact(arguments) => block_on(compact::run_compact(arguments)),
+        Command::Backup(command) => backup::run_backup(command),
+        Command::Restore(command) => backup::run_restore(command),
     }
 }
 

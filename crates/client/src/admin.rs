@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
     AuditResponse, ClusterAuditRequest, ClusterAuditResponse, LogResponse, OkResponse,
-    StatusResponse,
+    OpenBackupRequest, OpenBackupResponse, StatusResponse,
 };
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
@@ -82,16 +83,45 @@ impl ReplicaClient {
         self.send_with_timeout(Request::new(Method::GET, path)?).await
     }
 
+    /// Pins the replica's log until `close_backup`, or until 120 s pass without a read of a page.
+    pub async fn open_backup(
+        &self,
+        options: &OpenBackupRequest,
+    ) -> Result<OpenBackupResponse, Error> {
+        let request = Request::new(Method::POST, "/v1/backups".to_owned())?;
+        self.send_with_timeout(request.with_body(options)?).await
+    }
+
+    pub async fn read_backup_page(&self, id: u32, index: usize) -> Result<Bytes, Error> {
+        let request = Request::new(Method::GET, format!("/v1/backups/{id}/pages/{index}"))?;
+        self.apply_timeout(self.fetch_body(request)).await
+    }
+
+    pub async fn close_backup(&self, id: u32) -> Result<(), Error> {
+        let request = Request::new(Method::DELETE, format!("/v1/backups/{id}"))?;
+        self.send_with_timeout::<OkResponse>(request).await.map(drop)
+    }
+
     async fn send_with_timeout<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        self.apply_timeout(self.send_request(request)).await
+    }
+
+    async fn apply_timeout<T>(
+        &self,
+        call: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Error> {
         let timeout = self.cluster.options.timeout;
-        let result = tokio::time::timeout(timeout, self.send_request(request)).await;
+        let result = tokio::time::timeout(timeout, call).await;
         result.unwrap_or(Err(Failure::Timeout(timeout))).map_err(Error::from_definite_failure)
     }
 
     async fn send_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, Failure> {
+        parse_body(StatusCode::OK, &self.fetch_body(request).await?)
+    }
+
+    async fn fetch_body(&self, request: Request) -> Result<Bytes, Failure> {
         let pool = &self.cluster.endpoints[self.endpoint_index].pool;
         let connection = pool.acquire_connection().await?;
-        let body = self.cluster.send_attempt(pool, connection, &request, None).await?;
-        parse_body(StatusCode::OK, &body)
+        self.cluster.send_attempt(pool, connection, &request, None).await
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     RequestResult, WriteAction, WriteOptions, WriteRequest,
 };
 
-const REVOCATION_SUFFIX: &str = "/revoked";
+pub const REVOCATION_SUFFIX: &str = "/revoked";
 /// Keys are scattered over the log, so their reads are overlapped.
 const PREFETCH_COUNT: usize = 64;
 
@@ -114,6 +114,12 @@ impl KeyTable {
             }
         }
         Ok(table)
+    }
+
+    pub fn list_active_ids(&self) -> Result<Vec<KeyId>, StoreError> {
+        self.check_loaded()?;
+        let states = self.states.iter().filter(|(_, state)| state.revocation.is_none());
+        Ok(states.map(|(id, _)| *id).collect())
     }
 
     fn check_loaded(&self) -> Result<(), StoreError> {

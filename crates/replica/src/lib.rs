@@ -4,6 +4,7 @@
 //! provide them through [`Host`] and [`Disk`], and so run the same code.
 
 mod audit;
+mod backup;
 mod clock;
 mod config;
 mod digest;
@@ -21,11 +22,12 @@ mod status;
 mod write;
 
 pub use audit::AuditReport;
+pub use backup::PinnedLog;
 pub use config::{ReplicaConfig, Settings};
 pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};
-pub use keys::{ApiKey, KeyState};
+pub use keys::{ApiKey, KeyState, REVOCATION_SUFFIX};
 pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,
     SearchRequest, Trace,
@@ -36,7 +38,7 @@ pub use recallstore_replication::{
     PeerStatus, ProtocolSettings, ReplicaState,
 };
 pub use recallstore_storage::{
-    Directory, Disk, File, ReadMode, StorageError, StorageResult, SystemDisk,
+    Directory, Disk, File, ReadMode, StorageError, StorageResult, StoredPage, SystemDisk,
 };
 pub use replica::{Replica, TICK_INTERVAL};
 pub use status::{Counters, IndexStatus, Progress, Status};

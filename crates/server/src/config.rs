@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use http::Uri;
 use http::uri::Authority;
 use recallstore_model::limits::{MAX_DIMENSION, check_range};
-use recallstore_model::{ClusterId, ReplicaName, TokenKey};
+use recallstore_model::{ClusterId, DateTime, ReplicaName, TokenKey};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
@@ -20,6 +20,8 @@ pub struct ServerConfig {
     pub name: ReplicaName,
     /// Hexadecimal, because TOML integers are signed.
     pub(crate) cluster_id: String,
+    /// Set by `restore cluster`, in RFC 3339. Session tokens from before it are ignored.
+    pub(crate) restored_at: Option<String>,
     pub dimension: usize,
     /// BLAKE3 of the admin key, in hexadecimal.
     pub(crate) admin_key_hash: String,
@@ -122,6 +124,7 @@ impl ServerConfig {
 
     pub(crate) fn validate_fields(&self) -> Result<(), FieldError> {
         check_field("cluster_id", || self.parse_cluster_id())?;
+        check_field("restored_at", || self.parse_restored_at())?;
         check_field("dimension", || {
             Ok(check_range("dimension", self.dimension, 1, MAX_DIMENSION)?)
         })?;
@@ -168,9 +171,15 @@ impl ServerConfig {
         member.with_context(|| format!("name \"{}\" has no [[members]] table", self.name))
     }
 
-    pub(crate) fn parse_cluster_id(&self) -> Result<ClusterId> {
+    pub fn parse_cluster_id(&self) -> Result<ClusterId> {
         let id = u64::from_str_radix(&self.cluster_id, 16).map(ClusterId);
         id.with_context(|| format!("cluster_id {:?} is not 16 hexadecimal digits", self.cluster_id))
+    }
+
+    pub fn parse_restored_at(&self) -> Result<Option<DateTime>> {
+        let Some(text) = &self.restored_at else { return Ok(None) };
+        let time = DateTime::parse(text).map(Some);
+        time.with_context(|| format!("restored_at {text:?} is not an RFC 3339 timestamp"))
     }
 
     pub(crate) fn parse_admin_key_hash(&self) -> Result<blake3::Hash> {

@@ -11,7 +11,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     KeyPair, KeyUsagePurpose,
 };
-use recallstore_model::ClusterId;
+use recallstore_model::{ClusterId, DateTime};
 
 use crate::config::{MemberConfig, ServerConfig, Tuning, check_member_count};
 use crate::tls::generate_random_bytes;
@@ -34,12 +34,34 @@ pub struct ClusterOptions {
 /// Writes a cluster's files under `options.directory`. If an option is invalid or one of the
 /// files exists, it writes nothing.
 pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
-    let members = build_members(options)?;
     let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
+    plan_cluster(options, cluster_id, None)?.write_files()
+}
+
+/// The path, content and mode of each file of a new cluster.
+pub struct ClusterPlan(Vec<(PathBuf, String, u32)>);
+
+impl ClusterPlan {
+    pub fn write_files(&self) -> Result<()> {
+        self.0.iter().try_for_each(|(path, content, mode)| {
+            write_new_file(path, content, *mode)
+                .with_context(|| format!("cannot write {}", path.display()))
+        })
+    }
+}
+
+/// Fails if an option is invalid or one of the files exists.
+pub fn plan_cluster(
+    options: &ClusterOptions,
+    cluster_id: ClusterId,
+    restored_at: Option<DateTime>,
+) -> Result<ClusterPlan> {
+    let members = build_members(options)?;
     let ((admin_key, admin_key_hash), token_key) = (generate_root_key(), generate_secret());
     let template = ServerConfig {
         name: members[0].name,
         cluster_id: cluster_id.to_string(),
+        restored_at: restored_at.map(|time| time.to_string()),
         dimension: options.dimension,
         admin_key_hash,
         data_directory: "data".into(),
@@ -78,10 +100,7 @@ pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
             (directory.join("replica.toml"), toml::to_string(&config)?, PUBLIC_MODE),
         ]);
     }
-    files.iter().try_for_each(|(path, content, mode)| {
-        write_new_file(path, content, *mode)
-            .with_context(|| format!("cannot write {}", path.display()))
-    })
+    Ok(ClusterPlan(files))
 }
 
 fn build_members(options: &ClusterOptions) -> Result<Vec<MemberConfig>> {

@@ -18,5 +18,6 @@ mod tls;
 mod x509;
 
 pub use config::{MemberConfig, ServerConfig, Tuning};
-pub use init::{ClusterOptions, generate_root_key, init_cluster};
+pub use init::{ClusterOptions, ClusterPlan, generate_root_key, init_cluster, plan_cluster};
 pub use server::run_server;
+pub use tls::generate_random_bytes;

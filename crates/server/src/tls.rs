@@ -232,7 +232,7 @@ fn build_provider() -> CryptoProvider {
 }
 
 /// Returns bytes from the operating system's secure random number generator.
-pub(crate) fn generate_random_bytes<const N: usize>() -> [u8; N] {
+pub fn generate_random_bytes<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];
     let generator = build_provider().secure_random;
     generator.fill(&mut bytes).expect("the operating system provides no random numbers");

@@ -13,7 +13,7 @@ pub use disk::{CachePolicy, Directory, Disk, File, MemoryDisk, ReadMode, SystemD
 pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
     LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageFile, SegmentRewriter,
-    StoredForm, open_log, truncate_log,
+    StoredForm, StoredPage, open_log, truncate_log,
 };
 pub use rows::{Row, RowBatch, RowKey, RowRun, RowTable, RowTail};
 pub use run::{BlockHandle, Coverage, LogRange, Run, RunFile, RunSet, RunWriter, remove_run_file};

@@ -237,7 +237,11 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         base_port = find_free_ports(2 * options.region_count * options.replicas_per_region)
         run_command(
             binary,
-            *(("restore", "cluster", options.backup) if options.backup else ("cluster", "init")),
+            *(
+                ("restore", "cluster", options.backup, "--keys=keep")
+                if options.backup
+                else ("cluster", "init")
+            ),
             f"--dir={root}",
             f"--regions={options.region_count}",
             f"--replicas-per-region={options.replicas_per_region}",

@@ -79,7 +79,7 @@ impl Request {
             sender.send_request(self.message).await?
         };
         let (head, body) = response.into_parts();
-        let text = String::from_utf8(body.collect().await?.to_bytes().into())?;
+        let text = String::from_utf8_lossy(&body.collect().await?.to_bytes()).into_owned();
         let json = serde_json::from_str(&text).unwrap_or_default();
         Ok(Response { status: head.status.as_u16(), headers: head.headers, text, json })
     }

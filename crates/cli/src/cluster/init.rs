@@ -35,7 +35,15 @@ pub struct ClusterArguments {
 }
 
 impl ClusterArguments {
-    pub(super) fn to_options(&self) -> ClusterOptions {
+    /// Sets the dimension to that of existing data.
+    pub fn with_dimension(self, dimension: usize) -> Result<Self> {
+        match describe_conflict("--dimension", self.dimension, dimension) {
+            Some(conflict) => anyhow::bail!("the data has {conflict}; omit the option"),
+            None => Ok(Self { dimension: Some(dimension), ..self }),
+        }
+    }
+
+    pub fn to_options(&self) -> ClusterOptions {
         ClusterOptions {
             directory: self.directory.clone(),
             region_count: self.region_count.unwrap_or(3),

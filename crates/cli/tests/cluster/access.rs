@@ -51,6 +51,9 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("DELETE /v1/cluster/audit", "", UnscopedAdmins),
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
+    ("POST /v1/backups", "", UnscopedAdmins),
+    ("GET /v1/backups/$BACKUP/pages/0", "", UnscopedAdmins),
+    ("DELETE /v1/backups/0", "", UnscopedAdmins),
     ("GET /v1/keys", "", Admins),
     ("POST /v1/keys", r#"{"role": "admin", "assistant": "team/ada"}"#, Admins),
     ("POST /v1/keys", r#"{"role": "read", "prefix": "team"}"#, UnscopedAdmins),
@@ -141,6 +144,7 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     let keys =
         ASSISTANTS.map(|name| create_key(replica, json!({"role": "read", "assistant": name})));
     let mut tags = ASSISTANTS.map(|assistant| put_private_memory(replica, assistant));
+    let backup_id = replica.send_empty("POST /v1/backups").expect_ok()["id"].to_string();
     for (index, assistant) in ASSISTANTS.into_iter().enumerate() {
         for caller in &callers {
             for &(route, body, permitted) in ROUTES {
@@ -150,6 +154,7 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                 }
                 let route = route.replace("$A", &assistant.replace('/', "%2F"));
                 let route = route.replace("$ORIGIN", &origin).replace("$KEY", &keys[0].id);
+                let route = route.replace("$BACKUP", &backup_id);
                 let mut request = caller.key.build_route(replica, &route);
                 if route.starts_with("PATCH") {
                     request = request.with_header("if-match", &tags[index]);
@@ -170,7 +175,11 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                     let is_named = text.replace('\\', "").contains(&format!("\"{foreign}\""));
                     assert!(is_requested || !is_named, "{context}");
                 }
-                assert!(!text.contains("$$$$"), "a key's log entry is visible: {context}");
+                let is_backup = route.contains("/pages/") && response.status == 200;
+                assert!(
+                    is_backup || !text.contains("$$$$"),
+                    "a key's log entry is visible: {context}"
+                );
             }
             let memory = format!("GET /v1/assistants/{}/memories/m", assistant.replace('/', "%2F"));
             if caller.get_expected_status(Writers, index) == 200 {

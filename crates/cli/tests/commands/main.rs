@@ -1,7 +1,9 @@
 //! Tests of the `recallstore` binary's commands and of `scripts/demo`.
 
+mod backup;
 mod cluster_up;
 mod credentials;
+mod fixture;
 mod inspection;
 mod keys;
 mod memories;

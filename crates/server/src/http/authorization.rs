@@ -42,6 +42,7 @@ impl Route {
             Self::Write { assistant, .. } => Access::Assistant(Role::Write, assistant),
             Self::Keys(_) => Access::Role(Role::Admin),
             Self::Log(_)
+            | Self::Backup(_)
             | Self::Audit
             | Self::Rebuild
             | Self::Compact

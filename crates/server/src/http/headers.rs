@@ -3,11 +3,11 @@
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use recallstore_api::headers as names;
-use recallstore_model::{EntityTag, Timestamp, Token, TokenKey};
+use recallstore_model::{EntityTag, Timestamp, Token};
 use recallstore_replica::{Durability, Precondition, WriteOptions};
 
-use super::ApiResult;
 use super::route::{build_value_error, parse_value};
+use super::{Api, ApiResult};
 
 pub(super) const TIME: HeaderName = HeaderName::from_static(names::TIME);
 const TOKEN: HeaderName = HeaderName::from_static(names::TOKEN);
@@ -16,15 +16,27 @@ fn decode_value(value: &HeaderValue) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(value.as_bytes())
 }
 
-pub(super) fn parse_token(headers: &HeaderMap, key: &TokenKey) -> ApiResult<Token> {
+pub(super) fn parse_token(headers: &HeaderMap, api: &Api) -> ApiResult<Token> {
     let mut token = Token::default();
     for value in headers.get_all(TOKEN) {
-        token.merge_token(&Token::decode(&decode_value(value), key)?);
+        for text in decode_value(value).split(',') {
+            match Token::decode(text, &api.token_key) {
+                Err(_) if precedes_restore(text, api) => {}
+                part => token.merge_token(&part?),
+            }
+        }
     }
     Ok(token)
 }
 
-pub(super) fn parse_write_options(headers: &HeaderMap, key: &TokenKey) -> ApiResult<WriteOptions> {
+/// Such a token can name writes that the backup lacks, so it counts as a new session. Its
+/// signature needs no check, because any caller may send no token.
+fn precedes_restore(text: &str, api: &Api) -> bool {
+    let token = Token::decode_unverified(text.trim());
+    token.zip(api.restored_at).is_some_and(|(token, time)| time > token.timestamp.into())
+}
+
+pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {
     let parse_timestamp = |name: &str, display_name| {
         let expected = "decimal nanoseconds since the Unix epoch";
         let value = headers.get(name).map(decode_value);
@@ -38,7 +50,7 @@ pub(super) fn parse_write_options(headers: &HeaderMap, key: &TokenKey) -> ApiRes
         }
     };
     Ok(WriteOptions {
-        token: parse_token(headers, key)?,
+        token: parse_token(headers, api)?,
         idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec()),
         after: parse_timestamp(names::AFTER, "Recall-After")?,
         not_after: parse_timestamp(names::NOT_AFTER, "Recall-Not-After")?,

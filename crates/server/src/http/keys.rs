@@ -89,7 +89,7 @@ impl Api {
     /// Mixes the caller's key into the idempotency key. Callers then cannot collide, and nobody
     /// can derive a created key from a replica's files.
     fn parse_key_write_options(&self, headers: &HeaderMap) -> ApiResult<WriteOptions> {
-        let mut options = headers::parse_write_options(headers, &self.token_key)?;
+        let mut options = headers::parse_write_options(headers, self)?;
         if let Some(key) = &mut options.idempotency_key {
             check_range(
                 "Idempotency-Key length in bytes",
@@ -143,7 +143,7 @@ impl Api {
     ) -> ApiResult {
         let (kind, limit) = (CursorKind::Keys, parameters.limit.unwrap_or(DEFAULT_LIMIT));
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
-        let token = headers::parse_token(headers, &self.token_key)?;
+        let token = headers::parse_token(headers, self)?;
         let after =
             parameters.cursor.as_ref().map(|cursor| kind.decode_cursor(cursor)).transpose()?;
         let get_page = move |_| {

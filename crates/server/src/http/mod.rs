@@ -3,6 +3,7 @@
 mod admin;
 mod authentication;
 mod authorization;
+mod backup;
 mod body;
 mod cluster;
 mod connection;
@@ -28,7 +29,7 @@ use http::request::Parts;
 use hyper::body::Incoming;
 use recallstore_api::OkResponse;
 use recallstore_model::limits::MAX_BODY_BYTES;
-use recallstore_model::{ReplicaName, StoreError, TokenKey};
+use recallstore_model::{DateTime, ReplicaName, StoreError, TokenKey};
 use recallstore_replica::Replica;
 use tokio::sync::Semaphore;
 
@@ -36,6 +37,7 @@ pub(crate) use connection::serve_clients;
 
 use self::authentication::Caller;
 use self::authorization::Access;
+use self::backup::OpenBackups;
 use self::body::RequestBody;
 use self::cluster::OverviewCache;
 use self::execution::BlockingPool;
@@ -62,6 +64,8 @@ pub(crate) struct Api {
     urls: BTreeMap<ReplicaName, String>,
     admin_key_hash: blake3::Hash,
     token_key: TokenKey,
+    restored_at: Option<DateTime>,
+    backups: OpenBackups,
     tls: CurrentTls,
     connection_timeout: Duration,
     /// Disk reads, long searches, and the parsing and rendering of large bodies.
@@ -95,6 +99,8 @@ impl Api {
             urls: config.members.iter().map(|member| (member.name, member.url.clone())).collect(),
             admin_key_hash: config.parse_admin_key_hash()?,
             token_key: config.read_token_key()?,
+            restored_at: config.parse_restored_at()?,
+            backups: OpenBackups::default(),
             tls,
             connection_timeout: connection::get_timeout(&config.tuning),
             // More threads than cores, because most of them wait for the disk.
@@ -178,6 +184,7 @@ impl Api {
                 Ok(render_ok())
             }
             Route::Cluster(route) => Box::pin(self.handle_cluster(route, body)).await,
+            Route::Backup(route) => Box::pin(self.handle_backup(route, body)).await,
             Route::Metrics => Ok(self.handle_metrics()),
             Route::Console(file) => Ok(file.to_response()),
             Route::OpenApi => Ok(self.openapi_response.clone()),

@@ -30,7 +30,7 @@ impl Api {
         parameters: Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
-        let token = headers::parse_token(headers, &self.token_key)?;
+        let token = headers::parse_token(headers, self)?;
         let reader = Reader { api: self, caller, token, parameters };
         match route {
             ReadRoute::Search { assistant } => reader.search_memories(assistant, body).await,

@@ -23,6 +23,7 @@ pub(super) enum Route {
     Rebuild,
     Compact,
     Cluster(ClusterRoute),
+    Backup(BackupRoute),
     Metrics,
     Console(&'static ConsoleFile),
     OpenApi,
@@ -35,6 +36,12 @@ pub(super) enum ClusterRoute {
     StartAudit,
     GetAudit,
     CancelAudit,
+}
+
+pub(super) enum BackupRoute {
+    Open,
+    ReadPage { id: u32, index: usize },
+    Close { id: u32 },
 }
 
 pub(super) enum ReadRoute {
@@ -82,6 +89,7 @@ impl Route {
             }
             Self::Cluster(route) => matches!(route, ClusterRoute::StartAudit),
             Self::Keys(route) => matches!(route, KeyRoute::Create),
+            Self::Backup(route) => matches!(route, BackupRoute::Open),
             _ => false,
         }
     }
@@ -130,6 +138,14 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("POST", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::StartAudit),
         ("GET", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::GetAudit),
         ("DELETE", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::CancelAudit),
+        ("POST", ["v1", "backups"]) => Route::Backup(BackupRoute::Open),
+        ("GET", ["v1", "backups", id, "pages", index]) => Route::Backup(BackupRoute::ReadPage {
+            id: parse_value("backup_id", id, "an unsigned integer")?,
+            index: parse_value("page_index", index, "an unsigned integer")?,
+        }),
+        ("DELETE", ["v1", "backups", id]) => Route::Backup(BackupRoute::Close {
+            id: parse_value("backup_id", id, "an unsigned integer")?,
+        }),
         ("GET", ["metrics"]) => Route::Metrics,
         ("GET", ["ui"] | ["ui", ""]) => {
             return Ok(ConsoleFile::find("index.html").map(Route::Console));

@@ -32,7 +32,7 @@ impl Api {
         body: &mut RequestBody,
     ) -> ApiResult {
         let is_batch = matches!(route, WriteRoute::Batch);
-        let options = headers::parse_write_options(headers, &self.token_key)?;
+        let options = headers::parse_write_options(headers, self)?;
         let action = parse_action(route, headers, body).await?;
         let workload = if options.idempotency_key.is_some() {
             Workload::KeyedWrite

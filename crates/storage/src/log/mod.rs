@@ -2,6 +2,7 @@
 
 mod map;
 mod marker;
+mod page;
 mod reader;
 mod recovery;
 mod rewrite;
@@ -12,6 +13,7 @@ mod writer;
 
 pub use map::StoredForm;
 pub use marker::Marker;
+pub use page::StoredPage;
 pub use reader::LogReader;
 pub use recovery::{open_log, truncate_log};
 pub use rewrite::{RewrittenSegment, SegmentRewriter};

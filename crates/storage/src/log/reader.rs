@@ -270,7 +270,7 @@ impl LogReader {
         result.map_err(|error| StorageError::from_read(error, Damage::LogEntry(range.start)))
     }
 
-    fn locate_bytes(&self, range: LogRange) -> (&Segment, std::ops::Range<u64>) {
+    pub(super) fn locate_bytes(&self, range: LogRange) -> (&Segment, std::ops::Range<u64>) {
         let (segment, end) = self.find_segment(range.start);
         (segment, segment.to_file_offset(range.start)..segment.to_file_offset(end.min(range.end)))
     }

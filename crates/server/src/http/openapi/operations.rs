@@ -8,6 +8,7 @@ pub(super) fn add_operations(document: &mut Document) {
     add_writes(document);
     add_reads(document);
     add_keys(document);
+    add_backups(document);
     add_administration(document);
 }
 
@@ -109,6 +110,22 @@ fn add_keys(document: &mut Document) {
         .add_operation("DELETE", "/v1/keys/{key_id}", "revoke_key")
         .with_summary("Revoke a key")
         .with_response::<KeyReceipt>();
+}
+
+fn add_backups(document: &mut Document) {
+    document
+        .add_operation("POST", "/v1/backups", "open_backup")
+        .with_summary("Pin the replica's log at its current watermark")
+        .with_optional_request::<OpenBackupRequest>()
+        .with_response::<OpenBackupResponse>();
+    document
+        .add_operation("GET", "/v1/backups/{backup_id}/pages/{page_index}", "read_backup_page")
+        .with_summary("Read up to 4 MiB of a pinned log")
+        .with_untyped_response("application/octet-stream");
+    document
+        .add_operation("DELETE", "/v1/backups/{backup_id}", "close_backup")
+        .with_summary("Release a pinned log, also if it is not open")
+        .with_response::<OkResponse>();
 }
 
 fn add_administration(document: &mut Document) {

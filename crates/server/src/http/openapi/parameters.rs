@@ -65,12 +65,14 @@ pub(super) fn get_sample_value(name: &str) -> &str {
         "origin" => "r1-1.0",
         "key_id" => "000000000000000000000000",
         "file" => "index.html",
+        "backup_id" | "page_index" => "0",
         _ => name,
     }
 }
 
 fn describe_parameter(name: &str) -> (&'static str, Value) {
     let (flag, string) = (json!({"type": "boolean", "default": false}), json!({"type": "string"}));
+    let number = json!({"type": "integer", "minimum": 0, "maximum": i32::MAX});
     let timestamp = build_reference("Timestamp");
     match name {
         "assistant" => ("An assistant needs no creation.", describe_string(1, MAX_ASSISTANT_BYTES)),
@@ -81,6 +83,8 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             json!({"type": "string", "minLength": 1, "examples": ["main.js"]}),
         ),
         "key_id" => ("The id of the key.", build_reference("KeyId")),
+        "backup_id" => ("The `id` of an open backup.", number),
+        "page_index" => ("From 0 to the backup's `page_count`, exclusive.", number),
         "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
         "include_embedding" => ("Also return the embedding.", flag),
         "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),

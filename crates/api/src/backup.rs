@@ -1,0 +1,44 @@
+//! Bodies of the routes under `/v1/backups`.
+
+use recallstore_model::{DateTime, Origin};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Watermark;
+use crate::serde_adapters::{optional_text, text};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct OpenBackupRequest {
+    /// The pages may omit the entries at or below this watermark.
+    pub since: Watermark,
+    /// Also answer while the replica is catching up, when it may lack acknowledged writes.
+    pub allow_stale: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OpenBackupResponse {
+    pub id: u32,
+    pub page_count: usize,
+    /// The size of all pages.
+    pub byte_count: u64,
+    pub source: BackupSource,
+}
+
+/// The cluster and the instant that a backup was taken from.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BackupSource {
+    pub format_version: u32,
+    pub cluster_id: String,
+    /// When the cluster was itself restored. It distinguishes clusters that share an id.
+    #[serde(with = "optional_text")]
+    pub restored_at: Option<DateTime>,
+    pub dimension: usize,
+    #[serde(with = "text")]
+    pub origin: Origin,
+    #[serde(with = "text")]
+    pub created_at: DateTime,
+    pub watermark: Watermark,
+    /// The API keys that are not revoked.
+    pub active_key_ids: Vec<String>,
+}

@@ -1,0 +1,153 @@
+//! Exports the deletes, erases and key revocations that a backup lacks.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use recallstore_client::api::BackupSource;
+use recallstore_model::{
+    ClusterId, Content, Entries, Entry, EntryDraft, FrameBuilder, Incarnation, KEY_ASSISTANT,
+    OperationKind, Origin, Sequence, Stamp, Timestamp, VersionVector,
+};
+use recallstore_replica::REVOCATION_SUFFIX;
+use recallstore_server::generate_random_bytes;
+use serde_json::json;
+
+use super::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
+use super::download::{Download, SourceArguments};
+use crate::output::{print_json, print_line};
+
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    /// If it exists, only the later entries are fetched and added to it
+    file: PathBuf,
+    /// The backup that the deletions will be applied to. Only its header is read
+    #[arg(long, value_name = "BACKUP")]
+    since: PathBuf,
+    #[command(flatten)]
+    source: SourceArguments,
+}
+
+/// Encodes deletions as entries of a new origin, because their own origins would have gaps.
+pub struct DeletionEncoder {
+    origin: Origin,
+    last_sequence: Sequence,
+}
+
+impl DeletionEncoder {
+    pub fn new() -> Self {
+        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+        let replica = "restore".parse().expect("the name is valid");
+        Self { origin: Origin { incarnation, replica }, last_sequence: Sequence(0) }
+    }
+
+    pub fn entry_count(&self) -> u64 {
+        self.last_sequence.0
+    }
+
+    /// Each copy keeps its timestamp, so it hides exactly the versions that the original hid.
+    pub fn copy_entries<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> Entries {
+        let copy_entry = |entry: Entry<'_>| {
+            let draft = build_draft(entry.operation(), entry.assistant(), entry.id());
+            self.encode_frame(draft, entry.cluster_id(), entry.timestamp())
+        };
+        Entries::concat(&entries.map(copy_entry).collect::<Vec<_>>())
+    }
+
+    pub fn revoke_keys(
+        &mut self,
+        ids: &[String],
+        cluster_id: ClusterId,
+        now: Timestamp,
+    ) -> Entries {
+        let revoke_key = |id| {
+            let id = format!("{id}{REVOCATION_SUFFIX}");
+            self.encode_frame(build_draft(OperationKind::Put, KEY_ASSISTANT, &id), cluster_id, now)
+        };
+        Entries::concat(&ids.iter().map(revoke_key).collect::<Vec<_>>())
+    }
+
+    fn encode_frame(
+        &mut self,
+        draft: EntryDraft<'_>,
+        cluster_id: ClusterId,
+        timestamp: Timestamp,
+    ) -> Entries {
+        let mut builder = FrameBuilder::new(self.origin, None);
+        builder.push_entry(draft);
+        self.last_sequence = self.last_sequence.next();
+        builder.finish_frame(Stamp { cluster_id, first_sequence: self.last_sequence, timestamp })
+    }
+}
+
+fn build_draft<'a>(operation: OperationKind, assistant: &'a str, id: &'a str) -> EntryDraft<'a> {
+    EntryDraft { operation, assistant, id, content: Content::default(), ancestor: None }
+}
+
+fn is_deletion(entry: &Entry<'_>) -> bool {
+    matches!(entry.operation(), OperationKind::Delete | OperationKind::Erase)
+        || entry.assistant() == KEY_ASSISTANT && entry.id().ends_with(REVOCATION_SUFFIX)
+}
+
+fn is_same_cluster(left: &BackupSource, right: &BackupSource) -> bool {
+    (&left.cluster_id, left.restored_at) == (&right.cluster_id, right.restored_at)
+}
+
+/// Fails unless the file at `path` has the deletions since `backup`.
+pub fn open_deletions(path: &std::path::Path, backup: &ArchiveReader) -> Result<ArchiveReader> {
+    let deletions = ArchiveReader::open(path, ArchiveKind::Deletions)?;
+    let (Header { source, since }, expected) = (&deletions.header, &backup.header.source);
+    ensure!(
+        is_same_cluster(source, expected) && since.as_ref() == Some(&expected.watermark),
+        "{} was exported for another backup than {}",
+        path.display(),
+        backup.path.display()
+    );
+    Ok(deletions)
+}
+
+pub async fn export_deletions(arguments: ExportArguments) -> Result<()> {
+    let backup = ArchiveReader::open(&arguments.since, ArchiveKind::Backup)?;
+    let previous = arguments.file.exists().then(|| open_deletions(&arguments.file, &backup));
+    let previous = previous.transpose()?;
+    let mut writer = ArchiveWriter::create(&arguments.file, previous.is_some())?;
+    let mut exported = VersionVector::default();
+    exported.extend(previous.as_ref().unwrap_or(&backup).header.source.watermark.0.iter().copied());
+
+    let download = Download::open(&arguments.source, exported.iter().collect()).await?;
+    let mut source = download.backup.source.clone();
+    ensure!(
+        is_same_cluster(&source, &backup.header.source),
+        "{} is a backup of another cluster, or is older than this cluster's restore",
+        backup.path.display()
+    );
+    // This replica may lack entries that an earlier export has read from another.
+    let mut watermark = exported.clone();
+    watermark.extend(source.watermark.0);
+    source.watermark = watermark.iter().collect();
+    let (start, end) = (backup.header.source.created_at, source.created_at);
+    let since = Some(backup.header.source.watermark);
+    writer.write_header(ArchiveKind::Deletions, &Header { source, since })?;
+
+    let mut encoder = DeletionEncoder::new();
+    if let Some(mut previous) = previous {
+        previous
+            .read_frames(|frames| writer.write_frames(&encoder.copy_entries(frames.iter())))
+            .await?;
+    }
+    let is_new = |entry: &Entry<'_>| !exported.contains(entry.incarnation(), entry.sequence());
+    download
+        .read_frames(|frames| {
+            writer.write_frames(
+                &encoder.copy_entries(frames.iter().filter(is_deletion).filter(is_new)),
+            )
+        })
+        .await?;
+    writer.publish_file()?;
+    let deletion_count = encoder.entry_count();
+    if arguments.source.transfer.client.json {
+        return print_json(
+            &json!({"deletion_count": deletion_count, "created_at": end.to_string()}),
+        );
+    }
+    print_line(&format!("The file has {deletion_count} deletions, from {start} to {end}."))
+}

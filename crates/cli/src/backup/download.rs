@@ -1,0 +1,97 @@
+//! Fetches the pages of a replica's pinned log.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures_util::StreamExt;
+use recallstore_client::api::{OpenBackupRequest, OpenBackupResponse, Watermark};
+use recallstore_client::{Error, ReplicaClient};
+use recallstore_model::Entries;
+
+use super::archive::{FrameParser, check_format_version};
+use super::create_progress_bar;
+use crate::output::print_diagnostic;
+use crate::transfer::TransferArguments;
+
+/// Overlaps the replica's disk, the network and the local disk. It also bounds the memory.
+const CONCURRENT_PAGE_COUNT: usize = 4;
+const RETRY_COUNT: u32 = 10;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct SourceArguments {
+    /// Accept a replica that is catching up, such as the only survivor of its cluster
+    #[arg(long)]
+    allow_stale: bool,
+    #[command(flatten)]
+    pub transfer: TransferArguments,
+}
+
+pub struct Download {
+    pub backup: OpenBackupResponse,
+    replica: ReplicaClient,
+}
+
+impl Download {
+    /// Opens a backup on the first replica that can serve one.
+    pub async fn open(arguments: &SourceArguments, since: Watermark) -> Result<Self> {
+        let request = OpenBackupRequest { since, allow_stale: arguments.allow_stale };
+        let mut replicas = arguments.transfer.client.create_client()?.list_replicas().into_iter();
+        loop {
+            let replica = replicas.next().expect("a client has at least one URL");
+            match replica.open_backup(&request).await {
+                Ok(backup) => {
+                    check_format_version(backup.source.format_version)?;
+                    return Ok(Self { backup, replica });
+                }
+                Err(error) if is_retryable(&error) && replicas.len() > 0 => {
+                    print_diagnostic(&format!("skipping {}: {error}", replica.url()));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    /// Passes all frames to `consume`, in log order, and closes the backup.
+    pub async fn read_frames(&self, consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
+        let result = self.fetch_pages(consume).await;
+        // After a failure the replica closes the idle backup by itself.
+        _ = self.replica.close_backup(self.backup.id).await;
+        result
+    }
+
+    async fn fetch_pages(&self, mut consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
+        let describe_damage =
+            || format!("the log of {} is damaged; use another replica", self.replica.url());
+        let start_fetch =
+            |index| tokio::spawn(fetch_page(self.replica.clone(), self.backup.id, index));
+        let fetches = futures_util::stream::iter(0..self.backup.page_count).map(start_fetch);
+        let mut pages = fetches.buffered(CONCURRENT_PAGE_COUNT);
+        let (mut parser, progress) =
+            (FrameParser::default(), create_progress_bar(self.backup.byte_count));
+        while let Some(page) = pages.next().await {
+            let page = page??;
+            consume(&parser.parse_bytes(&page).with_context(describe_damage)?)?;
+            progress.inc(page.len() as u64);
+            // Lets a signal end the command, even if the next page is always ready.
+            tokio::task::yield_now().await;
+        }
+        parser.check_end().with_context(describe_damage)
+    }
+}
+
+async fn fetch_page(replica: ReplicaClient, id: u32, index: usize) -> Result<Bytes, Error> {
+    for _ in 0..RETRY_COUNT {
+        match replica.read_backup_page(id, index).await {
+            Err(error) if is_retryable(&error) => tokio::time::sleep(RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+    replica.read_backup_page(id, index).await
+}
+
+fn is_retryable(error: &Error) -> bool {
+    matches!(error, Error::Unavailable(_))
+        || matches!(error, Error::Refused(detail) if detail.retryable)
+}

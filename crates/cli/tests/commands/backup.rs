@@ -1,0 +1,218 @@
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use recallstore_testkit::{Cluster, ClusterBuilder, Response};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+fn configure_pair() -> ClusterBuilder {
+    build_pair().with_dimension(8).with_tuning("history_retention_seconds", 0)
+}
+
+/// Runs `line` in `working_directory`, so that it can name files without a path.
+fn run_line(cluster: &Cluster, working_directory: &Path, line: &str) -> CommandOutput {
+    let arguments: Vec<_> = line.split_whitespace().collect();
+    let mut command = build_command(BINARY, cluster.directory(), &arguments);
+    CommandOutput::capture(command.current_dir(working_directory))
+}
+
+/// Returns a running cluster that `restore cluster` has created with `options`.
+pub fn restore_pair(working_directory: &Path, options: &str) -> Cluster {
+    // Of this cluster, only the ports and the root key are kept.
+    let cluster = build_pair().create_stopped().unwrap();
+    let root_hash = cluster["r1-1"].read_config()["admin_key_hash"].clone();
+    fs::remove_dir_all(cluster.directory()).unwrap();
+    let port = cluster["r1-1"].address.port();
+    let topology = format!("--regions 2 --replicas-per-region 1 --base-port {port}");
+    run_line(&cluster, working_directory, &format!("restore cluster {options} {topology}"))
+        .expect_success();
+    fs::write(cluster.directory().join("admin.key"), cluster.admin_key()).unwrap();
+    for replica in cluster.replicas() {
+        replica.edit_config(|config| config["admin_key_hash"] = root_hash.clone());
+    }
+    cluster.start_replicas().unwrap();
+    cluster
+}
+
+fn send_request(cluster: &Cluster, method: &str, path: &str) -> Response {
+    cluster["r2-1"].build_request(method, path).send()
+}
+
+fn has_text_in_files(directory: &Path, text: &str) -> bool {
+    fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).any(|path| {
+        let content = fs::read(&path).unwrap_or_default();
+        path.is_dir() && has_text_in_files(&path, text)
+            || String::from_utf8_lossy(&content).contains(text)
+    })
+}
+
+#[test]
+fn a_lost_cluster_returns_with_its_identities_and_without_later_deletions() {
+    let (source, files) = (configure_pair().start().unwrap(), tempfile::tempdir().unwrap());
+    let run_on_source = |line: &str| run_line(&source, files.path(), line);
+    for line in [
+        "add ada overwritten --id kept",
+        "add ada current --id kept",
+        "add ada confidential --id deleted --replica r2-1",
+        "compact --wait",
+        "add zoe confidential --id erased",
+    ] {
+        run_on_source(line).expect_success();
+    }
+    let keys = [(); 2].map(|()| run_on_source("keys create --role read --json").expect_json());
+    source.wait_until_converged();
+    let audit = send_request(&source, "POST", "/v1/audit").expect_ok();
+    let memory = send_request(&source, "GET", "/v1/assistants/ada/memories/kept").expect_ok();
+    let summary = run_on_source("backup create full --json").expect_json();
+    assert_eq!((&summary["digest"], &summary["memory_count"]), (&audit["digest"], &json!(3)));
+    assert_eq!(run_on_source("backup verify full --json").expect_json(), summary);
+
+    let export = "backup export-deletions deletions --since full --json";
+    run_on_source("delete ada deleted").expect_success();
+    assert_eq!(run_on_source(export).expect_json()["deletion_count"], 1);
+    run_on_source("delete zoe --all").expect_success();
+    run_on_source(&format!("keys revoke {}", keys[0]["id"].as_str().unwrap())).expect_success();
+    let receipt = run_on_source("add ada lost --id lost --json").expect_json();
+    run_on_source("compact --wait").expect_success();
+    assert_eq!(
+        run_on_source(&format!("{export} --replica r2-1")).expect_json()["deletion_count"],
+        3
+    );
+    for name in ["full", "deletions"] {
+        assert_eq!(files.path().join(name).metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    }
+    run_on_source("backup create later").expect_success();
+    for (line, message) in [
+        ("backup create full", "already exists"),
+        ("backup export-deletions later --since full", "does not start with"),
+        ("restore cluster full --dir new", "--keys revoke or --keys keep"),
+        ("restore cluster full --keys keep", "already exists"),
+        ("restore cluster full --keys keep --dir new --dimension 9", "--dimension 8"),
+        ("restore cluster later --keys keep --deletions deletions --dir new", "another backup"),
+    ] {
+        run_on_source(line).expect_failure(1, message);
+    }
+
+    for (options, memory_statuses, key_statuses) in [
+        ("--keys keep", [200, 200, 404], [200, 200]),
+        ("--keys keep --deletions deletions", [404, 404, 404], [401, 200]),
+        ("--keys revoke", [200, 200, 404], [401, 401]),
+    ] {
+        let restored = restore_pair(files.path(), &format!("full {options}"));
+        let build_get =
+            |path| restored["r2-1"].build_request("GET", &format!("/v1/assistants/{path}"));
+        let paths = ["ada/memories/deleted", "zoe/memories/erased", "ada/memories/lost"];
+        assert_eq!(paths.map(|path| build_get(path).send().status), memory_statuses);
+        let get_status = |key: &Value| {
+            let authorization = format!("Bearer {}", key["key"].as_str().unwrap());
+            build_get("ada/memories/kept")
+                .with_header("authorization", &authorization)
+                .send()
+                .status
+        };
+        assert_eq!(keys.each_ref().map(get_status), key_statuses);
+
+        let read_with_token = |receipt: &Value| {
+            let token = receipt["token"].as_str().unwrap();
+            build_get("ada/memories/kept").with_header("recall-token", token).send()
+        };
+        let copy = read_with_token(&receipt).expect_ok();
+        for field in ["text", "origin", "sequence", "vector_id", "etag", "created_at"] {
+            assert!(copy[field] == memory[field] && !copy[field].is_null(), "{field}");
+        }
+        let later_receipt = run_on_source("add ada elsewhere --json").expect_json();
+        assert_eq!(read_with_token(&later_receipt).json["error"]["code"], "invalid_token");
+
+        let restored_audit = send_request(&restored, "POST", "/v1/audit").expect_ok();
+        assert_eq!(restored_audit["ok"], true);
+        assert_eq!(restored_audit == audit, options == "--keys keep");
+        let run_on_restored = |line: &str| run_line(&restored, files.path(), line);
+        let origin = &run_on_restored("add ada new --json").expect_json()["origin"];
+        assert!(source["r1-1"].get_status()["watermark"][origin.as_str().unwrap()].is_null());
+        run_on_restored("compact --wait").expect_success();
+        assert_eq!(
+            has_text_in_files(restored.directory(), "confidential"),
+            memory_statuses[0] == 200
+        );
+
+        run_on_restored(export).expect_failure(1, "older than this cluster's restore");
+        let config = restored["r1-1"].directory.join("replica.toml");
+        run_on_restored(&format!("restore replica later --config {}", config.display()))
+            .expect_failure(1, "was not taken from the cluster");
+    }
+}
+
+#[test]
+fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
+    let (cluster, files) = (configure_pair().start().unwrap(), tempfile::tempdir().unwrap());
+    let run_on_cluster = |line: &str| run_line(&cluster, files.path(), line);
+    let replica = &cluster["r1-1"];
+    // This frame spans several pages.
+    let operations = vec![json!({"op": "add", "text": "x".repeat(60_000), "embedding": null}); 150];
+    let batch = replica.build_request("POST", "/v1/assistants/ada/batch");
+    batch.with_body(json!({"operations": operations})).send();
+    assert_eq!(run_on_cluster("backup create full --json").expect_json()["memory_count"], 150);
+    run_on_cluster("add ada later").expect_success();
+
+    let config = replica.directory.join("replica.toml");
+    let restore_replica =
+        |name| run_on_cluster(&format!("restore replica {name} --config {}", config.display()));
+    restore_replica("full").expect_failure(1, "in use by another process");
+    replica.kill();
+    restore_replica("full").expect_failure(1, "is not empty");
+    replica.wipe_data();
+
+    let intact = fs::read(files.path().join("full")).unwrap();
+    let dimension_offset = memchr::memmem::find(&intact, br#""dimension":8"#).unwrap() + 12;
+    let flipped = [0, 19, dimension_offset, intact.len() / 2, intact.len() - 1].map(|offset| {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1;
+        bytes
+    });
+    let truncated = [0, 100, 1000, intact.len() - 16].map(|length| intact[..length].to_vec());
+    for bytes in flipped.into_iter().chain(truncated) {
+        fs::write(files.path().join("copy"), bytes).unwrap();
+        run_on_cluster("backup verify copy").expect_failure(1, "copy");
+        restore_replica("copy").expect_failure(1, "copy");
+        run_on_cluster("restore cluster copy --dir new").expect_failure(1, "copy");
+        assert!(!files.path().join("new/r1-1").exists());
+        assert!(!has_text_in_files(&replica.directory, "xxxxxxxx"));
+    }
+
+    cluster["r2-1"].restart();
+    recallstore_testkit::wait_until("r2-1 listens", || {
+        run_on_cluster("status").exit_code == Some(0)
+    });
+    run_on_cluster("backup create survivor").expect_failure(3, "catching up");
+    let survivor = run_on_cluster("backup create survivor --allow-stale --json").expect_json();
+
+    restore_replica("full").expect_success();
+    replica.start();
+    replica.wait_until_ready();
+    let audit = replica.build_request("POST", "/v1/audit").send().expect_ok();
+    assert_eq!((&audit["digest"], &audit["row_count"]), (&survivor["digest"], &json!(151)));
+    assert!(replica.get_status()["counters"]["received_frame_bytes"].as_u64().unwrap() < 10_000);
+}
+
+#[test]
+fn an_open_backup_is_unchanged_by_writes_and_compaction() {
+    let cluster = configure_pair().start().unwrap();
+    let run_on_cluster = |line| run_line(&cluster, cluster.directory(), line).expect_success();
+    run_on_cluster("add ada confidential --replica r2-1");
+    let id = &send_request(&cluster, "POST", "/v1/backups").expect_ok()["id"];
+    let read_page = || send_request(&cluster, "GET", &format!("/v1/backups/{id}/pages/0"));
+    let page = read_page().text;
+    assert!(page.contains("confidential"));
+
+    run_on_cluster("delete ada --all");
+    run_on_cluster("compact --wait");
+    assert!(!has_text_in_files(cluster.directory(), "confidential"));
+    assert_eq!(read_page().text, page);
+
+    let statuses = [(); 8].map(|()| send_request(&cluster, "POST", "/v1/backups").status);
+    assert_eq!(statuses[6..], [200, 429]);
+    send_request(&cluster, "DELETE", &format!("/v1/backups/{id}")).expect_ok();
+    assert_eq!(read_page().status, 404);
+}

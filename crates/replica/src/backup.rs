@@ -1,0 +1,39 @@
+//! Pins the log of one snapshot, so that a client can copy it (journal/backup.md).
+
+use recallstore_model::{KeyId, StoreError, VersionVector};
+use recallstore_storage::{LogRange, StoredPage};
+
+use crate::Replica;
+
+const PAGE_BYTES: usize = 4 << 20;
+
+/// Holds open segment files, and none of the snapshot's memory.
+pub struct PinnedLog {
+    pub watermark: VersionVector,
+    pub active_key_ids: Vec<KeyId>,
+    pub pages: Vec<StoredPage>,
+}
+
+impl Replica {
+    /// Pins a suffix of the log that has every entry beyond `since`.
+    pub fn pin_log(
+        &self,
+        since: &VersionVector,
+        allow_stale: bool,
+    ) -> Result<PinnedLog, StoreError> {
+        let stale = Some(self.snapshot.load_full()).filter(|any| allow_stale && any.is_complete());
+        let snapshot = stale.map_or_else(|| self.load_ready_snapshot(), Ok)?;
+        let ranges = snapshot.watermark.iter().filter_map(|(origin, _)| {
+            snapshot
+                .rows()
+                .locate_sequence(origin.incarnation, since.get(origin.incarnation).next())
+        });
+        let end = snapshot.log.end();
+        let start = ranges.map(|(range, _)| range.start).min().unwrap_or(end);
+        Ok(PinnedLog {
+            watermark: snapshot.watermark.clone(),
+            active_key_ids: snapshot.keys.list_active_ids()?,
+            pages: snapshot.log.split_into_pages(LogRange { start, end }, PAGE_BYTES),
+        })
+    }
+}

@@ -1,0 +1,126 @@
+//! The routes under `/v1/backups`, through which a client copies the log of one snapshot.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use http::HeaderValue;
+use http::header::CONTENT_TYPE;
+use parking_lot::Mutex;
+use recallstore_api::{BackupSource, OkResponse, OpenBackupRequest, OpenBackupResponse};
+use recallstore_model::{ErrorCode, FORMAT_VERSION, StoreError, VersionVector};
+use recallstore_replica::{PinnedLog, StoredPage};
+use tokio::time::{Instant, sleep_until};
+
+use super::body::RequestBody;
+use super::response::render_small_json;
+use super::route::BackupRoute;
+use super::{Api, ApiResult, Response};
+use crate::tls::generate_random_bytes;
+
+/// An open backup keeps the disk space of replaced segments, so an abandoned one must end.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_OPEN_COUNT: usize = 8;
+
+#[derive(Default)]
+pub(super) struct OpenBackups(Mutex<HashMap<u32, OpenBackup>>);
+
+struct OpenBackup {
+    pages: Vec<StoredPage>,
+    expires_at: Instant,
+}
+
+impl OpenBackups {
+    fn insert_backup(&'static self, pages: Vec<StoredPage>) -> ApiResult<u32> {
+        let mut backups = self.0.lock();
+        if backups.len() == MAX_OPEN_COUNT {
+            let message = format!("the replica already has {MAX_OPEN_COUNT} open backups");
+            return Err(StoreError::new(ErrorCode::Overloaded, message));
+        }
+        // Random, so that an id from before a restart names no other backup.
+        let id = u32::from_le_bytes(generate_random_bytes()) >> 1;
+        backups.insert(id, OpenBackup { pages, expires_at: Instant::now() + IDLE_TIMEOUT });
+        tokio::spawn(self.close_when_idle(id));
+        Ok(id)
+    }
+
+    fn get_page(&self, id: u32, index: usize) -> ApiResult<StoredPage> {
+        let build_error = |message| StoreError::new(ErrorCode::NotFound, message);
+        let mut backups = self.0.lock();
+        let backup = backups.get_mut(&id).ok_or_else(|| {
+            build_error(format!(
+                "backup {id} is not open; a restart or {IDLE_TIMEOUT:?} without a request closes it"
+            ))
+        })?;
+        backup.expires_at = Instant::now() + IDLE_TIMEOUT;
+        let page = backup.pages.get(index).cloned();
+        page.ok_or_else(|| build_error(format!("backup {id} has no page {index}")))
+    }
+
+    async fn close_when_idle(&self, id: u32) {
+        let get_expiry = || self.0.lock().get(&id).map(|backup| backup.expires_at);
+        while let Some(expires_at) = get_expiry().filter(|time| *time > Instant::now()) {
+            sleep_until(expires_at).await;
+        }
+        self.close_backup(id);
+    }
+
+    fn close_backup(&self, id: u32) {
+        if let Some(backup) = self.0.lock().remove(&id) {
+            // Closing a removed file frees its blocks, which waits for the disk.
+            tokio::task::spawn_blocking(|| drop(backup));
+        }
+    }
+}
+
+impl Api {
+    pub(super) async fn handle_backup(
+        &'static self,
+        route: BackupRoute,
+        body: &mut RequestBody,
+    ) -> ApiResult {
+        match route {
+            BackupRoute::Open => self.open_backup(body.parse_json().await?).await,
+            BackupRoute::ReadPage { id, index } => {
+                let page = self.backups.get_page(id, index)?;
+                let result = self.request_pool.run_job(move || page.read_unverified()).await?;
+                let bytes = result.map_err(|error| {
+                    StoreError::new(ErrorCode::Repairing, format!("{error}; try another replica"))
+                })?;
+                let mut response = Response::new(bytes.into());
+                let content_type = HeaderValue::from_static("application/octet-stream");
+                response.headers_mut().insert(CONTENT_TYPE, content_type);
+                Ok(response)
+            }
+            BackupRoute::Close { id } => {
+                self.backups.close_backup(id);
+                Ok(render_small_json(&OkResponse { ok: true }))
+            }
+        }
+    }
+
+    async fn open_backup(&'static self, request: OpenBackupRequest) -> ApiResult {
+        let pin_log = move || {
+            let mut since = VersionVector::default();
+            since.extend(request.since.0);
+            self.replica.pin_log(&since, request.allow_stale)
+        };
+        let PinnedLog { watermark, active_key_ids, pages } =
+            self.request_pool.run_job(pin_log).await??;
+        let config = self.replica.config();
+        Ok(render_small_json(&OpenBackupResponse {
+            page_count: pages.len(),
+            byte_count: pages.iter().map(|page| page.byte_count as u64).sum(),
+            id: self.backups.insert_backup(pages)?,
+            source: BackupSource {
+                format_version: FORMAT_VERSION,
+                cluster_id: config.cluster_id.to_string(),
+                restored_at: self.restored_at,
+                dimension: config.dimension,
+                origin: config.origin,
+                created_at: self.replica.get_time().into(),
+                watermark: watermark.iter().collect(),
+                active_key_ids: active_key_ids.iter().map(ToString::to_string).collect(),
+            },
+        }))
+    }
+}
