@@ -23,7 +23,7 @@ NO_RESPONSES = {
     "timeout": NoResponse("timed out", was_sent=True, is_timeout=True),
 }
 IN_DOUBT = ["lost", "timeout", "replication_timeout", "proxy_error"]
-REFUSALS = ["not_sent", "no_peer", "overloaded", "not_after_exceeded"]
+REFUSALS = ["not_sent", "no_peer", "overloaded", "rate_limited", "not_after_exceeded"]
 
 
 class Simulation:
@@ -167,6 +167,13 @@ def test_failed_replica_is_avoided_and_later_probed():
         simulation.time += idle_seconds
         simulation.run_write(["ok"])
         assert simulation.list_urls() == [expected_url]
+
+
+def test_rate_limit_causes_backoff_instead_of_failover():
+    simulation = Simulation()
+    simulation.run_write(["rate_limited"] * 6 + ["ok"])
+    assert set(simulation.list_urls()) == {URLS[0]}
+    assert simulation.time > 0.5
 
 
 def test_assistants_spread_over_the_preferred_region_which_is_left_last():

@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import http.server
 import inspect
+import json
 import os
 import signal
 import socket
 import subprocess
 import sys
+import threading
 
 import pytest
 
@@ -104,3 +107,21 @@ def test_unknown_write_is_repeated_without_a_duplicate(
             resolve(client.add_memory(assistant, "text"))
     resolve(client.add_memory(assistant, "text", idempotency_key=raised.value.idempotency_key))
     assert len(resolve(client.search_memories(assistant, "text")).results) == 1
+
+
+def test_closed_idle_connection_is_not_a_failed_attempt(client_type, resolve, caplog):
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = b'{"token": "t", "error": %b}' % json.dumps(error).encode()
+            self.wfile.write(b"HTTP/1.1 404 \r\nContent-Length: %d\r\n\r\n%b" % (len(body), body))
+
+    error = {"code": "not_found", "message": "", "outcome": "refused", "retryable": False}
+    caplog.set_level("DEBUG", "recallstore")
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        client = client_type(f"http://127.0.0.1:{server.server_port}", "key")
+        for _ in range(2):
+            thread = threading.Thread(target=server.handle_request, daemon=True)
+            thread.start()
+            assert resolve(client.get_memory("a", "m")) is None
+            thread.join()
+    assert [record for record in caplog.records if record.name == "recallstore"] == []

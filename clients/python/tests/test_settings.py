@@ -1,5 +1,8 @@
+import subprocess
+
 import pytest
 
+from clients.python.tests.local_cluster import BINARY
 from recallstore import Client, RefusedError
 
 URL = "http://127.0.0.1:1"
@@ -56,3 +59,14 @@ def test_invalid_setting_is_named_without_secrets(arguments, message):
     with pytest.raises(ValueError, match=message) as raised:
         Client(**{"urls": URL, "api_key": "secret", **arguments})
     assert "secret" not in str(raised.value)
+
+
+def test_key_with_a_prefix_writes_only_in_its_scope(cluster, assistant):
+    options = [f"--dir={cluster.directory}", "--role=write", f"--prefix={assistant}"]
+    api_key = subprocess.check_output([BINARY, "keys", "create", *options], text=True)
+    with Client(api_key=api_key, directory=cluster.directory, timeout=60) as client:
+        client.add_memory(assistant, "text")
+        assert list(client.list_assistants()) == [assistant]
+        with pytest.raises(RefusedError) as raised:
+            client.add_memory("other", "text")
+    assert raised.value.code == "forbidden"

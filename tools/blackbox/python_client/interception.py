@@ -16,12 +16,14 @@ from recallstore._transport import AsyncTransport, BlockingTransport
 from tools.blackbox.harness.session import OPTION_HEADERS
 from tools.blackbox.recording import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Json
 
-# For a write's first attempts. Consecutive faults are what `Recall-Replay-After` exists for.
-FAULT_PROBABILITIES = {0: 0.15, 1: 0.5, 2: 0.3}
+# Of a delay, and of a lost response, by attempt index. `Recall-Replay-After` needs two in a row.
+FAULT_PROBABILITIES = {0: 0.08, 1: 0.3, 2: 0.15}
 DELAYS_S = (0, 0.02, 0.1, 0.2, 0.6)
+TIME_TARGET = b"/v1/status"
 LOST = NoResponse("injected loss", was_sent=True)
 
-SendAttempt = Callable[[Attempt], Awaitable[Response | NoResponse]]
+Result = Response | NoResponse
+SendAttempt = Callable[[Attempt], Awaitable[Result]]
 
 
 @dataclass
@@ -43,33 +45,33 @@ class Call:
     def count_attempts(self) -> int:
         return len(self.events) + self.delayed_count
 
-    async def intercept_attempt(self, attempt: Attempt, send: SendAttempt) -> Response | NoResponse:
-        if attempt.target == b"/v1/status":
-            return await send(attempt)
-        probability = FAULT_PROBABILITIES.get(self.count_attempts(), 0)
-        has_fault = self.fields["type"] == "write" and self.rng.random() < probability
-        if has_fault and self.rng.random() < 0.5:
+    def try_delay_attempt(self, attempt: Attempt, send: SendAttempt) -> bool:
+        """Returns true if `attempt` is to arrive after the client has abandoned it."""
+        if is_delayed := self._draw_fault(attempt):
             self.delayed_count += 1
-            self.tasks.create_task(self._deliver_late(attempt, send, self.count_attempts()))
-            return LOST
-        result, event = await self._deliver_attempt(attempt, send)
-        if has_fault:
-            result, event = LOST, event | describe_result(LOST)
-        self.events.append(event)
+            delivery = self._deliver_late(attempt, send, self.count_attempts())
+            self.loop.call_soon_threadsafe(self.tasks.create_task, delivery)
+        return is_delayed
+
+    def observe_result(self, attempt: Attempt, start: float, result: Result) -> Result:
+        """Returns `result`, or loses it."""
+        result = LOST if self._draw_fault(attempt) else result
+        if attempt.target != TIME_TARGET:
+            self.events.append(self._build_event(attempt, start, result))
         return result
+
+    def _draw_fault(self, attempt: Attempt) -> bool:
+        is_write = self.fields["type"] == "write" and attempt.target != TIME_TARGET
+        return is_write and self.rng.random() < FAULT_PROBABILITIES.get(self.count_attempts(), 0)
 
     async def _deliver_late(self, attempt: Attempt, send: SendAttempt, attempt_number: int) -> None:
         await asyncio.sleep(self.rng.choice(DELAYS_S))
-        _, event = await self._deliver_attempt(attempt, send)
+        event = self._build_event(attempt, time.monotonic(), await send(attempt))
         await self.finished.wait()
-        is_late = attempt_number < self.count_attempts()
-        self.record_event(
-            event | {"session": f"{event['key']}.{event['start']}", "is_late": is_late}
-        )
+        event["session"] = f"{event['key']}.late{attempt_number}"
+        self.record_event(event | {"is_late": attempt_number < self.count_attempts()})
 
-    async def _deliver_attempt(
-        self, attempt: Attempt, send: SendAttempt
-    ) -> tuple[Response | NoResponse, Json]:
+    def _build_event(self, attempt: Attempt, start: float, result: Result) -> Json:
         event = self.fields | {"replica": self.replica_names[attempt.address.url]}
         headers = dict(attempt.headers)
         for name in ("not_after", "after", "replay_after"):
@@ -77,35 +79,46 @@ class Call:
                 event[name] = int(value)
         # The checker of T2 exempts writes without bounds.
         assert ("not_after" in event) == (event["type"] == "write"), event
-        if event["type"] == "read" or event["kind"] == "delete_by_filter":
-            query = (b"&" if b"?" in attempt.target else b"?") + b"full_watermark=true"
-            attempt = msgspec.structs.replace(attempt, target=attempt.target + query)
-        event["start"] = time.monotonic()
-        result = await send(attempt)
-        return result, event | {"end": time.monotonic()} | describe_result(result)
+        return event | {"start": start, "end": time.monotonic()} | describe_result(result)
+
+    def add_watermark_parameter(self, attempt: Attempt) -> Attempt:
+        if self.fields["type"] == "write" and self.fields["kind"] != "delete_by_filter":
+            return attempt
+        query = (b"&" if b"?" in attempt.target else b"?") + b"full_watermark=true"
+        return msgspec.structs.replace(attempt, target=attempt.target + query)
 
 
 current_call: ContextVar[Call] = ContextVar("current_call")
 
 
-def describe_result(result: Response | NoResponse) -> Json:
+def describe_result(result: Result) -> Json:
     if isinstance(result, Response):
         return {"status": result.status, "response": orjson.loads(result.body)}
     return {"status": STATUS_NO_RESPONSE if result.was_sent else STATUS_NOT_SENT, "response": {}}
 
 
 class InterceptedAsyncTransport(AsyncTransport):
-    async def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
-        return await current_call.get().intercept_attempt(attempt, super().send_attempt)
+    async def send_attempt(self, attempt: Attempt) -> Result:
+        call = current_call.get()
+        if call.try_delay_attempt(attempt, self._deliver_attempt):
+            return LOST
+        return call.observe_result(attempt, time.monotonic(), await self._deliver_attempt(attempt))
+
+    async def _deliver_attempt(self, attempt: Attempt) -> Result:
+        return await super().send_attempt(current_call.get().add_watermark_parameter(attempt))
 
 
 class InterceptedBlockingTransport(BlockingTransport):
-    def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
-        call, send_blocking = current_call.get(), super().send_attempt
-        exchange = call.intercept_attempt(
-            attempt, lambda each: asyncio.to_thread(send_blocking, each)
-        )
-        return asyncio.run_coroutine_threadsafe(exchange, call.loop).result()
+    def send_attempt(self, attempt: Attempt) -> Result:
+        call = current_call.get()
+        if call.try_delay_attempt(
+            attempt, lambda each: asyncio.to_thread(self._deliver_attempt, each)
+        ):
+            return LOST
+        return call.observe_result(attempt, time.monotonic(), self._deliver_attempt(attempt))
+
+    def _deliver_attempt(self, attempt: Attempt) -> Result:
+        return super().send_attempt(current_call.get().add_watermark_parameter(attempt))
 
 
 class InterceptedAsyncClient(AsyncClient):

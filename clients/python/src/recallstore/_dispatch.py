@@ -108,8 +108,11 @@ class Dispatcher:
                 break
             if isinstance(result, NoResponse) and result.is_timeout:
                 attempt_timeout_s *= 2
-            # This refusal corrected the time estimate, so the same replica should now accept.
-            if not (outcome.code == "not_after_exceeded" and attempts.widen_window()):
+            # A key's limit is not to be evaded, and an expired window has corrected the estimate.
+            keeps_replica = outcome.code == "rate_limited" or (
+                outcome.code == "not_after_exceeded" and attempts.widen_window()
+            )
+            if not keeps_replica:
                 failed_addresses.add(address)
                 if outcome.code not in REQUEST_SPECIFIC_CODES:
                     router.record_failure(address, self._clock())

@@ -9,16 +9,19 @@ import os
 import ssl
 import threading
 import time
+from collections import defaultdict
 from dataclasses import dataclass
-from typing import Any, cast
+from typing import Any, Generic, TypeVar, cast
 
 import httpcore2
 
 from recallstore._errors import UnavailableError
+from recallstore._settings import Address
 from recallstore._steps import Attempt, NoResponse, Response, Sleep, Steps, T
 
-KEEPALIVE_S = 15.0
 HTTP_ERRORS = (httpcore2.TimeoutException, httpcore2.NetworkError, httpcore2.RemoteProtocolError)
+
+Connection = TypeVar("Connection", httpcore2.HTTPConnection, httpcore2.AsyncHTTPConnection)
 
 
 @dataclass(frozen=True)
@@ -26,14 +29,6 @@ class TransportOptions:
     ssl_context: ssl.SSLContext | None
     max_concurrency: int
     timeout_s: float
-
-    def build_pool_arguments(self) -> dict[str, Any]:
-        # Calls queue at a semaphore instead, before their timestamp window starts.
-        return {
-            "ssl_context": self.ssl_context,
-            "max_connections": None,
-            "keepalive_expiry": KEEPALIVE_S,
-        }
 
     def build_queue_error(self) -> UnavailableError:
         return UnavailableError(
@@ -43,11 +38,38 @@ class TransportOptions:
         )
 
 
+class ConnectionPool(Generic[Connection]):
+    """The idle connections. httpcore2's own pool visits all of them twice for each request."""
+
+    def __init__(self, connection_type: type[Connection], options: TransportOptions) -> None:
+        self._connection_type: type[Connection] = connection_type
+        self._ssl_context = options.ssl_context
+        self._idle: dict[Address, list[Connection]] = defaultdict(list)
+
+    def take_connection(self, address: Address) -> Connection:
+        try:
+            return self._idle[address].pop()
+        except IndexError:
+            origin = build_url(address, b"/").origin
+            return self._connection_type(origin, ssl_context=self._ssl_context)
+
+    def release_connection(self, address: Address, connection: Connection) -> None:
+        if connection.is_available():
+            self._idle[address].append(connection)
+
+    def take_all_connections(self) -> list[Connection]:
+        idle, self._idle = self._idle, defaultdict(list)
+        return [connection for connections in idle.values() for connection in connections]
+
+
+def build_url(address: Address, target: bytes) -> httpcore2.URL:
+    return httpcore2.URL(scheme=address.scheme, host=address.host, port=address.port, target=target)
+
+
 def build_request_arguments(attempt: Attempt) -> dict[str, Any]:
-    _, scheme, host, port = attempt.address
     return {
         "method": attempt.method,
-        "url": httpcore2.URL(scheme=scheme, host=host, port=port, target=attempt.target),
+        "url": build_url(attempt.address, attempt.target),
         "headers": attempt.headers,
         "content": attempt.body,
         "extensions": {"timeout": dict.fromkeys(("connect", "write", "read"), attempt.timeout_s)},
@@ -66,7 +88,9 @@ class BlockingTransport:
     def __init__(self, options: TransportOptions) -> None:
         self._options = options
         # A forked process that shared a connection could read its parent's response.
-        self._pools: dict[int, tuple[httpcore2.ConnectionPool, threading.Semaphore]] = {}
+        self._pools: dict[
+            int, tuple[ConnectionPool[httpcore2.HTTPConnection], threading.Semaphore]
+        ] = {}
 
     def run_steps(self, steps: Steps[T]) -> T:
         _, semaphore = self._get_pool()
@@ -87,19 +111,26 @@ class BlockingTransport:
 
     def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
         pool, _ = self._get_pool()
-        try:
-            response = pool.request(**build_request_arguments(attempt))
-        except HTTP_ERRORS as error:
-            return convert_error(error)
-        return Response(response.status, response.headers, response.content)
+        while True:
+            connection = pool.take_connection(attempt.address)
+            try:
+                response = connection.request(**build_request_arguments(attempt))
+            except httpcore2.ConnectionNotAvailable:
+                continue  # The replica has closed this idle connection, and nothing was sent.
+            except HTTP_ERRORS as error:
+                return convert_error(error)
+            finally:
+                pool.release_connection(attempt.address, connection)
+            return Response(response.status, response.headers, response.content)
 
     def close(self) -> None:
         pool, _ = self._get_pool()
-        pool.close()
+        for connection in pool.take_all_connections():
+            connection.close()
 
-    def _get_pool(self) -> tuple[httpcore2.ConnectionPool, threading.Semaphore]:
+    def _get_pool(self) -> tuple[ConnectionPool[httpcore2.HTTPConnection], threading.Semaphore]:
         if (process_id := os.getpid()) not in self._pools:
-            pool = httpcore2.ConnectionPool(**self._options.build_pool_arguments())
+            pool = ConnectionPool(httpcore2.HTTPConnection, self._options)
             semaphore = threading.Semaphore(self._options.max_concurrency)
             self._pools.setdefault(process_id, (pool, semaphore))
         return self._pools[process_id]
@@ -110,7 +141,8 @@ class AsyncTransport:
         self._options = options
         # A connection works only in the event loop that opened it.
         self._pools: dict[
-            asyncio.AbstractEventLoop, tuple[httpcore2.AsyncConnectionPool, asyncio.Semaphore]
+            asyncio.AbstractEventLoop,
+            tuple[ConnectionPool[httpcore2.AsyncHTTPConnection], asyncio.Semaphore],
         ] = {}
 
     async def run_steps(self, steps: Steps[T]) -> T:
@@ -135,21 +167,28 @@ class AsyncTransport:
 
     async def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
         pool, _ = self._get_pool()
-        try:
-            response = await pool.request(**build_request_arguments(attempt))
-        except HTTP_ERRORS as error:
-            return convert_error(error)
-        return Response(response.status, response.headers, response.content)
+        while True:
+            connection = pool.take_connection(attempt.address)
+            try:
+                response = await connection.request(**build_request_arguments(attempt))
+            except httpcore2.ConnectionNotAvailable:
+                continue  # The replica has closed this idle connection, and nothing was sent.
+            except HTTP_ERRORS as error:
+                return convert_error(error)
+            finally:
+                pool.release_connection(attempt.address, connection)
+            return Response(response.status, response.headers, response.content)
 
     async def aclose(self) -> None:
         pool, _ = self._get_pool()
-        await pool.aclose()
+        for connection in pool.take_all_connections():
+            await connection.aclose()
 
-    def _get_pool(self) -> tuple[httpcore2.AsyncConnectionPool, asyncio.Semaphore]:
+    def _get_pool(self) -> tuple[ConnectionPool[httpcore2.AsyncHTTPConnection], asyncio.Semaphore]:
         if (loop := asyncio.get_running_loop()) not in self._pools:
             for other_loop in list(self._pools):
                 if other_loop.is_closed():
                     self._pools.pop(other_loop, None)
-            pool = httpcore2.AsyncConnectionPool(**self._options.build_pool_arguments())
+            pool = ConnectionPool(httpcore2.AsyncHTTPConnection, self._options)
             self._pools[loop] = pool, asyncio.Semaphore(self._options.max_concurrency)
         return self._pools[loop]
