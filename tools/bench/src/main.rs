@@ -18,6 +18,7 @@ mod search_cost;
 mod statistics;
 mod threads;
 mod timer;
+mod transfer;
 mod verifier;
 mod width;
 mod workload;
@@ -35,6 +36,7 @@ use crate::scenario::disturbance::{RunOptions, run_scenarios};
 use crate::scenario::origins::{OriginsOptions, run_many_restarts};
 use crate::scenario::recovery::{RestartOptions, run_rebuild, run_restart};
 use crate::search_cost::{SearchCostOptions, run_search_cost};
+use crate::transfer::{TransferOptions, run_transfer};
 use crate::width::{WidthOptions, run_width};
 
 #[global_allocator]
@@ -49,6 +51,8 @@ enum Command {
     SearchCost(Arguments<SearchCostOptions>),
     /// Report the cost of each other kind of request
     Width(Arguments<WidthOptions>),
+    /// Time the import of a generated file, and its export
+    Transfer(Arguments<TransferOptions>),
     /// Time the catch-up of a region after a partition
     CatchUp(Arguments<CatchUpOptions>),
     /// Time the rebuild of a replica's deleted index
@@ -102,6 +106,7 @@ fn main() -> Result<()> {
         Command::Run(arguments) => arguments.run_benchmark(run_scenarios),
         Command::SearchCost(arguments) => arguments.run_benchmark(run_search_cost),
         Command::Width(arguments) => arguments.run_benchmark(run_width),
+        Command::Transfer(arguments) => arguments.run_benchmark(run_transfer),
         Command::CatchUp(arguments) => arguments.with_proxies().run_benchmark(run_catch_up),
         Command::Rebuild(arguments) => arguments.run_benchmark(run_rebuild),
         Command::Restart(arguments) => arguments.run_benchmark(run_restart),

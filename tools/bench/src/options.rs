@@ -57,6 +57,13 @@ impl CommonOptions {
         target: &T,
         assistant_sizes: Vec<u32>,
     ) -> Result<Arc<Recorder<T::Driver>>> {
+        let workload = self.generate_workload(assistant_sizes)?;
+        let recorder = Arc::new(Recorder::new(workload, self.sampling_interval.get()));
+        load_memories(target, &recorder, self.thread_count(), self.load_batch_size.get())?;
+        Ok(recorder)
+    }
+
+    pub fn generate_workload(&self, assistant_sizes: Vec<u32>) -> Result<Workload> {
         // 32 bits survive tools that read JSON numbers as f64.
         let seed = self.seed.unwrap_or_else(|| fastrand::u32(..).into());
         eprintln!("seed {seed}");
@@ -65,10 +72,7 @@ impl CommonOptions {
                 .with_context(|| format!("cannot read --vectors {}", path.display()))?,
             None => Vectors::generate_synthetic(seed, self.dimension, self.mean_cosine as f32),
         };
-        let workload = Workload::new(seed, assistant_sizes, vectors);
-        let recorder = Arc::new(Recorder::new(workload, self.sampling_interval.get()));
-        load_memories(target, &recorder, self.thread_count(), self.load_batch_size.get())?;
-        Ok(recorder)
+        Ok(Workload::new(seed, assistant_sizes, vectors))
     }
 }
 

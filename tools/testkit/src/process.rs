@@ -22,7 +22,7 @@ pub struct ReplicaProcess {
     pub peer_address: SocketAddr,
     /// Holds `replica.toml`, `data/` and `serve.log`.
     pub directory: PathBuf,
-    pub(crate) binary: PathBuf,
+    pub binary: PathBuf,
     pub(crate) admin_key: String,
     pub(crate) log_level: Option<String>,
     pub(crate) child: Mutex<Option<Child>>,
