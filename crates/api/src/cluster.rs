@@ -4,7 +4,7 @@ use recallstore_model::{DateTime, Origin, ReplicaName};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::serde_adapters::text;
+use crate::serde_adapters::{deserialize_integer, text};
 use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState};
 
 pub const DEFAULT_AUDIT_BYTES_PER_SECOND: u64 = 16 << 20;
@@ -79,9 +79,11 @@ pub struct RequestTotals {
 pub struct ClusterAuditRequest {
     /// The rate at which each member reads its data.
     #[schema(minimum = 1024, maximum = 1099511627776_u64)]
+    #[serde(deserialize_with = "deserialize_integer")]
     pub bytes_per_second: u64,
     /// How long a member may be unreachable or behind before the audit continues without it.
     #[schema(minimum = 1, maximum = 86400)]
+    #[serde(deserialize_with = "deserialize_integer")]
     pub member_timeout_seconds: u64,
 }
 

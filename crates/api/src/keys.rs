@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::ReadFields;
-use crate::serde_adapters::{optional_text, text};
+use crate::serde_adapters::{deserialize_optional_integer, optional_text, text};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -17,6 +17,7 @@ pub struct CreateKeyRequest {
     pub prefix: Option<String>,
     /// Requests per second on each replica.
     #[schema(minimum = 1, maximum = 1_000_000)]
+    #[serde(default, deserialize_with = "deserialize_optional_integer")]
     pub rate_limit: Option<u32>,
     /// A label for operators.
     #[schema(max_length = 256)]

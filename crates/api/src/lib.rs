@@ -36,6 +36,7 @@ pub use read::{
     TraceResponse, Watermark,
 };
 pub use record::MemoryRecord;
+pub use serde_adapters::deserialize_optional_integer;
 pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,

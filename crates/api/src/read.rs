@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::schema::Filter;
-use crate::serde_adapters::{Text, is_false};
+use crate::serde_adapters::{Text, deserialize_optional_integer, is_false};
 use crate::{Embedding, LogEntry, Memory};
 
 pub const DEFAULT_K: usize = 10;
@@ -25,6 +25,7 @@ pub struct SearchRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub embedding: Option<Embedding>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_optional_integer")]
     pub k: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Filter>)]
@@ -48,6 +49,7 @@ pub struct ListRequest {
     #[schema(value_type = Option<Filter>)]
     pub filter: Option<Box<RawValue>>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(default, deserialize_with = "deserialize_optional_integer")]
     pub limit: Option<usize>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,

@@ -156,6 +156,8 @@ fn split_by_scope(schemas: &mut Value, name: &str) {
 }
 
 fn list_embedding_forms(dimension: usize) -> Value {
+    /// Anything larger rounds to infinity instead of `f32::MAX`.
+    const MAX_MAGNITUDE: f64 = 3.4028235677973366e38;
     let byte_count = size_of::<f32>() * dimension;
     let digit_count = 8 * byte_count / 6;
     // The unused bits of a last, partial digit are zero.
@@ -163,7 +165,8 @@ fn list_embedding_forms(dimension: usize) -> Value {
     json!([
         {
             "type": "array",
-            "items": {"type": "number", "minimum": f32::MIN, "maximum": f32::MAX},
+            "items": {"type": "number", "minimum": -MAX_MAGNITUDE, "maximum": MAX_MAGNITUDE},
+            "contains": {"not": {"const": 0}},
             "minItems": dimension,
             "maxItems": dimension,
         },
@@ -177,20 +180,16 @@ fn describe_filter() -> Value {
     json!({
         "type": "object",
         "description": format!(
-            "Conditions on `metadata`, by dotted path. At most {MAX_FILTER_CONDITIONS} conditions, \
+            "Conditions on `metadata`, by dotted path, and on `$text`, `$created_at` and \
+             `$updated_at`. At most {MAX_FILTER_CONDITIONS} conditions, \
              {MAX_FILTER_VALUES} listed values and {MAX_FILTER_DEPTH} levels."
         ),
         "examples": [{"kind": "fact", "source.rank": {"$gte": 3}}],
-        "properties": {
-            "$and": filters, "$or": filters, "$not": filter,
-            "$text": condition, "$created_at": condition, "$updated_at": condition,
-        },
-        "patternProperties": {NON_OPERATOR_PATTERN: condition},
+        "properties": {"$and": filters, "$or": filters, "$not": filter},
+        "patternProperties": {r"^([^$]|$|\$(text|created_at|updated_at)$)": condition},
         "additionalProperties": false,
     })
 }
-
-const NON_OPERATOR_PATTERN: &str = "^([^$]|$)";
 
 fn describe_condition() -> Value {
     let ordered = json!({"type": ["number", "string", "boolean"]});
@@ -203,7 +202,7 @@ fn describe_condition() -> Value {
                 "$gt": ordered, "$gte": ordered, "$lt": ordered, "$lte": ordered,
                 "$exists": {"type": "boolean"}, "$contains": {}, "$icontains": {"type": "string"},
             }},
-            {"type": "object", "additionalProperties": false, "patternProperties": {NON_OPERATOR_PATTERN: {}}},
+            {"type": "object", "additionalProperties": false, "patternProperties": {"^([^$]|$)": {}}},
             {"type": ["number", "string", "boolean", "null"]},
             values,
         ],

@@ -25,7 +25,14 @@ macro_rules! implement_text_form {
     };
 }
 
-implement_text_form!(DateTime, "an RFC 3339 timestamp", DateTime::parse);
+/// 0000-01-01T00:00:00Z. An earlier instant has no RFC 3339 form in UTC.
+const MIN_DATE_TIME: DateTime = DateTime(-62_167_219_200_000_000);
+
+implement_text_form!(
+    DateTime,
+    "an RFC 3339 timestamp with Z or an offset, from 0000-01-01T00:00Z to 9999-12-30T22:00Z",
+    |text| DateTime::parse(text).filter(|date| *date >= MIN_DATE_TIME)
+);
 implement_text_form!(EntityTag, "an ETag", EntityTag::parse);
 implement_text_form!(KeyId, "24 hexadecimal digits", |text| KeyId::parse(text));
 implement_text_form!(Origin, "NAME.INCARNATION", |text| text.parse().ok());
@@ -85,6 +92,35 @@ pub(crate) fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>
     input: D,
 ) -> Result<Option<T>, D::Error> {
     T::deserialize(input).map(Some)
+}
+
+/// An unsigned integer that may be written as `10.0`, which JSON Schema counts as an integer.
+struct Integer<T>(T);
+
+impl<'de, T: TryFrom<u64>> Deserialize<'de> for Integer<T> {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        let number = serde_json::Number::deserialize(input)?;
+        let is_integer =
+            |value: &f64| value.fract() == 0.0 && (0.0..u64::MAX as f64).contains(value);
+        let value = number.as_u64().or_else(|| Some(number.as_f64().filter(is_integer)? as u64));
+        value.and_then(|value| value.try_into().ok()).map(Self).ok_or_else(|| {
+            let bit_count = 8 * size_of::<T>();
+            D::Error::custom(format!("`{number}` is not an unsigned {bit_count}-bit integer"))
+        })
+    }
+}
+
+pub(crate) fn deserialize_integer<'de, T: TryFrom<u64>, D: Deserializer<'de>>(
+    input: D,
+) -> Result<T, D::Error> {
+    Ok(Integer::deserialize(input)?.0)
+}
+
+/// Accepts `null`, and an unsigned integer with or without a fraction of zero.
+pub fn deserialize_optional_integer<'de, T: TryFrom<u64>, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::<Integer<T>>::deserialize(input)?.map(|integer| integer.0))
 }
 
 pub(crate) fn is_false(value: &bool) -> bool {

@@ -4,6 +4,7 @@
 use anyhow::{Context, Result};
 use recallstore_client::api::{
     ListOrder, ListRequest, Memory, MemoryBody, ReadFields, Receipt, SearchRequest,
+    deserialize_optional_integer,
 };
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
@@ -37,7 +38,7 @@ pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result
 
 type JsonObject = serde_json::Map<String, serde_json::Value>;
 /// An error is a tool result, not a protocol error, so that the model can correct its call.
-type ToolResult<T> = Result<Json<T>, String>;
+type ToolError = String;
 
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
@@ -57,6 +58,7 @@ struct SearchInput {
     query: String,
     /// The maximum number of results. The default is 10.
     #[schemars(range(min = 1, max = MAX_K))]
+    #[serde(default, deserialize_with = "deserialize_optional_integer")]
     k: Option<usize>,
     /// A MongoDB-style condition on the metadata, such as {"importance": {"$gte": 3}}.
     filter: Option<JsonObject>,
@@ -70,6 +72,7 @@ struct ListInput {
     filter: Option<JsonObject>,
     /// The maximum number of memories. The default is 20.
     #[schemars(range(min = 1, max = MAX_LIST_LIMIT))]
+    #[serde(default, deserialize_with = "deserialize_optional_integer")]
     limit: Option<usize>,
     /// The next_cursor of the previous page.
     cursor: Option<String>,
@@ -122,7 +125,10 @@ struct MemoryServer {
 impl MemoryServer {
     /// Store a memory for later conversations, and return its id.
     #[tool(annotations(open_world_hint = false))]
-    async fn add_memory(&self, Parameters(input): Parameters<AddInput>) -> ToolResult<MemoryId> {
+    async fn add_memory(
+        &self,
+        Parameters(input): Parameters<AddInput>,
+    ) -> Result<Json<MemoryId>, ToolError> {
         let Self { assistant, session } = self;
         let metadata = input.metadata.map(encode_object);
         let memory = MemoryBody { text: input.text, metadata, ..MemoryBody::default() };
@@ -137,7 +143,7 @@ impl MemoryServer {
     async fn search_memories(
         &self,
         Parameters(input): Parameters<SearchInput>,
-    ) -> ToolResult<SearchOutput> {
+    ) -> Result<Json<SearchOutput>, ToolError> {
         let (text, filter) = (Some(input.query), input.filter.map(encode_object));
         let request = SearchRequest { text, k: input.k, filter, ..SearchRequest::default() };
         let response = self.session.search_memories(&self.assistant, &request).await;
@@ -157,7 +163,7 @@ impl MemoryServer {
     async fn list_memories(
         &self,
         Parameters(input): Parameters<ListInput>,
-    ) -> ToolResult<ListOutput> {
+    ) -> Result<Json<ListOutput>, ToolError> {
         let request = ListRequest {
             filter: input.filter.map(encode_object),
             limit: input.limit.or(Some(DEFAULT_PAGE_LIMIT)),
@@ -176,7 +182,10 @@ impl MemoryServer {
 
     /// Delete a memory. It also succeeds if no memory has the id.
     #[tool(annotations(destructive_hint = true, idempotent_hint = true, open_world_hint = false))]
-    async fn delete_memory(&self, Parameters(input): Parameters<MemoryId>) -> ToolResult<MemoryId> {
+    async fn delete_memory(
+        &self,
+        Parameters(input): Parameters<MemoryId>,
+    ) -> Result<Json<MemoryId>, ToolError> {
         let Self { assistant, session } = self;
         convert_receipt(session.delete_memory(assistant, &input.id, WriteOptions::default()).await)
     }
@@ -192,12 +201,12 @@ fn encode_object(object: JsonObject) -> Box<RawValue> {
     to_raw_value(&object).expect("JSON values always serialize")
 }
 
-fn convert_receipt(result: Result<Receipt<'_>, Error>) -> ToolResult<MemoryId> {
+fn convert_receipt(result: Result<Receipt<'_>, Error>) -> Result<Json<MemoryId>, ToolError> {
     let receipt = result.map_err(|error| error.to_string())?;
     Ok(Json(MemoryId { id: receipt.id.unwrap_or_default().into_owned() }))
 }
 
-fn convert_memories(memories: Vec<Memory<'_>>) -> Result<Vec<MemoryOutput>, String> {
+fn convert_memories(memories: Vec<Memory<'_>>) -> Result<Vec<MemoryOutput>, ToolError> {
     let convert_memory = |memory: Memory<'_>| {
         Ok(MemoryOutput {
             metadata: serde_json::from_str(memory.metadata.get())

@@ -14,15 +14,18 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use futures_util::{Stream, StreamExt};
 use indicatif::ProgressBar;
-use recallstore_client::Session;
+use recallstore_client::{Error, ErrorCode, Session};
 use serde_json::json;
 use tokio::task::{JoinSet, spawn_blocking};
 
 use self::ids::IdGenerator;
 use self::parser::{Line, parse_chunk};
 use self::scheduler::{Batch, Scheduler};
+use crate::connection::ClientArguments;
 use crate::output::{print_diagnostic, print_fields, print_json};
 use crate::transfer::{TransferArguments, count_worker_threads, create_progress_bar};
+
+const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -56,15 +59,19 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         skip_invalid,
         imported_count: 0,
         invalid_count: 0,
+        last_assistant: None,
     };
     let result = importer.import_chunks(&session, chunks).await;
-    let Importer { imported_count, invalid_count, progress, .. } = importer;
+    let Importer { imported_count, invalid_count, last_assistant, progress, .. } = importer;
     progress.finish_and_clear();
     if result.is_err() {
         print_diagnostic(&format!(
             "Stopped after {imported_count} memories. Running the import again duplicates nothing."
         ));
         return result;
+    }
+    if let Some(assistant) = last_assistant {
+        wait_for_preferred_replica(&transfer.client, &session, &assistant).await?;
     }
     let token = session.token().export();
     if transfer.client.json {
@@ -75,6 +82,23 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         print_fields([("imported", imported_count.to_string()), ("token", token)])?;
     }
     ensure!(invalid_count == 0, "invalid lines were skipped: {invalid_count}");
+    Ok(())
+}
+
+/// Backpressure moves batches to other replicas, but a later command without the token reads the
+/// first one. `assistant` is any within the key's scope.
+async fn wait_for_preferred_replica(
+    client: &ClientArguments,
+    session: &Session,
+    assistant: &str,
+) -> Result<()> {
+    let url = client.create_client()?.list_replicas()[0].url().to_owned();
+    let session = client.create_client_for(vec![url])?.resume_session(session.token().clone());
+    let is_behind = |error: Error| error.refusal_code() == Some(ErrorCode::BehindToken);
+    let poll_replica =
+        async { while session.get_memory(assistant, "-").await.is_err_and(is_behind) {} };
+    // Every memory is durable, so a replica that is down or cut off does not fail the import.
+    let _ = tokio::time::timeout(VISIBILITY_TIMEOUT, poll_replica).await;
     Ok(())
 }
 
@@ -95,6 +119,7 @@ struct Importer {
     skip_invalid: bool,
     imported_count: usize,
     invalid_count: usize,
+    last_assistant: Option<String>,
 }
 
 impl Importer {
@@ -116,6 +141,7 @@ impl Importer {
                     let (batch, latency) = result??;
                     self.scheduler.finish_batch(&batch, latency);
                     self.imported_count += batch.memory_count();
+                    self.last_assistant = Some(batch.assistant);
                     self.progress.set_message(self.imported_count.to_string());
                 }
                 chunk = chunks.next(), if input_result.is_none() && self.scheduler.has_capacity() => {

@@ -17,14 +17,18 @@ const WRITE_HEADERS: [&str; 5] = [
 pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     let mut parameters = Vec::new();
     let mut add_parameter = |location: &str, name: &str, is_required: bool| {
-        let (description, schema) = describe_parameter(name);
-        parameters.push(json!({
+        let (description, schema) = describe_parameter(name, is_required);
+        let mut parameter = json!({
             "in": location,
             "name": name,
             "required": is_required,
             "description": description,
             "schema": schema,
-        }));
+        });
+        if location == "query" {
+            parameter["allowEmptyValue"] = true.into();
+        }
+        parameters.push(parameter);
     };
     for name in template.split('/').filter_map(parse_placeholder) {
         add_parameter("path", name, true);
@@ -70,7 +74,7 @@ pub(super) fn get_sample_value(name: &str) -> &str {
     }
 }
 
-fn describe_parameter(name: &str) -> (&'static str, Value) {
+fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
     let (flag, string) = (json!({"type": "boolean", "default": false}), json!({"type": "string"}));
     let number = json!({"type": "integer", "minimum": 0, "maximum": i32::MAX});
     let timestamp = build_reference("Timestamp");
@@ -111,7 +115,11 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
         "Recall-Replay-After" => {
             ("A stored attempt up to this is written again instead of replayed.", timestamp)
         }
-        "If-Match" => ("The `etag` of the version to update. `PUT` also accepts `*`.", string),
+        "If-Match" if is_required => (
+            "The `etag` of the version to update.",
+            json!({"type": "string", "not": {"const": "*"}}),
+        ),
+        "If-Match" => ("The `etag` of the version to update, or `*` for any version.", string),
         _ => unreachable!("parameter {name} has no description"),
     }
 }

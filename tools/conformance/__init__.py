@@ -1,0 +1,1 @@
+"""Checks the product against third-party implementations of OpenAPI and MCP."""

@@ -1,0 +1,79 @@
+"""Schemathesis hooks for the constraints that OpenAPI cannot express."""
+
+import functools
+import itertools
+import os
+import re
+import time
+from pathlib import Path
+from urllib.parse import urljoin
+
+import requests
+import schemathesis
+from schemathesis.openapi.checks import MissingHeaderNotRejected, RejectedPositiveData
+
+# A request that matches the schema may be refused with these messages, and with no other.
+INEXPRESSIBLE_REFUSALS = {
+    r"cursor .* is not a next_cursor": "A cursor has a checksum.",
+    r"If-Match failed": "It depends on the stored version.",
+    r"searchable memories have|has a client embedding": "It depends on the stored embeddings.",
+    r"embedding is all zero|must be a finite f32": "It depends on the bits of the f32 values.",
+    r"filter has no condition": "It depends on all levels of a recursive schema.",
+    r"(0000-01-01|9999-12-3).*expected an RFC 3339": "A date-time format has no range.",
+    r"length in bytes is [1-9]": "maxLength counts characters, not bytes.",
+}
+IDEMPOTENCY_KEYS = itertools.count(time.time_ns())
+MAX_IDEMPOTENCY_KEY_BYTES = 256
+TIMESTAMP_OFFSETS_S = {"Recall-Replay-After": -2, "Recall-After": -1, "Recall-Not-After": 9}
+
+
+def send_request(method, url, **options):
+    headers = {"Authorization": f"Bearer {os.environ['RECALLSTORE_API_KEY']}"}
+    return requests.request(method, url, headers=headers, timeout=120, **options)
+
+
+@functools.cache
+def fetch_token(url):
+    return send_request("GET", url).json()["token"]
+
+
+def substitute_headers(request, *, is_stateful):
+    """Replaces generated values that only a replica can supply, so that requests get past them."""
+    headers = request.headers
+    if "Recall-Token" in headers:
+        headers["Recall-Token"] = fetch_token(urljoin(request.url, "/v1/assistants"))
+    # The 409 for a repeated key would pass as the refusal of invalid data.
+    if 1 <= len(headers.get("Idempotency-Key", "")) < MAX_IDEMPOTENCY_KEY_BYTES:
+        headers["Idempotency-Key"] = str(next(IDEMPOTENCY_KEYS))
+    # A hidden write would undo the deletes whose effect the stateful phase checks.
+    if headers.get("If-Match", "*") != "*" and not is_stateful:
+        response = send_request("PUT", request.url, json={"text": "", "embedding": None})
+        headers["If-Match"] = response.headers.get("ETag", '"0"')
+    for name, offset_s in TIMESTAMP_OFFSETS_S.items():
+        if re.fullmatch("[0-9]+", str(headers.get(name))):
+            headers[name] = str(time.time_ns() + offset_s * 10**9)
+    return request
+
+
+@schemathesis.hook
+def before_call(context, case, kwargs):
+    is_stateful = case.meta.phase.name.value == "stateful"
+    # Editing the case would make Schemathesis restore the Authorization header that it removed.
+    kwargs["auth"] = functools.partial(substitute_headers, is_stateful=is_stateful)
+
+
+@schemathesis.hook
+def after_call(context, case, response):
+    if response.status_code == 200:
+        with Path("successes.txt").open("a") as file:
+            print(case.operation.label, file=file)
+
+
+@schemathesis.hook
+def filter_failure(context, failure, case, response):
+    if isinstance(failure, MissingHeaderNotRejected) and failure.header_name == "If-Match":
+        # The check does not know the status that RFC 6585 defines for this refusal.
+        return response.status_code != 428
+    if not isinstance(failure, RejectedPositiveData):
+        return True
+    return not any(re.search(pattern, response.text) for pattern in INEXPRESSIBLE_REFUSALS)

@@ -1,0 +1,91 @@
+"""Drives `recallstore mcp` with the official Python client."""
+
+import json
+
+import pytest
+from mcp import Client, StdioServerParameters
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+def connect_client(cluster, assistant, **options):
+    endpoints = cluster.transport.endpoints
+    server = StdioServerParameters(
+        command=str(cluster.options.binary),
+        args=["mcp", "--assistant", assistant],
+        env={
+            "RECALLSTORE_URL": ",".join(endpoints.urls.values()),
+            "RECALLSTORE_API_KEY": endpoints.api_key,
+        },
+    )
+    return Client(server, read_timeout_seconds=120, **options)
+
+
+async def call_tool(client, name, **arguments):
+    """The client also validates the result against the tool's output schema."""
+    result = await client.call_tool(name, arguments)
+    assert not result.is_error, result.content
+    assert json.loads(result.content[0].text) == result.structured_content
+    return result.structured_content
+
+
+async def list_texts(client):
+    return [memory["text"] for memory in (await call_tool(client, "list_memories"))["memories"]]
+
+
+@pytest.mark.parametrize("mode", ["auto", "legacy"])
+async def test_memories_are_added_searched_listed_and_deleted(cluster, mode):
+    async with connect_client(cluster, f"team/{mode}", mode=mode) as client:
+        tools = (await client.list_tools()).tools
+        assert {tool.name: bool(tool.annotations.read_only_hint) for tool in tools} == {
+            "add_memory": False,
+            "delete_memory": False,
+            "list_memories": True,
+            "search_memories": True,
+        }
+        assert all(tool.description and tool.output_schema for tool in tools)
+
+        seat, metadata = "Prefers a window seat\n東京", {"rank": 2**63 + 1}
+        added = await call_tool(client, "add_memory", text=seat, metadata=metadata)
+        await call_tool(client, "add_memory", text="Drinks coffee", id="drink")
+        await call_tool(client, "add_memory", text="Drinks tea", id="drink")
+
+        [best] = (await call_tool(client, "search_memories", query=seat, k=1.0))["results"]
+        assert (best["id"], best["text"], best["metadata"]) == (added["id"], seat, metadata)
+        assert best["score"] == pytest.approx(1)
+        found = await call_tool(client, "search_memories", query="tea", filter={"rank": {"$gt": 1}})
+        assert [memory["id"] for memory in found["results"]] == [added["id"]]
+
+        first = await call_tool(client, "list_memories", limit=1)
+        last = await call_tool(client, "list_memories", cursor=first["next_cursor"])
+        texts = [memory["text"] for memory in first["memories"] + last["memories"]]
+        assert (texts, last["next_cursor"]) == (["Drinks tea", seat], None)
+
+        await call_tool(client, "delete_memory", id=added["id"])
+        assert await list_texts(client) == ["Drinks tea"]
+
+
+async def test_invalid_calls_name_the_cause_and_reach_no_other_assistant(cluster):
+    async with connect_client(cluster, "a") as client, connect_client(cluster, "ab") as other:
+        await call_tool(other, "add_memory", text="private", id="1")
+        for name, arguments, cause in [
+            ("add_memory", {}, "missing field `text`"),
+            ("add_memory", {"text": "x" * 70_000}, "text length"),
+            ("search_memories", {"query": "x", "k": 0}, "k is 0"),
+            ("search_memories", {"query": "x", "filter": {"a": {"$regex": "b"}}}, "$regex"),
+            ("list_memories", {"assistant": "ab"}, "unknown field `assistant`"),
+            ("delete_memory", {"id": ""}, "id length"),
+        ]:
+            result = await client.call_tool(name, arguments)
+            assert result.is_error
+            assert cause in result.content[0].text
+        await call_tool(client, "delete_memory", id="1")
+        assert (await list_texts(client), await list_texts(other)) == ([], ["private"])
+
+
+async def test_session_continues_after_its_replica_is_killed(cluster):
+    async with connect_client(cluster, "failover") as client:
+        await call_tool(client, "add_memory", text="before")
+        await cluster.replicas[0].kill()
+        await call_tool(client, "add_memory", text="after")
+        assert await list_texts(client) == ["after", "before"]

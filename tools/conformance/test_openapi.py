@@ -1,0 +1,71 @@
+"""Runs Schemathesis, with its default checks and phases, against a replica."""
+
+import asyncio
+import json
+import os
+import sys
+from pathlib import Path
+
+import pytest
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+async def fetch_document(cluster):
+    status, document = await cluster.transport.send_request("r1-1", "GET", "/openapi.json")
+    assert status == 200
+    return document
+
+
+async def run_schemathesis(cluster, directory, document, *options):
+    endpoints = cluster.transport.endpoints
+    (directory / "openapi.json").write_text(json.dumps(document))
+    process = await asyncio.create_subprocess_exec(
+        Path(sys.executable).with_name("schemathesis"),
+        "run",
+        "openapi.json",
+        f"--url={endpoints.urls['r1-1']}",
+        f"--header=Authorization: Bearer {endpoints.api_key}",
+        f"--seed={os.environ.get('CONFORMANCE_SEED', 1)}",
+        f"--max-examples={os.environ.get('CONFORMANCE_EXAMPLE_COUNT', 10)}",
+        "--request-timeout=120",
+        # These concern the efficiency of the data generator, not the replica.
+        "--suppress-health-check=too_slow,filter_too_much",
+        *options,
+        cwd=directory,
+        env={
+            "SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("hooks.py")),
+            "RECALLSTORE_API_KEY": endpoints.api_key,
+            "PYTHONHASHSEED": "0",
+        },
+        stdout=asyncio.subprocess.PIPE,
+    )
+    output = (await process.communicate())[0].decode()
+    print(output)
+    return process.returncode, output
+
+
+async def test_replica_conforms_to_its_document(cluster, tmp_path):
+    document = await fetch_document(cluster)
+    exit_code, _ = await run_schemathesis(cluster, tmp_path, document)
+    assert exit_code == 0
+
+    # Refusals alone would leave an operation's response schema unchecked.
+    paths = document["paths"]
+    operations = {f"{method.upper()} {path}" for path in paths for method in paths[path]}
+    assert set((tmp_path / "successes.txt").read_text().splitlines()) == operations
+
+
+async def test_hooks_do_not_hide_a_wrong_document(cluster, tmp_path):
+    document = await fetch_document(cluster)
+    schemas = document["components"]["schemas"]
+    schemas["ClusterAuditRequest"]["properties"]["bytes_per_second"]["minimum"] = 0
+    schemas["CreateKeyRequest"]["properties"]["rate_limit"]["maximum"] = 5
+    schemas["StatusResponse"]["required"].append("absent")
+    pattern = "start_cluster_audit|create_key|get_status"
+    options = [f"--include-operation-id-regex={pattern}", "--phases=coverage"]
+    exit_code, output = await run_schemathesis(cluster, tmp_path, document, *options)
+    assert exit_code == 1
+    assert "Schema-valid request rejected" in output
+    assert "Schema-violating request accepted" in output
+    assert "is a required property" in output
