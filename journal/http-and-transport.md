@@ -45,7 +45,7 @@ for the chosen row. Repeat this on an idle machine before relying on the differe
 - **`PATCH` with `If-Match: *` gets 428.** Entries hold whole records, so on a lagging replica it would restore old values of the other fields.
   A batch update without `if_match` has that hazard too.
 - **Recovery precedes listening.** The first version bound its ports first, so clients would have waited through a recovery instead of failing over.
-- **No idle timeout.** Closing an idle connection races with the next write, whose outcome is then `unknown`. A cap of half the file descriptors
+- **No idle timeout at first** (`api-keys.md` adds one). Closing an idle connection races with the next write, whose outcome is then `unknown`. A cap of half the file descriptors
   protects the storage, but a hostile client can still occupy every connection.
 - **`compaction_bytes_per_second` is a `Disk` wrapper**, so the replica has no code for it, and tests starve compaction through a real option.
   It is off by default because a limit below the write rate ends in refusals.

@@ -56,8 +56,8 @@ impl KeyState {
 
 #[derive(Clone, Default)]
 pub(crate) struct KeyTable {
-    /// With 100,000 keys, a lookup in an ordered map takes four times as long.
-    states: imbl::GenericHashMap<KeyId, KeyState, FixedState, DefaultSharedPtr>,
+    /// Most slots of the map are empty, so inline values would nearly double its memory.
+    states: imbl::GenericHashMap<KeyId, Arc<KeyState>, FixedState, DefaultSharedPtr>,
     ordered_ids: imbl::OrdSet<KeyId>,
     /// False while damage hides entries from before this start, any of which may be a revocation.
     is_loaded: bool,
@@ -84,12 +84,15 @@ impl KeyTable {
 
     pub fn merge_table(&mut self, other: Self) {
         self.is_loaded |= other.is_loaded;
-        other.states.into_iter().for_each(|(id, state)| self.merge_state(id, state));
+        other
+            .states
+            .into_iter()
+            .for_each(|(id, state)| self.merge_state(id, Arc::unwrap_or_clone(state)));
     }
 
     fn merge_state(&mut self, id: KeyId, other: KeyState) {
         self.ordered_ids.insert(id);
-        let state = self.states.entry(id).or_default();
+        let state = Arc::make_mut(self.states.entry(id).or_default());
         state.key = state.key.take().or(other.key);
         state.creation = state.creation.max(other.creation);
         state.revocation = state.revocation.max(other.revocation);
@@ -147,7 +150,7 @@ impl Replica {
     pub fn find_key(&self, id: KeyId) -> Result<KeyState, StoreError> {
         let snapshot = self.borrow_ready_snapshot()?;
         snapshot.keys.check_loaded()?;
-        Ok(snapshot.keys.states.get(&id).cloned().unwrap_or_default())
+        Ok(snapshot.keys.states.get(&id).map(|state| KeyState::clone(state)).unwrap_or_default())
     }
 
     /// Returns the first `limit` keys after the id `after` that satisfy `predicate`.
@@ -162,7 +165,7 @@ impl Replica {
             let table = &attempt.snapshot.keys;
             table.check_loaded()?;
             let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
-            let states = (table.ordered_ids.range(range).map(|id| &table.states[id]))
+            let states = (table.ordered_ids.range(range).map(|id| &*table.states[id]))
                 .filter(|state| state.key.as_ref().is_some_and(|key| predicate(&key.record)));
             Ok(states.take(limit).cloned().collect())
         })
@@ -257,7 +260,7 @@ mod tests {
             for index in order {
                 table.apply_entry(entries[index].as_entry());
                 is_revoked |= index < 2;
-                let revoked_at = table.states.get(&ID).and_then(KeyState::revoked_at);
+                let revoked_at = table.states.get(&ID).and_then(|state| state.revoked_at());
                 assert_eq!(revoked_at.is_some(), is_revoked);
             }
             let state = &table.states[&ID];
