@@ -19,7 +19,9 @@ PHASE_DURATION_S = 15
 async def capture_partition(cluster: Cluster) -> bytes:
     endpoints = cluster.transport.endpoints
     workload = Workload(
-        cluster.transport, cluster.recorder, WorkloadOptions(weights=OPERATION_WEIGHTS)
+        cluster.transport,
+        cluster.recorder,
+        WorkloadOptions(replicas=("r1-1", "r1-2"), weights=OPERATION_WEIGHTS),
     )
     async with launch_browser() as browser, workload.run_in_background():
         page = await browser.new_page(viewport={"width": 1280, "height": 720})
