@@ -43,13 +43,15 @@ pub fn parse_chunk(chunk: &Chunk, dimension: usize) -> Vec<Result<Line>> {
 }
 
 fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, StoreError> {
-    let record: MemoryRecord = parse_object("record", bytes)?;
+    let mut record: MemoryRecord = parse_object("record", bytes)?;
     check_assistant(&record.assistant)?;
     record.id.as_deref().map_or(Ok(()), check_id)?;
     check_range("text length in bytes", record.text.len(), 0, MAX_TEXT_BYTES)?;
     record.metadata.as_ref().map_or(Ok(()), |json| validate_metadata(json.get()))?;
-    if let Some(Some(embedding)) = &record.embedding {
+    if let Some(Some(embedding)) = &mut record.embedding {
         check_embedding(&embedding.0, dimension)?;
+        // The scheduler's memory limit does not count spare capacity.
+        embedding.0.shrink_to_fit();
     }
     let content_hash = record.id.is_none().then(|| hash_content(&record));
     Ok(Line { number, record, content_hash })

@@ -11,16 +11,19 @@ use recallstore_client::api::{BatchOperation, BatchOperationKind, BatchRequest, 
 use recallstore_model::limits::MAX_BATCH_OPERATIONS;
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-const MAX_BATCH_BYTES: usize = 512 << 10;
+/// A replica refuses a write that is 250 ms old, so a batch must cross a slow link sooner.
+const MAX_BATCH_BYTES: usize = 128 << 10;
 /// Each request needs a socket, and macOS allows 256 open files by default.
 const MAX_REQUEST_COUNT: usize = 200;
 /// The memory of one operation beyond its variable-length fields.
 const OPERATION_OVERHEAD_BYTES: usize = 256;
+/// The memory of a queued batch beyond its operations.
+const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 /// A request costs a replica about as much as this many bytes of memories.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
-const MIN_WINDOW_BYTES: usize = 1 << 20;
+const MIN_WINDOW_BYTES: usize = MAX_BATCH_BYTES;
 const MAX_WINDOW_BYTES: usize = 32 << 20;
-/// The window shrinks at a longer delay. A replica refuses a write that is 250 ms old.
+/// The window shrinks at a longer delay. Other clients' writes wait in the same queues.
 const TARGET_QUEUING_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -64,7 +67,7 @@ impl Scheduler {
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.queued_bytes < MAX_QUEUED_BYTES
+        self.queued_bytes + self.queue.len() * BATCH_OVERHEAD_BYTES < MAX_QUEUED_BYTES
     }
 
     /// `record` must have an id.
@@ -190,7 +193,7 @@ mod tests {
             batches.len()
         };
         let distant_latency = Duration::from_millis(300);
-        assert!((0..12).map(|_| run_round(distant_latency)).max() > Some(50));
-        assert_eq!((0..12).map(|_| run_round(2 * distant_latency)).min(), Some(2));
+        assert!((0..16).map(|_| run_round(distant_latency)).max() > Some(50));
+        assert_eq!((0..16).map(|_| run_round(2 * distant_latency)).min(), Some(1));
     }
 }
