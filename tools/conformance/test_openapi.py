@@ -3,12 +3,15 @@
 import asyncio
 import json
 import os
+import socket
 import sys
 from pathlib import Path
 
+import jsonschema
 import pytest
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
+MEMBERS = "/v1/cluster/members"
 
 
 async def fetch_document(cluster):
@@ -47,6 +50,8 @@ async def run_schemathesis(cluster, directory, document, *options):
 
 async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
+    # A replica would dial generated addresses, and generated names could remove its peers.
+    del document["paths"][MEMBERS]["post"], document["paths"][MEMBERS + "/{name}"]
     exit_code, _ = await run_schemathesis(cluster, tmp_path, document)
     assert exit_code == 0
 
@@ -54,6 +59,22 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     paths = document["paths"]
     operations = {f"{method.upper()} {path}" for path in paths for method in paths[path]}
     assert set((tmp_path / "successes.txt").read_text().splitlines()) == operations
+
+
+async def test_membership_changes_conform_to_the_document(cluster):
+    document = await fetch_document(cluster)
+    with socket.create_server(("127.0.0.1", 0)) as silent_peer:
+        address = f"127.0.0.1:{silent_peer.getsockname()[1]}"
+        member = {"name": "r9", "region": "r9", "url": f"http://{address}", "peer_address": address}
+        for method, template, path, body in [
+            ("POST", MEMBERS, MEMBERS, member),
+            ("DELETE", MEMBERS + "/{name}", MEMBERS + "/r9?mode=force", None),
+        ]:
+            status, receipt = await cluster.transport.send_request("r1-1", method, path, body)
+            assert status == 200
+            content = document["paths"][template][method.lower()]["responses"]["200"]["content"]
+            schema = content["application/json"]["schema"]
+            jsonschema.validate(receipt, {**schema, "components": document["components"]})
 
 
 async def test_hooks_do_not_hide_a_wrong_document(cluster, tmp_path):

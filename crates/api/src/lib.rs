@@ -10,6 +10,7 @@ mod embedding;
 mod error;
 pub mod headers;
 mod keys;
+mod members;
 mod memory;
 mod parse;
 mod read;
@@ -28,6 +29,7 @@ pub use cluster::{
 pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
 pub use keys::{CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse};
+pub use members::{Member, MemberReceipt, MembersResponse, RemovalMode};
 pub use memory::{LogEntry, Memory};
 pub use parse::parse_object;
 pub use read::{

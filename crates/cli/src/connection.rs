@@ -1,7 +1,7 @@
 //! The options of all client commands: which replicas to contact, and with which key.
 
 use std::convert::identity;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -49,6 +49,10 @@ impl ClientArguments {
     pub fn create_session_with(&self, adjust_options: AdjustOptions) -> Result<Session> {
         let token = SessionToken::import(self.token.as_deref().unwrap_or_default())?;
         Ok(self.build_client(self.urls.clone(), adjust_options)?.resume_session(token))
+    }
+
+    pub fn directory(&self) -> &Path {
+        &self.directory
     }
 
     pub fn timeout(&self) -> Duration {

@@ -37,7 +37,7 @@ const EXIT_UNKNOWN: u8 = 4;
 #[derive(Parser)]
 #[command(version, about)]
 enum Command {
-    /// Create or run a cluster
+    /// Create or run a cluster, or change its members
     #[command(subcommand)]
     Cluster(ClusterCommand),
     /// Run one replica in the foreground
@@ -83,6 +83,12 @@ enum ClusterCommand {
     Init(ClusterArguments),
     /// Run all replicas of a cluster until Ctrl-C, creating the cluster if needed
     Up(ClusterArguments),
+    /// List the members of a running cluster
+    Members(connection::ClientArguments),
+    /// Write the files of a new replica, and add it to a running cluster
+    Add(cluster::AddMemberArguments),
+    /// Remove a replica from a running cluster, permanently
+    Remove(cluster::RemoveMemberArguments),
 }
 
 fn main() -> ExitCode {
@@ -100,6 +106,15 @@ fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Cluster(ClusterCommand::Init(arguments)) => cluster::run_init(&arguments),
         Command::Cluster(ClusterCommand::Up(arguments)) => block_on(cluster::run_up(&arguments)),
+        Command::Cluster(ClusterCommand::Members(arguments)) => {
+            block_on(cluster::run_list_members(arguments))
+        }
+        Command::Cluster(ClusterCommand::Add(arguments)) => {
+            block_on(cluster::run_add_member(arguments))
+        }
+        Command::Cluster(ClusterCommand::Remove(arguments)) => {
+            block_on(cluster::run_remove_member(arguments))
+        }
         Command::Serve(arguments) => serve::run_serve(&arguments),
         Command::Add(arguments) => block_on(write::run_add(arguments)),
         Command::Get(arguments) => block_on(read::run_get(arguments)),

@@ -8,6 +8,7 @@ mod dispatch;
 mod error;
 mod health;
 mod keys;
+mod members;
 mod request;
 mod session;
 mod token;

@@ -7,6 +7,7 @@ mod error;
 pub mod filter;
 mod ids;
 pub mod limits;
+mod member;
 pub mod metadata;
 pub mod retry;
 mod schema;
@@ -25,6 +26,7 @@ pub use ids::{
     ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
     Timestamp, VectorId, hash_parts,
 };
+pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord};
 pub use token::{ReadPosition, Token, TokenKey};
 pub use version::{EntityTag, Version, is_erased};
 pub use version_vector::VersionVector;

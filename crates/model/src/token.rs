@@ -58,6 +58,16 @@ impl Token {
         self.writes.push((incarnation, sequence));
     }
 
+    /// Lowers the session's write on `incarnation` to `held`, unless it is later than `lost`.
+    pub fn lower_write(&mut self, incarnation: Incarnation, lost: Sequence, held: Sequence) {
+        self.writes.retain(|write| {
+            if write.0 == incarnation && write.1 <= lost {
+                write.1 = write.1.min(held);
+            }
+            write.1 > Sequence(0)
+        });
+    }
+
     pub fn record_read(&mut self, read: ReadPosition) {
         if !self.includes_read(&read) {
             self.reads.retain(|own| own.incarnation != read.incarnation);

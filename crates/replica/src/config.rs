@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ClusterId, Origin};
+use recallstore_model::{ClusterId, DateTime, Origin};
 use recallstore_replication::{Member, ProtocolSettings};
 
 #[derive(Clone, Debug)]
@@ -10,8 +10,10 @@ pub struct ReplicaConfig {
     pub cluster_id: ClusterId,
     /// This replica's name, with an incarnation drawn at random for this start.
     pub origin: Origin,
-    /// Every replica of the cluster, this one included.
+    /// The members before the logged changes are applied, this one included.
     pub members: Vec<Member>,
+    /// Distinguishes a restored cluster from the one whose log it continues.
+    pub restored_at: Option<DateTime>,
     pub dimension: usize,
     pub settings: Settings,
 }

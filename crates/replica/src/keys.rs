@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use foldhash::fast::FixedState;
 use imbl::shared_ptr::DefaultSharedPtr;
 use recallstore_model::{
-    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, ReplicaName, StoreError, Token,
-    Version,
+    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, MemberRecord, ReplicaName,
+    StoreError, Token, Version,
 };
 use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
 
@@ -59,6 +59,8 @@ pub(crate) struct KeyTable {
     /// Most slots of the map are empty, so inline values would nearly double its memory.
     states: imbl::GenericHashMap<KeyId, Arc<KeyState>, FixedState, DefaultSharedPtr>,
     ordered_ids: imbl::OrdSet<KeyId>,
+    /// The other entries of [`KEY_ASSISTANT`].
+    pub member_changes: imbl::OrdSet<MemberRecord>,
     /// False while damage hides entries from before this start, any of which may be a revocation.
     is_loaded: bool,
 }
@@ -70,6 +72,7 @@ impl KeyTable {
         if entry.assistant() != KEY_ASSISTANT {
             return;
         }
+        self.member_changes.extend(MemberRecord::from_entry(entry));
         let revoked_id = entry.id().strip_suffix(REVOCATION_SUFFIX);
         let Some(id) = KeyId::parse(revoked_id.unwrap_or(entry.id())) else { return };
         let stamp = Some((entry.version(), entry.created_at()));
@@ -84,6 +87,7 @@ impl KeyTable {
 
     pub fn merge_table(&mut self, other: Self) {
         self.is_loaded |= other.is_loaded;
+        self.member_changes.extend(other.member_changes);
         other
             .states
             .into_iter()
@@ -125,7 +129,7 @@ impl KeyTable {
         Ok(states.map(|(id, _)| *id).collect())
     }
 
-    fn check_loaded(&self) -> Result<(), StoreError> {
+    pub fn check_loaded(&self) -> Result<(), StoreError> {
         let message = "stored API keys are damaged and being repaired; try another replica";
         if self.is_loaded { Ok(()) } else { Err(StoreError::new(ErrorCode::Repairing, message)) }
     }
@@ -185,6 +189,17 @@ impl Replica {
             Some(record) => (id.to_string(), record.encode(), state.created_at()),
             None => (format!("{id}{REVOCATION_SUFFIX}"), String::new(), state.revoked_at()),
         };
+        self.prepare_reserved_put(id, text, created_at, options, mode)
+    }
+
+    pub(crate) fn prepare_reserved_put(
+        &self,
+        id: String,
+        text: String,
+        created_at: Option<DateTime>,
+        options: &WriteOptions,
+        mode: ReadMode,
+    ) -> RequestResult<PreparedWrite> {
         let embedding = EmbeddingInput::None;
         let memory = MemoryInput { text, created_at, embedding, ..MemoryInput::default() };
         let request = WriteRequest {

@@ -12,6 +12,7 @@ mod error;
 mod host;
 mod keys;
 mod maintenance;
+mod membership;
 mod peers;
 mod read;
 mod recovery;
@@ -34,8 +35,8 @@ pub use read::request::{
 };
 pub use recallstore_index::{ListCursor, ListOrder, ListPage, SearchHit, SearchResults};
 pub use recallstore_replication::{
-    Call, Channel, ClusterView, Durability, Link, MAX_MESSAGE_BYTES, Member, Message, MessageError,
-    PeerStatus, ProtocolSettings, ReplicaState,
+    AdmissionError, Call, Channel, ClusterView, Durability, Greeting, Link, MAX_MESSAGE_BYTES,
+    Member, Message, MessageError, PeerStatus, ProtocolSettings, ReplicaState,
 };
 pub use recallstore_storage::{
     Directory, Disk, File, ReadMode, StorageError, StorageResult, StoredPage, SystemDisk,

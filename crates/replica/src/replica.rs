@@ -15,6 +15,7 @@ use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
 use crate::clock::{LogicalClock, StallDetector};
 use crate::error::Failure;
 use crate::maintenance::Maintenance;
+use crate::membership::MembershipState;
 use crate::peers::ShipJob;
 use crate::read::entry_cache::EntryCache;
 use crate::recovery::recover_snapshot;
@@ -56,6 +57,7 @@ pub struct Replica {
 /// The in-memory state that requests, peers and workers all change.
 pub(crate) struct Core {
     pub replicator: Replicator,
+    pub membership: MembershipState,
     pub queue: CommitQueue,
     pub pending: PendingWrites,
     pub ship_jobs: VecDeque<ShipJob>,
@@ -81,6 +83,7 @@ impl Replica {
         replicator.set_salvaging(maintenance.has_salvage_files());
         let core = Core {
             replicator,
+            membership: MembershipState::default(),
             queue: CommitQueue::default(),
             pending: PendingWrites::default(),
             ship_jobs: VecDeque::new(),
@@ -90,7 +93,7 @@ impl Replica {
         let end = snapshot.log.end();
         let writer =
             LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
-        Ok(Self {
+        let replica = Self {
             views: ViewCache::new(settings.cache_bytes * 2 / 3, config.hash_seed()),
             entries: EntryCache::new(settings.cache_bytes / 3),
             clock: LogicalClock::new(snapshot.max_timestamp),
@@ -105,7 +108,9 @@ impl Replica {
             volume,
             host,
             config,
-        })
+        };
+        replica.apply_member_changes(&mut replica.core.lock());
+        Ok(replica)
     }
 
     pub fn config(&self) -> &ReplicaConfig {
@@ -113,10 +118,11 @@ impl Replica {
     }
 
     pub fn handle_tick(&self) {
-        let now = self.update_core(|core, now| {
+        let (now, removal) = self.update_core(|core, now| {
             if self.was_paused(now) {
                 core.replicator.restart_catch_up(now);
             }
+            self.apply_member_changes(core);
             core.replicator.set_complete(self.snapshot.load().is_complete());
             core.replicator.handle_tick(now, self.host.get_wall_time());
             self.is_replaying.store(core.replicator.is_replaying(), Ordering::Relaxed);
@@ -134,8 +140,11 @@ impl Replica {
                     self.host.wake_worker(worker);
                 }
             }
-            now
+            (now, self.advance_drain(core, now))
         });
+        if let Some((write, callback)) = removal {
+            self.submit_write(write, callback);
+        }
         // Last, so that requests see either the stall or the state that results from it.
         self.stalls.record_tick(now);
     }
@@ -179,8 +188,12 @@ impl Replica {
         if snapshot.cluster.state == ReplicaState::Ready && snapshot.is_complete() && !was_paused {
             return Ok(snapshot);
         }
-        let message =
-            format!("replica {} is catching up with its peers", self.config.origin.replica);
+        let cause = if snapshot.cluster.is_leaving {
+            "was removed from the cluster, or is being removed"
+        } else {
+            "is catching up with its peers"
+        };
+        let message = format!("replica {} {cause}", self.config.origin.replica);
         Err(StoreError::new(ErrorCode::CatchingUp, message))
     }
 

@@ -44,6 +44,10 @@ impl Replicator {
     }
 
     fn has_enough_contacts(&self, now: Duration) -> bool {
+        // Its peers may be closing their links, which would shrink the target.
+        if self.is_leaving() {
+            return false;
+        }
         if self.is_in_contact_with_all() {
             return true;
         }

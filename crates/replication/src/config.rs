@@ -1,14 +1,6 @@
-//! Membership and protocol parameters.
+//! Protocol parameters.
 
 use std::time::Duration;
-
-use recallstore_model::ReplicaName;
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Member {
-    pub name: ReplicaName,
-    pub region: String,
-}
 
 /// Where a write's second copy must be before the write is acknowledged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -4,22 +4,28 @@
 mod catch_up;
 mod clock;
 mod config;
+mod lost_writes;
+mod membership;
 mod message;
 mod peer;
 mod pruning;
 mod receiver;
 mod recent;
+mod removal;
 mod replicator;
 mod sender;
 mod source;
 mod view;
 
 pub use clock::PeerClocks;
-pub use config::{Durability, Member, ProtocolSettings};
+pub use config::{Durability, ProtocolSettings};
+pub use membership::{AdmissionError, Greeting};
 pub use message::{
     Call, Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, Stream,
 };
+pub use recallstore_model::Member;
 pub use recent::FrameSpan;
+pub use removal::{DrainTarget, RemovalError};
 pub use replicator::{Action, Replicator};
 pub use sender::{LogRead, TARGET_MESSAGE_BYTES};
 pub use view::{ClusterView, PeerStatus, ReplicaState};

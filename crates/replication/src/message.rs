@@ -45,6 +45,10 @@ pub struct Heartbeat {
     pub holds_pruned_writes: bool,
     /// Identifies the process of every member, if the sender is in contact with all.
     pub membership_digest: Option<u64>,
+    /// The sender raises it when it needs reports that are later than some event.
+    pub round: u64,
+    /// The `round` of the receiver's latest heartbeat on this link.
+    pub echoed_round: u64,
     /// The peers that the sender is in contact with.
     pub contacts: Vec<ReplicaName>,
     /// The sender's durable vector: whole in a link's first heartbeat, then only the changes.

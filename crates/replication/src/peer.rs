@@ -11,6 +11,10 @@ use crate::{Durability, Link, Member, ReplicaState};
 pub(crate) struct Peer {
     pub member: Member,
     pub is_same_region: bool,
+    /// Whether it joined a running cluster, so that some members may not know of it.
+    pub was_added: bool,
+    /// Whether all members have been in contact with it since this process started.
+    pub is_known_to_all: bool,
     /// The last reported durable vector. Each link starts it afresh, since a disk may be replaced.
     pub durable: VersionVector,
     /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
@@ -38,6 +42,8 @@ pub(crate) struct Report {
     pub is_filling: bool,
     pub holds_pruned_writes: bool,
     pub membership_digest: Option<u64>,
+    pub round: u64,
+    pub echoed_round: u64,
     pub contacts: Vec<ReplicaName>,
 }
 
@@ -56,6 +62,23 @@ impl Connection {
 }
 
 impl Peer {
+    pub fn new(member: &Member, own: &Member) -> Self {
+        Self {
+            member: member.clone(),
+            is_same_region: own.region == member.region,
+            was_added: false,
+            is_known_to_all: false,
+            durable: VersionVector::default(),
+            clock_offset: None,
+            connection: None,
+        }
+    }
+
+    /// Whether the latest report was sent after the peer had received `round`.
+    pub fn has_echoed_round(&self, round: u64) -> bool {
+        self.report().is_some_and(|report| report.echoed_round >= round)
+    }
+
     pub fn report(&self) -> Option<&Report> {
         self.connection.as_ref()?.report.as_ref()
     }

@@ -17,7 +17,7 @@ pub(crate) struct Pruning {
     target: Option<VersionVector>,
     /// The membership under which `held_by_all` was last updated.
     agreed_digest: Option<u64>,
-    is_salvaging: bool,
+    pub is_salvaging: bool,
 }
 
 impl Pruning {
@@ -46,6 +46,7 @@ impl Replicator {
             previous if previous == digest => self.active_origins.iter().copied().collect(),
             _ => self.durable.iter().map(|(origin, _)| origin).collect(),
         };
+        self.peers.iter_mut().for_each(|peer| peer.is_known_to_all = true);
         for origin in origins {
             let held = self.peers.iter().map(|peer| peer.durable.get(origin.incarnation));
             let sequence = held.fold(self.durable.get(origin.incarnation), Sequence::min);

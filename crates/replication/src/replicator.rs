@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
 
+use crate::lost_writes::LostWrites;
+use crate::membership::Membership;
 use crate::peer::{Connection, Peer, Report, find_connection, find_peer};
 use crate::pruning::Pruning;
 use crate::receiver::Inbound;
@@ -47,6 +49,10 @@ pub struct Replicator {
     pub(crate) origin: Origin,
     /// Sorted by name.
     pub(crate) peers: Vec<Peer>,
+    pub(crate) membership: Membership,
+    pub(crate) lost_writes: LostWrites,
+    /// See `Heartbeat::round`.
+    pub(crate) round: u64,
     pub(crate) state: ReplicaState,
     pub(crate) catch_up_started_at: Duration,
     /// Whether the disk was empty at the start, and the replica has not been ready since.
@@ -80,21 +86,18 @@ impl Replicator {
         durable: VersionVector,
         now: Duration,
     ) -> Self {
-        let (own, others): (Vec<_>, Vec<_>) =
-            members.iter().partition(|member| member.name == origin.replica);
-        let create_peer = |member: &Member| Peer {
-            member: member.clone(),
-            is_same_region: own.iter().any(|own| own.region == member.region),
-            durable: VersionVector::default(),
-            clock_offset: None,
-            connection: None,
-        };
-        let mut peers: Vec<_> = others.into_iter().map(create_peer).collect();
+        let own = members.iter().find(|member| member.name == origin.replica);
+        let own = own.expect("members includes this replica");
+        let others = members.iter().filter(|member| member.name != own.name);
+        let mut peers: Vec<_> = others.map(|member| Peer::new(member, own)).collect();
         peers.sort_by_key(|peer| peer.member.name);
         Self {
             settings,
             origin,
             peers,
+            membership: Membership::new(own.clone()),
+            lost_writes: LostWrites::default(),
+            round: 0,
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
             is_filling: durable.is_empty(),
@@ -205,6 +208,7 @@ impl Replicator {
         }
         self.update_readiness(now);
         self.update_pruning_target();
+        self.detect_lost_writes();
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
             self.publish_view();
@@ -230,7 +234,7 @@ impl Replicator {
         self.is_view_stale |= self.active_origins.insert(origin);
     }
 
-    fn send_heartbeats(&mut self, wall_time: Timestamp) {
+    pub(crate) fn send_heartbeats(&mut self, wall_time: Timestamp) {
         for link in self.list_links() {
             self.send_heartbeat(link, wall_time);
         }
@@ -239,19 +243,29 @@ impl Replicator {
     fn send_heartbeat(&mut self, link: Link, wall_time: Timestamp) {
         let contacts: Vec<ReplicaName> =
             self.iter_contacts().map(|peer| peer.member.name).collect();
-        let membership_digest = self.compute_membership_digest();
-        let Some(connection) = find_connection(&mut self.peers, link) else { return };
+        let (state, membership_digest) =
+            (self.get_announced_state(), self.compute_membership_digest());
+        let Some(Peer { was_added, is_known_to_all, connection: Some(connection), .. }) =
+            find_peer(&mut self.peers, link)
+        else {
+            return;
+        };
+        // Members that do not know of the peer would go on to prune writes that it lacks.
+        let holds_pruned_writes =
+            self.pruning.holds_pruned_writes && (!*was_added || *is_known_to_all);
         let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
             Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
             None => (self.durable.iter().collect(), self.finished.iter().copied().collect()),
         };
         let heartbeat = Heartbeat {
             incarnation: self.origin.incarnation,
-            state: self.state,
+            state,
             wall_time,
             is_filling: self.is_filling,
-            holds_pruned_writes: self.pruning.holds_pruned_writes,
+            holds_pruned_writes,
             membership_digest,
+            round: self.round,
+            echoed_round: connection.report.as_ref().map_or(0, |report| report.round),
             contacts,
             durable,
             finished,
@@ -272,6 +286,8 @@ impl Replicator {
             is_filling: heartbeat.is_filling,
             holds_pruned_writes: heartbeat.holds_pruned_writes,
             membership_digest: heartbeat.membership_digest,
+            round: heartbeat.round,
+            echoed_round: heartbeat.echoed_round,
             contacts: heartbeat.contacts.clone(),
         };
         let mut changed = heartbeat.durable.clone();

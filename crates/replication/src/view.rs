@@ -8,6 +8,7 @@ use recallstore_model::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::lost_writes::LostWrites;
 use crate::peer::Peer;
 use crate::{Action, Durability, Link, PeerClocks, Replicator};
 
@@ -28,6 +29,9 @@ pub enum ReplicaState {
 #[derive(Clone, Debug, Default)]
 pub struct ClusterView {
     pub state: ReplicaState,
+    /// Whether this replica is removed, or has stopped serving for its removal.
+    pub is_leaving: bool,
+    pub(crate) lost_writes: LostWrites,
     pub unreached_replicas: Vec<ReplicaName>,
     /// All origins except the finished ones on which all reachable members agree.
     pub active_origins: Vec<Origin>,
@@ -43,6 +47,7 @@ pub struct ClusterView {
 
 impl ClusterView {
     pub fn prune_token(&self, token: &mut Token) {
+        self.lost_writes.remove_from_token(token);
         token.prune_writes(&self.held_by_all, self.token_origin_count);
         token.retain_reads(|read| self.is_replicating(read));
     }
@@ -61,6 +66,7 @@ impl ClusterView {
 pub struct PeerStatus {
     pub name: ReplicaName,
     pub region: String,
+    pub url: String,
     /// `None` if the peer is unreachable. The counts are then from its last report.
     pub state: Option<ReplicaState>,
     pub origin: Option<Origin>,
@@ -98,6 +104,7 @@ impl Replicator {
         let own = self.durable.get(self.origin.incarnation);
         self.get_confirmed_sequence(self.origin.incarnation, durability)
             .is_some_and(|confirmed| own.0.saturating_sub(confirmed.0) <= MAX_SECOND_COPY_LAG)
+            && !self.is_leaving()
     }
 
     /// Lists the peers that last reported the entry, each with its link if it is in contact.
@@ -162,6 +169,7 @@ impl Replicator {
         let get_status = |peer: &Peer| PeerStatus {
             name: peer.member.name,
             region: peer.member.region.clone(),
+            url: peer.member.url.clone(),
             state: peer.report().map(|report| report.state),
             origin: peer.current_origin(),
             entries_behind: self.sum_differences(|origin, own| (own, peer.durable.get(origin))),
@@ -198,7 +206,9 @@ impl Replicator {
             None => 0,
         };
         let view = ClusterView {
-            state: self.state,
+            state: self.get_announced_state(),
+            is_leaving: self.is_leaving(),
+            lost_writes: self.lost_writes.clone(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),
             held_by_all: self.pruning.held_by_all.clone(),
@@ -219,6 +229,7 @@ impl Replicator {
             // Corrects a conclusion that was drawn from a link which had not timed out yet.
             Some(running) if running == origin => self.finished.remove(&origin.incarnation),
             Some(_) => self.finished.insert(origin.incarnation),
+            None if self.is_removed(origin.replica) => self.finished.insert(origin.incarnation),
             None => false,
         };
         self.finished.contains(&origin.incarnation)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use http::Uri;
 use http::uri::Authority;
 use recallstore_model::limits::{MAX_DIMENSION, check_range};
-use recallstore_model::{ClusterId, DateTime, ReplicaName, TokenKey};
+use recallstore_model::{ClusterId, DateTime, Member, ReplicaName, TokenKey};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
@@ -40,17 +40,8 @@ pub struct ServerConfig {
     /// Not written, so that an operator can append the table to a generated file.
     #[serde(default, skip_serializing)]
     pub tuning: Tuning,
-    /// Every replica of the cluster, this one included.
-    pub members: Vec<MemberConfig>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct MemberConfig {
-    pub name: ReplicaName,
-    pub region: String,
-    pub url: String,
-    pub peer_address: String,
+    /// The members before the logged changes are applied, this one included.
+    pub members: Vec<Member>,
 }
 
 /// Overrides of values that are otherwise derived from the machine. See docs/configuration.md.
@@ -79,21 +70,21 @@ pub(crate) struct Endpoint {
     pub port: u16,
 }
 
-impl MemberConfig {
-    pub(crate) fn parse_url(&self) -> Result<Endpoint> {
-        let uri = self.url.parse::<Uri>().unwrap_or_default();
+impl Endpoint {
+    pub fn parse(member: &Member) -> Result<Self> {
+        let uri = member.url.parse::<Uri>().unwrap_or_default();
         let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
-            bail!("url {:?} of member {} is not http(s)://HOST:PORT", self.url, self.name);
+            bail!("url {:?} of member {} is not http(s)://HOST:PORT", member.url, member.name);
         };
         ensure!(
             uri.port().is_some() || uri.authority().is_some_and(|authority| authority == host),
             "url {:?} of member {} has an invalid port",
-            self.url,
-            self.name
+            member.url,
+            member.name
         );
         let uses_tls = scheme == "https";
         let port = uri.port_u16().unwrap_or(if uses_tls { 443 } else { 80 });
-        Ok(Endpoint { uses_tls, host: host.to_owned(), port })
+        Ok(Self { uses_tls, host: host.to_owned(), port })
     }
 }
 
@@ -158,7 +149,7 @@ impl ServerConfig {
                 ensure!(names.insert(member.name), "member {} is listed twice", member.name);
                 Ok(())
             })?;
-            check_field(&format!("members.{index}.url"), || member.parse_url())?;
+            check_field(&format!("members.{index}.url"), || Endpoint::parse(member))?;
             check_field(&format!("members.{index}.peer_address"), || {
                 check_address("peer_address", &member.peer_address)
             })?;
@@ -166,7 +157,7 @@ impl ServerConfig {
         check_field("name", || self.get_own_member())
     }
 
-    pub fn get_own_member(&self) -> Result<&MemberConfig> {
+    pub fn get_own_member(&self) -> Result<&Member> {
         let member = self.members.iter().find(|member| member.name == self.name);
         member.with_context(|| format!("name \"{}\" has no [[members]] table", self.name))
     }
@@ -221,6 +212,31 @@ fn check_address(key: &str, address: &str) -> Result<()> {
     Ok(())
 }
 
+/// Bounds a member's fields, which are part of every peer handshake.
+const MAX_MEMBER_FIELD_BYTES: usize = 300;
+
+pub(crate) fn check_new_member(member: &Member, members: &[Member]) -> Result<()> {
+    let Member { name, region, url, peer_address } = member;
+    for (key, value) in [("region", region), ("url", url), ("peer_address", peer_address)] {
+        check_range(&format!("{key} length in bytes"), value.len(), 1, MAX_MEMBER_FIELD_BYTES)?;
+        ensure!(!value.contains(char::is_control), "{key} {value:?} has a control character");
+    }
+    ensure!(
+        rustls::pki_types::DnsName::try_from(name.as_str()).is_ok(),
+        "name \"{name}\" is not a DNS label, so no certificate can have it"
+    );
+    Endpoint::parse(member)?;
+    check_address("peer_address", peer_address)?;
+    for other in members.iter().filter(|other| other.name != *name) {
+        ensure!(
+            other.url != *url && other.peer_address != *peer_address,
+            "url {url:?} or peer_address {peer_address:?} belongs to member {}",
+            other.name
+        );
+    }
+    Ok(())
+}
+
 /// Every pair of replicas has a link, so the cost grows with the square of this.
 const MAX_MEMBERS: usize = 64;
 
@@ -233,7 +249,7 @@ pub(crate) fn check_member_count(member_count: usize) -> Result<()> {
     Ok(check_range("the number of replicas", member_count, 2, MAX_MEMBERS)?)
 }
 
-fn read_file(path: &Path) -> Result<String> {
+pub(crate) fn read_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 

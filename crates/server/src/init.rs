@@ -1,4 +1,4 @@
-//! Creates the keys, certificates and configuration files of a new cluster.
+//! Creates the keys, certificates and configuration files of a new cluster or member.
 
 use std::fs;
 use std::io::{self, Write};
@@ -9,15 +9,20 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose,
 };
-use recallstore_model::{ClusterId, DateTime};
+use recallstore_model::{ClusterId, DateTime, Member, ReplicaName};
 
-use crate::config::{MemberConfig, ServerConfig, Tuning, check_member_count};
+use crate::config::{
+    Endpoint, ServerConfig, Tuning, check_member_count, check_new_member, read_file,
+};
 use crate::tls::generate_random_bytes;
 
 const SECRET_MODE: u32 = 0o600;
 const PUBLIC_MODE: u32 = 0o644;
+
+/// The path, the content and the mode.
+type NewFile = (PathBuf, String, u32);
 
 #[derive(Clone, Debug)]
 pub struct ClusterOptions {
@@ -38,8 +43,8 @@ pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
     plan_cluster(options, cluster_id, None)?.write_files()
 }
 
-/// The path, content and mode of each file of a new cluster.
-pub struct ClusterPlan(Vec<(PathBuf, String, u32)>);
+/// The files of a new cluster or member.
+pub struct ClusterPlan(Vec<NewFile>);
 
 impl ClusterPlan {
     pub fn write_files(&self) -> Result<()> {
@@ -58,11 +63,78 @@ pub fn plan_cluster(
 ) -> Result<ClusterPlan> {
     let members = build_members(options)?;
     let ((admin_key, admin_key_hash), token_key) = (generate_root_key(), generate_secret());
-    let template = ServerConfig {
+    let template =
+        build_config(cluster_id, restored_at, options.dimension, admin_key_hash, members);
+    template.validate_fields().map_err(|error| error.cause)?;
+
+    let authority = create_authority(cluster_id)?;
+    let root = &options.directory;
+    let mut files = vec![
+        (root.join("admin.key"), admin_key + "\n", SECRET_MODE),
+        (root.join("ca.key"), authority.key().serialize_pem(), SECRET_MODE),
+        (root.join("ca.crt"), authority.pem(), PUBLIC_MODE),
+    ];
+    files.iter().try_for_each(|(path, ..)| check_absent(path))?;
+    for member in &template.members {
+        let token_key = format!("{token_key}\n");
+        files.extend(build_replica_files(
+            root,
+            &template,
+            member,
+            &authority,
+            authority.pem(),
+            token_key,
+        )?);
+    }
+    Ok(ClusterPlan(files))
+}
+
+/// Writes the directory of a new `member` under `root`, which holds `ca.crt` and `ca.key`.
+/// `existing` is the configuration of any member. After an invalid argument it writes nothing.
+pub fn init_replica(
+    root: &Path,
+    existing: &ServerConfig,
+    member: &Member,
+    mut members: Vec<Member>,
+) -> Result<()> {
+    check_new_member(member, &members)?;
+    members.push(member.clone());
+    let cluster_id = existing.parse_cluster_id()?;
+    let template = build_config(
+        cluster_id,
+        existing.parse_restored_at()?,
+        existing.dimension,
+        existing.admin_key_hash.clone(),
+        members,
+    );
+    template.validate_fields().map_err(|error| error.cause)?;
+    let trusted = read_file(&existing.ca_certificate_file)?;
+    ensure!(
+        trusted.contains(read_file(&root.join("ca.crt"))?.trim()),
+        "{} does not contain the generated ca.crt; write {}/replica.toml with a certificate of \
+         your own authority, then repeat the command",
+        existing.ca_certificate_file.display(),
+        root.join(member.name.as_str()).display()
+    );
+    let key = KeyPair::from_pem(&read_file(&root.join("ca.key"))?).context("ca.key is invalid")?;
+    let authority = Issuer::new(build_authority_parameters(cluster_id), key);
+    let token_key = read_file(&existing.token_key_file)?;
+    let files = build_replica_files(root, &template, member, &authority, trusted, token_key)?;
+    ClusterPlan(files.into()).write_files()
+}
+
+fn build_config(
+    cluster_id: ClusterId,
+    restored_at: Option<DateTime>,
+    dimension: usize,
+    admin_key_hash: String,
+    members: Vec<Member>,
+) -> ServerConfig {
+    ServerConfig {
         name: members[0].name,
         cluster_id: cluster_id.to_string(),
         restored_at: restored_at.map(|time| time.to_string()),
-        dimension: options.dimension,
+        dimension,
         admin_key_hash,
         data_directory: "data".into(),
         ca_certificate_file: "ca.crt".into(),
@@ -75,35 +147,32 @@ pub fn plan_cluster(
         peer_listen_address: None,
         tuning: Tuning::default(),
         members,
-    };
-    template.validate_fields().map_err(|error| error.cause)?;
-
-    let authority = create_authority(cluster_id)?;
-    let root = &options.directory;
-    let mut files = vec![
-        (root.join("admin.key"), admin_key + "\n", SECRET_MODE),
-        (root.join("ca.key"), authority.key().serialize_pem(), SECRET_MODE),
-        (root.join("ca.crt"), authority.pem(), PUBLIC_MODE),
-    ];
-    files.iter().try_for_each(|(path, ..)| check_absent(path))?;
-    for member in &template.members {
-        let directory = root.join(member.name.as_str());
-        check_absent(&directory)?;
-        let config = ServerConfig { name: member.name, ..template.clone() };
-        let key = KeyPair::generate()?;
-        let certificate = build_certificate_parameters(member)?.signed_by(&key, &authority)?;
-        files.extend([
-            (directory.join(&config.ca_certificate_file), authority.pem(), PUBLIC_MODE),
-            (directory.join(&config.certificate_file), certificate.pem(), PUBLIC_MODE),
-            (directory.join(&config.private_key_file), key.serialize_pem(), SECRET_MODE),
-            (directory.join(&config.token_key_file), format!("{token_key}\n"), SECRET_MODE),
-            (directory.join("replica.toml"), toml::to_string(&config)?, PUBLIC_MODE),
-        ]);
     }
-    Ok(ClusterPlan(files))
 }
 
-fn build_members(options: &ClusterOptions) -> Result<Vec<MemberConfig>> {
+fn build_replica_files(
+    root: &Path,
+    template: &ServerConfig,
+    member: &Member,
+    authority: &Issuer<'_, KeyPair>,
+    trusted_certificates: String,
+    token_key: String,
+) -> Result<[NewFile; 5]> {
+    let directory = root.join(member.name.as_str());
+    check_absent(&directory)?;
+    let config = ServerConfig { name: member.name, ..template.clone() };
+    let key = KeyPair::generate()?;
+    let certificate = build_certificate_parameters(member)?.signed_by(&key, authority)?;
+    Ok([
+        (directory.join(&config.ca_certificate_file), trusted_certificates, PUBLIC_MODE),
+        (directory.join(&config.certificate_file), certificate.pem(), PUBLIC_MODE),
+        (directory.join(&config.private_key_file), key.serialize_pem(), SECRET_MODE),
+        (directory.join(&config.token_key_file), token_key, SECRET_MODE),
+        (directory.join("replica.toml"), toml::to_string(&config)?, PUBLIC_MODE),
+    ])
+}
+
+fn build_members(options: &ClusterOptions) -> Result<Vec<Member>> {
     let &ClusterOptions { region_count, replicas_per_region, base_port, ref hosts, .. } = options;
     let replica_count = region_count.saturating_mul(replicas_per_region);
     check_member_count(replica_count)?;
@@ -116,23 +185,28 @@ fn build_members(options: &ClusterOptions) -> Result<Vec<MemberConfig>> {
         host_count <= replica_count,
         "--hosts lists {host_count} hosts, but there are only {replica_count} replicas"
     );
-    let build_member = |index: usize| {
+    let build_nth_member = |index: usize| {
         let region = format!("r{}", index / replicas_per_region + 1);
         let host = hosts.get(index * host_count / replica_count);
-        let host = host.map_or("127.0.0.1", |host| strip_brackets(host));
-        let is_loopback =
-            host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-        let scheme = if is_loopback { "http" } else { "https" };
-        let host = if host.parse::<Ipv6Addr>().is_ok() { &format!("[{host}]") } else { host };
+        let name = format!("{region}-{}", index % replicas_per_region + 1).parse()?;
         let port = usize::from(base_port) + 2 * index;
-        Ok(MemberConfig {
-            name: format!("{region}-{}", index % replicas_per_region + 1).parse()?,
-            region,
-            url: format!("{scheme}://{host}:{port}"),
-            peer_address: format!("{host}:{}", port + 1),
-        })
+        Ok(build_member(name, &region, host.map_or("127.0.0.1", String::as_str), port))
     };
-    (0..replica_count).map(build_member).collect()
+    (0..replica_count).map(build_nth_member).collect()
+}
+
+/// Clients use `port`, with TLS unless `host` is loopback, and peers use the next port.
+pub fn build_member(name: ReplicaName, region: &str, host: &str, port: usize) -> Member {
+    let host = strip_brackets(host);
+    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
+    let scheme = if is_loopback { "http" } else { "https" };
+    let host = if host.parse::<Ipv6Addr>().is_ok() { &format!("[{host}]") } else { host };
+    Member {
+        name,
+        region: region.to_owned(),
+        url: format!("{scheme}://{host}:{port}"),
+        peer_address: format!("{host}:{}", port + 1),
+    }
 }
 
 fn strip_brackets(host: &str) -> &str {
@@ -151,18 +225,22 @@ fn generate_secret() -> String {
 }
 
 fn create_authority(cluster_id: ClusterId) -> Result<CertifiedIssuer<'static, KeyPair>> {
+    Ok(CertifiedIssuer::self_signed(build_authority_parameters(cluster_id), KeyPair::generate()?)?)
+}
+
+fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
     let mut parameters = CertificateParams::default();
     let name = format!("recallstore cluster {cluster_id}");
     parameters.distinguished_name.push(DnType::CommonName, name);
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    Ok(CertifiedIssuer::self_signed(parameters, KeyPair::generate()?)?)
+    parameters
 }
 
 /// Peers verify the replica's name, and clients its host. The default validity period has no
 /// practical end, so neither an expiry nor a wrong clock can partition the cluster.
-fn build_certificate_parameters(member: &MemberConfig) -> Result<CertificateParams> {
-    let host = strip_brackets(&member.parse_url()?.host).to_owned();
+fn build_certificate_parameters(member: &Member) -> Result<CertificateParams> {
+    let host = strip_brackets(&Endpoint::parse(member)?.host).to_owned();
     let mut parameters = CertificateParams::new([member.name.to_string(), host])?;
     parameters.distinguished_name.push(DnType::CommonName, member.name.as_str());
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];

@@ -17,7 +17,10 @@ mod throttle;
 mod tls;
 mod x509;
 
-pub use config::{MemberConfig, ServerConfig, Tuning};
-pub use init::{ClusterOptions, ClusterPlan, generate_root_key, init_cluster, plan_cluster};
+pub use config::{ServerConfig, Tuning};
+pub use init::{
+    ClusterOptions, ClusterPlan, build_member, generate_root_key, init_cluster, init_replica,
+    plan_cluster,
+};
 pub use server::run_server;
 pub use tls::generate_random_bytes;

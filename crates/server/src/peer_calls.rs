@@ -30,6 +30,8 @@ pub(crate) enum PeerRequest {
     /// Also cancels the caller's previous slice.
     DigestSlice(SliceRequest),
     CancelSlice,
+    /// Asks the receiver to drain, and to write its own removal.
+    Leave,
 }
 
 pub(crate) struct PeerCalls {

@@ -8,6 +8,7 @@ use recallstore_replica::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::ServerConfig;
+use crate::config::Endpoint;
 
 /// Used where the size of the memory cannot be read.
 const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
@@ -28,8 +29,8 @@ pub(crate) struct Resources {
 impl Resources {
     /// Divides the machine among the members on this host, and raises the open-file limit.
     pub fn allocate(config: &ServerConfig) -> Result<Self> {
-        let own_host = config.get_own_member()?.parse_url()?.host;
-        let endpoints = config.members.iter().flat_map(|member| member.parse_url());
+        let own_host = Endpoint::parse(config.get_own_member()?)?.host;
+        let endpoints = config.members.iter().flat_map(Endpoint::parse);
         let local_member_count = endpoints.filter(|endpoint| endpoint.host == own_host).count();
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{Incarnation, Origin};
-use recallstore_replica::{Disk, Member, Replica, ReplicaConfig, SystemDisk};
+use recallstore_replica::{Disk, Replica, ReplicaConfig, SystemDisk};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::ServerConfig;
+use crate::config::Endpoint;
 use crate::event_loops::EventLoops;
 use crate::host::ProcessHost;
 use crate::http::{Api, serve_clients};
@@ -30,7 +31,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     let resources = Resources::allocate(&config)?;
     let tls = watch_certificates(&config)?;
     let member = config.get_own_member()?;
-    let endpoint = member.parse_url()?;
+    let endpoint = Endpoint::parse(member)?;
     let url_address = format!("{}:{}", endpoint.host, endpoint.port);
     let client_address = resolve_address(config.listen_address.as_ref().unwrap_or(&url_address))?;
     let peer_address =
@@ -68,8 +69,8 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         resources.core_count,
         resources.memory_budget_bytes >> 20,
     );
-    let transport = Transport::new(replica, host, &tls);
-    peer_runtime.spawn(transport.maintain_links(peer_listener, config.members.clone()));
+    let transport = Transport::new(replica, host, &tls, &config.read_token_key()?);
+    peer_runtime.spawn(transport.maintain_links(peer_listener));
 
     let serve_until_signal = async {
         let shutdown = watch::Sender::new(());
@@ -115,13 +116,11 @@ fn open_replica(
         None => Arc::new(disk),
     };
     let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
-    let members = config.members.iter();
     let replica_config = ReplicaConfig {
         cluster_id: config.parse_cluster_id()?,
         origin: Origin { incarnation, replica: config.name },
-        members: members
-            .map(|member| Member { name: member.name, region: member.region.clone() })
-            .collect(),
+        restored_at: config.parse_restored_at()?,
+        members: config.members.clone(),
         dimension: config.dimension,
         settings: resources.build_settings(config),
     };

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use recallstore_model::{
-    Entries, Entry, Incarnation, OperationKind, OwnedEntry, Sequence, Timestamp, VersionVector,
+    Entries, Entry, Incarnation, KEY_ASSISTANT, OperationKind, OwnedEntry, Sequence, Timestamp,
+    VersionVector,
 };
 
 pub type EntryId = (Incarnation, Sequence);
@@ -159,7 +160,10 @@ impl Model {
         is_selected: impl Fn(&str) -> bool,
         watermark: &'a VersionVector,
     ) -> Vec<&'a OwnedEntry> {
-        let assistants = self.versions.iter().filter(|(assistant, _)| is_selected(assistant));
+        let assistants = self
+            .versions
+            .iter()
+            .filter(|(assistant, _)| *assistant != KEY_ASSISTANT && is_selected(assistant));
         let live = assistants.flat_map(|(assistant, memories)| {
             memories.keys().filter_map(|id| self.find_live(assistant, id, watermark))
         });

@@ -70,6 +70,11 @@ impl Network {
         }
     }
 
+    pub fn resize(&mut self, node_count: usize) {
+        self.blocked_until.resize(node_count, Vec::new());
+        self.blocked_until.iter_mut().for_each(|row| row.resize(node_count, Duration::ZERO));
+    }
+
     /// Returns the end of `node` and the peer's end of an open link.
     pub fn get_endpoints(&self, node: usize, link: Link) -> (&Endpoint, &Endpoint) {
         let [first, second] = &self.connections[&link.id];
@@ -135,13 +140,15 @@ impl Simulation {
         }
     }
 
-    /// Each node dials the nodes with greater numbers.
+    /// Each node dials the nodes with greater numbers, and only greets the others.
     pub(crate) fn dial_peers(&mut self, node: usize) {
-        for peer in node + 1..self.nodes.len() {
+        for peer in (0..self.nodes.len()).filter(|peer| *peer != node) {
             let (name, blocked) = (self.nodes[peer].member.name, &self.network.blocked_until);
             if self.is_responsive(peer)
                 && self.now >= blocked[node][peer].max(blocked[peer][node])
                 && !self.get_process(node).links.iter().any(|link| link.peer == name)
+                && self.exchange_greetings(node, peer)
+                && node < peer
             {
                 self.network.connection_count += 1;
                 let connection_id = self.network.connection_count;

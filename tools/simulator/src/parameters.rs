@@ -8,6 +8,9 @@ use recallstore_replica::{ProtocolSettings, Settings, TICK_INTERVAL};
 use crate::faults::Fault;
 use crate::random::Draw;
 
+/// This seed and all later ones also add and remove members.
+pub const FIRST_MEMBERSHIP_SEED: u64 = 8_000_000;
+
 #[derive(Clone, Debug)]
 pub struct Parameters {
     pub seed: u64,
@@ -61,10 +64,16 @@ impl Parameters {
         }
         let fault_percent = rng.draw_item(&[15, 30, 50, 100]);
         let mut faults = Vec::new();
-        for fault in Fault::ALL {
+        for fault in Fault::FAILURES {
             let weight =
                 if rng.draw_percent(fault_percent) { rng.draw_item(&[1, 1, 4]) } else { 0 };
             faults.extend(std::iter::repeat_n(fault, weight));
+        }
+        if seed >= FIRST_MEMBERSHIP_SEED {
+            let max_weight = 1 + faults.len() / 4;
+            for fault in Fault::MEMBERSHIP {
+                faults.extend(std::iter::repeat_n(fault, rng.usize(1..=max_weight)));
+            }
         }
         Self {
             seed,

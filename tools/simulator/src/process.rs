@@ -1,6 +1,6 @@
 //! Machines, and the life of a replica process on one: start, pause, crash and exit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +27,12 @@ pub enum Crash {
 
 pub struct Node {
     pub member: Member,
+    pub configured_members: Vec<Member>,
+    pub was_added: bool,
+    /// Whether its removal was requested, after which its disk counts as lost.
+    pub is_departing: bool,
+    /// Whether it is stopped permanently.
+    pub is_retired: bool,
     pub disk: Arc<Mutex<DiskState>>,
     pub process: Option<Process>,
     pub clock_offset_nanoseconds: i64,
@@ -44,6 +50,10 @@ impl Node {
     pub fn new(member: Member, parameters: DiskParameters, rng: Rng) -> Self {
         Self {
             member,
+            configured_members: Vec::new(),
+            was_added: false,
+            is_departing: false,
+            is_retired: false,
             disk: Arc::new(Mutex::new(DiskState::new(parameters, rng))),
             process: None,
             clock_offset_nanoseconds: 0,
@@ -69,6 +79,10 @@ pub struct Process {
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
     pub watermark: VersionVector,
+    /// The watermark at the last commit during which the replica served.
+    pub watermark_while_serving: VersionVector,
+    /// For each node, the watermark when this process first listed it as a member.
+    pub watermarks_at_addition: BTreeMap<usize, VersionVector>,
     /// `None` once the replica has become ready.
     pub catching_up_since: Option<Duration>,
     /// The watermark at the latest request for a compaction, until that has finished.
@@ -91,12 +105,15 @@ impl Drop for Process {
 impl Simulation {
     /// Recovers and starts the replica, unless it is running.
     pub fn start_process(&mut self, node: usize) {
-        let Node { member, disk, process: None, .. } = &self.nodes[node] else { return };
+        let Node { member, disk, process: None, is_retired: false, .. } = &self.nodes[node] else {
+            return;
+        };
         let incarnation = Incarnation(self.rng.u64(..));
         let config = ReplicaConfig {
             cluster_id: CLUSTER_ID,
             origin: Origin { incarnation, replica: member.name },
-            members: self.nodes.iter().map(|node| node.member.clone()).collect(),
+            members: self.nodes[node].configured_members.clone(),
+            restored_at: None,
             dimension: self.parameters.dimension,
             settings: self.parameters.settings.clone(),
         };
@@ -123,6 +140,8 @@ impl Simulation {
                     last_tick_at: self.now,
                     logged: watermark.clone(),
                     watermark,
+                    watermark_while_serving: VersionVector::default(),
+                    watermarks_at_addition: BTreeMap::new(),
                     catching_up_since: Some(self.now),
                     compaction_request: None,
                     compacted_append: None,

@@ -1,7 +1,6 @@
 //! The simulated world and its event loop.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -10,6 +9,7 @@ use recallstore_replica::Member;
 
 use crate::checkers::Observations;
 use crate::clients::Clients;
+use crate::membership::Operator;
 use crate::model::Model;
 use crate::network::Network;
 use crate::process::Node;
@@ -21,6 +21,11 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub type Event = Box<dyn FnOnce(&mut Simulation)>;
 
+pub fn build_member(region: &str, node: usize) -> Member {
+    let name = format!("{region}{node}").parse().expect("a valid name");
+    Member { name, region: region.to_owned(), url: String::new(), peer_address: String::new() }
+}
+
 pub struct Simulation {
     pub(crate) parameters: Parameters,
     pub(crate) rng: Rng,
@@ -28,6 +33,7 @@ pub struct Simulation {
     pub(crate) nodes: Vec<Node>,
     pub(crate) network: Network,
     pub(crate) clients: Clients,
+    pub(crate) operator: Operator,
     pub(crate) model: Model,
     pub(crate) observations: Observations,
     /// Random faults and requests start only while this is set.
@@ -46,11 +52,12 @@ impl Simulation {
         let mut nodes = Vec::new();
         for (region, &size) in ('a'..).zip(&parameters.region_sizes) {
             for _ in 0..size {
-                let name = format!("{region}{}", nodes.len()).parse().expect("a valid name");
-                let member = Member { name, region: region.to_string() };
+                let member = build_member(&region.to_string(), nodes.len());
                 nodes.push(Node::new(member, parameters.disk, rng.fork()));
             }
         }
+        let members: Vec<_> = nodes.iter().map(|node| node.member.clone()).collect();
+        nodes.iter_mut().for_each(|node| node.configured_members.clone_from(&members));
         let mut simulation = Self {
             network: Network::new(nodes.len()),
             parameters,
@@ -58,6 +65,7 @@ impl Simulation {
             now: Duration::ZERO,
             nodes,
             clients: Clients::default(),
+            operator: Operator::default(),
             model: Model::default(),
             observations: Observations::default(),
             is_fault_phase: false,
@@ -69,8 +77,10 @@ impl Simulation {
         simulation
     }
 
-    pub fn list_nodes(&self) -> Range<usize> {
-        0..self.nodes.len()
+    /// Omits the retired nodes.
+    pub fn list_nodes(&self) -> std::vec::IntoIter<usize> {
+        Vec::from_iter((0..self.nodes.len()).filter(|node| !self.nodes[*node].is_retired))
+            .into_iter()
     }
 
     pub fn run_for(&mut self, duration: Duration) {
@@ -107,7 +117,8 @@ impl Simulation {
     }
 
     pub(crate) fn draw_node(&mut self) -> usize {
-        self.rng.usize(..self.nodes.len())
+        let nodes = self.list_nodes();
+        nodes.as_slice()[self.rng.usize(..nodes.len())]
     }
 
     pub(crate) fn is_same_region(&self, left: usize, right: usize) -> bool {

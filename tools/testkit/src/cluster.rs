@@ -100,7 +100,7 @@ impl ClusterBuilder {
         let ports = PortBlock::reserve(2 * self.region_count * self.replicas_per_region)?;
         self.run_init(directory.path(), ports.base_port)?;
         let admin_key = fs::read_to_string(directory.path().join("admin.key"))?.trim().to_owned();
-        let replicas = self.read_members(directory.path(), &admin_key)?;
+        let replicas = self.read_members(directory.path(), "r1-1", &admin_key)?;
         let mut proxies = BTreeMap::new();
         for (dialer, replica) in replicas.iter().enumerate() {
             for (key, value) in &self.tuning {
@@ -113,6 +113,12 @@ impl ClusterBuilder {
             }
         }
         Ok(Cluster { replicas, proxies, admin_key, directory, _ports: ports })
+    }
+
+    /// Returns the stopped replica that `cluster add` wrote into the directory of `cluster`.
+    pub fn load_replica(&self, cluster: &Cluster, name: &str) -> Result<ReplicaProcess> {
+        let members = self.read_members(cluster.directory(), name, cluster.admin_key())?;
+        members.into_iter().find(|member| member.name == name).context("it does not list itself")
     }
 
     fn run_init(&self, directory: &Path, base_port: u16) -> Result<()> {
@@ -128,9 +134,14 @@ impl ClusterBuilder {
         Ok(())
     }
 
-    fn read_members(&self, directory: &Path, admin_key: &str) -> Result<Vec<ReplicaProcess>> {
+    fn read_members(
+        &self,
+        directory: &Path,
+        name: &str,
+        admin_key: &str,
+    ) -> Result<Vec<ReplicaProcess>> {
         let config: toml::Table =
-            fs::read_to_string(directory.join("r1-1/replica.toml"))?.parse()?;
+            fs::read_to_string(directory.join(name).join("replica.toml"))?.parse()?;
         let parse_member = |member: &toml::Value| {
             let get_field = |key: &str| {
                 let value = member.get(key).and_then(toml::Value::as_str);

@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_server::{MemberConfig, ServerConfig};
+use recallstore_model::Member;
+use recallstore_server::ServerConfig;
 
 use crate::output::join_values;
 
@@ -44,7 +45,7 @@ impl LocalCluster {
         Ok((!replicas.is_empty()).then_some(Self { admin_key_path, replicas }))
     }
 
-    pub fn members(&self) -> &[MemberConfig] {
+    pub fn members(&self) -> &[Member] {
         &self.replicas[0].config.members
     }
 

@@ -1,10 +1,15 @@
-//! `cluster init` and `cluster up`, and the directory that they share.
+//! The `cluster` commands, and the directory that they share.
 
 mod directory;
 mod init;
+mod member_files;
+mod members;
 mod process;
 mod up;
 
 pub use directory::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster, quote_path, read_file};
 pub use init::{ClusterArguments, run_init};
+pub use members::{
+    AddMemberArguments, RemoveMemberArguments, run_add_member, run_list_members, run_remove_member,
+};
 pub use up::run_up;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
-use recallstore_server::MemberConfig;
+use recallstore_model::Member;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{Instant, timeout_at};
@@ -17,7 +17,7 @@ use super::directory::{LocalReplica, split_url};
 const REPORTED_LOG_LINES: usize = 5;
 
 pub struct ReplicaProcess {
-    pub member: MemberConfig,
+    pub member: Member,
     pub config_path: PathBuf,
     pub log_path: PathBuf,
     /// Where this run's output starts in the log file.

@@ -49,6 +49,9 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("POST /v1/cluster/audit", "", UnscopedAdmins),
     ("GET /v1/cluster/audit", "", UnscopedAdmins),
     ("DELETE /v1/cluster/audit", "", UnscopedAdmins),
+    ("GET /v1/cluster/members", "", UnscopedAdmins),
+    ("POST /v1/cluster/members", "$MEMBER", UnscopedAdmins),
+    ("DELETE /v1/cluster/members/r9-1?mode=force", "", UnscopedAdmins),
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
     ("POST /v1/backups", "", UnscopedAdmins),
@@ -143,6 +146,12 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     let origin = get_string(&replica.get_status(), "origin").to_owned();
     let keys =
         ASSISTANTS.map(|name| create_key(replica, json!({"role": "read", "assistant": name})));
+    let member =
+        replica.send_empty("GET /v1/cluster/members").expect_ok()["members"][1].to_string();
+    let silent_peer = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent_peer.local_addr().unwrap();
+    let added = json!({"name": "r9-1", "region": "r9", "url": format!("http://{address}"), "peer_address": address});
+    replica.send_json("POST /v1/cluster/members", added).expect_ok();
     let mut tags = ASSISTANTS.map(|assistant| put_private_memory(replica, assistant));
     let backup_id = replica.send_empty("POST /v1/backups").expect_ok()["id"].to_string();
     for (index, assistant) in ASSISTANTS.into_iter().enumerate() {
@@ -159,7 +168,9 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                 if route.starts_with("PATCH") {
                     request = request.with_header("if-match", &tags[index]);
                 }
-                let response = request.with_body(body.replace("$A", assistant)).send();
+                let response = request
+                    .with_body(body.replace("$A", assistant).replace("$MEMBER", &member))
+                    .send();
                 let (text, role, count) = (&response.text, caller.role, caller.assistant_count);
                 let context =
                     format!("{route} {body} by {role:?} of {count} assistants: {text:.2000}");

@@ -5,8 +5,10 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use recallstore_testkit::{Cluster, ReplicaProcess, wait_until};
-use rustls::pki_types::CertificateDer;
+use rustls::client::WantsClientCert;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ConfigBuilder};
 
 use crate::support::*;
 
@@ -23,6 +25,13 @@ fn assert_link_refused(cluster: &Cluster, fragments: [&str; 2]) {
         assert_eq!(replica.get_status()["peers"][0]["state"], "unreachable");
         assert!(!replica.read_output().contains("connected to"));
     }
+}
+
+fn configure_tls(cluster: &Cluster) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    let mut roots = rustls::RootCertStore::empty();
+    roots.add(CertificateDer::from_pem_file(cluster.directory().join("ca.crt")).unwrap()).unwrap();
+    #[allow(deprecated, reason = "ring is the only provider in this workspace")]
+    ClientConfig::builder().with_root_certificates(roots)
 }
 
 fn copy_identity(source: &ReplicaProcess, target: &ReplicaProcess) {
@@ -49,11 +58,7 @@ fn https_url_serves_clients_with_a_certificate_of_the_cluster_authority() {
     replica.start();
     wait_until_logged(replica, "listens");
 
-    let mut roots = rustls::RootCertStore::empty();
-    roots.add(CertificateDer::from_pem_file(cluster.directory().join("ca.crt")).unwrap()).unwrap();
-    #[allow(deprecated, reason = "ring is the only provider in this workspace")]
-    let config =
-        rustls::ClientConfig::builder().with_root_certificates(roots).with_no_client_auth();
+    let config = configure_tls(&cluster).with_no_client_auth();
     let session =
         rustls::ClientConnection::new(config.into(), replica.address.ip().into()).unwrap();
     let mut stream =
@@ -105,5 +110,48 @@ fn peer_with_another_dimension_or_cluster_id_is_refused() {
         let cluster = configure_cluster(1, 2).create_stopped().unwrap();
         cluster["r1-1"].edit_config(|config| _ = config.insert(key.into(), value));
         assert_link_refused(&cluster, [&format!("r1-2 has {key}"), &format!("r1-1 has {key}")]);
+    }
+}
+
+#[test]
+fn peer_with_an_unknown_format_version_is_refused() {
+    let cluster = configure_cluster(1, 2).create_stopped().unwrap();
+    let (identity, replica) = (&cluster["r1-1"].directory, &cluster["r1-2"]);
+    replica.start();
+    wait_until_logged(replica, "listens");
+    let certificate = CertificateDer::from_pem_file(identity.join("replica.crt")).unwrap();
+    let key = PrivateKeyDer::from_pem_file(identity.join("replica.key")).unwrap();
+    let config = configure_tls(&cluster).with_client_auth_cert(vec![certificate], key).unwrap();
+    let session = rustls::ClientConnection::new(config.into(), "r1-2".try_into().unwrap()).unwrap();
+    let mut stream =
+        rustls::StreamOwned::new(session, TcpStream::connect(replica.peer_address).unwrap());
+    let (length_prefix, version) = (1_u32.to_le_bytes(), 99);
+    stream.write_all(&[&length_prefix[..], &[version]].concat()).unwrap();
+    wait_until_logged(replica, "the peer has format version 99, but this replica has");
+}
+
+#[test]
+fn data_of_another_cluster_or_format_version_is_refused_and_kept() {
+    let cluster = start_pair();
+    let replica = &cluster["r1-1"];
+    replica.build_put("m", "note").send().expect_ok();
+    replica.kill();
+    let mut paths = fs::read_dir(replica.directory.join("data/log"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    let path = paths.find(|path| path.extension().is_some_and(|suffix| suffix == "log")).unwrap();
+    let original = fs::read(&path).unwrap();
+    for (header_offset, expected) in
+        [(8, "belongs to cluster"), (16, "but this release reads version")]
+    {
+        let mut bytes = original.clone();
+        bytes[header_offset] ^= 64;
+        let checksum = crc32fast::hash(&[&bytes[..20], &[0; 4]].concat());
+        bytes[20..24].copy_from_slice(&checksum.to_le_bytes());
+        fs::write(&path, &bytes).unwrap();
+        replica.start();
+        assert!(!replica.wait_for_exit().success());
+        assert!(replica.read_output().contains(expected));
+        assert!(fs::read(&path).unwrap() == bytes);
     }
 }

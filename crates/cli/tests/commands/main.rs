@@ -6,6 +6,7 @@ mod credentials;
 mod fixture;
 mod inspection;
 mod keys;
+mod members;
 mod memories;
 mod support;
 mod transfer;

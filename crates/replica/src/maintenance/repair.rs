@@ -188,6 +188,7 @@ impl Replica {
         let damaged_rows = registry.list_damaged_runs(Directory::Rows);
         let requested = &mut registry.requested_copies;
         self.update_core(|core, now| {
+            let member_count = core.replicator.iter_members().count().max(1);
             for repair in repairs.iter_mut().filter(|repair| now >= repair.next_request_at) {
                 repair.next_request_at = now + REQUEST_INTERVAL;
                 let unanswered =
@@ -195,7 +196,7 @@ impl Replica {
                 for damaged in unanswered.take(MAX_REQUESTS_PER_ROUND) {
                     let Version { incarnation, sequence, .. } = damaged.row.version;
                     let holders = core.replicator.list_holders(incarnation, sequence);
-                    let may_be_deadlocked = damaged.request_count > 2 * self.config.members.len()
+                    let may_be_deadlocked = damaged.request_count > 2 * member_count
                         && damaged_rows.iter().any(|run| run.overlaps(repair.range));
                     if (may_be_deadlocked || holders.is_empty())
                         && core.replicator.is_in_contact_with_all()
@@ -203,8 +204,7 @@ impl Replica {
                         return Some(damaged.row.position);
                     }
                     let mut links = holders.iter().filter_map(|(_, link)| *link).cycle();
-                    if let Some(link) = links.nth(damaged.request_count % self.config.members.len())
-                    {
+                    if let Some(link) = links.nth(damaged.request_count % member_count) {
                         let row_key = bytemuck::cast(damaged.row.key);
                         let request = Message::RepairRequest { row_key, incarnation, sequence };
                         self.host.send_message(link, Channel::Control, request);

@@ -63,7 +63,7 @@ pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), Stor
                        reached the peers that can confirm that it holds them";
         return Err(StoreError::new(ErrorCode::BehindToken, message));
     }
-    let missing = token.find_missing_write(&snapshot.watermark);
+    let missing = snapshot.cluster.find_missing_write(token, &snapshot.watermark);
     missing.map_or(Ok(()), |(origin, sequence)| Err(build_behind_error(snapshot, origin, sequence)))
 }
 

@@ -16,9 +16,10 @@ use super::prepare::Plan;
 use super::queue::{DerivedSpan, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
 use crate::keys::KeyTable;
+use crate::membership::is_member_change;
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
-use crate::{Replica, Worker, WriteCallback};
+use crate::{Replica, Worker, WriteCallback, WriteRequest};
 
 /// The state after a group that is in the tails, but not yet visible.
 struct AppliedGroup {
@@ -43,7 +44,7 @@ impl Replica {
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         self.update_core(|core, now| {
             let admission = (self.stalls.check_not_stalled(now))
-                .and_then(|()| check_second_copy(core, write.request.options.durability))
+                .and_then(|()| check_peer_admission(core, &write.request))
                 .and_then(|()| backlog.check_capacity())
                 .and_then(|()| core.queue.check_capacity(self.config.settings.write_queue_bytes));
             if let Err(error) = admission {
@@ -244,7 +245,12 @@ fn apply_group(
     AppliedGroup { end: position, watermark, max_timestamp, missing, new_keys }
 }
 
-fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {
+fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), StoreError> {
+    check_second_copy(core, request.options.durability)
+        .or_else(|error| if is_member_change(request) { Ok(()) } else { Err(error) })
+}
+
+pub(crate) fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {
     if core.replicator.has_second_copy(durability) {
         return Ok(());
     }

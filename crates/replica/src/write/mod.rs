@@ -15,6 +15,7 @@ pub(crate) mod request;
 mod validate;
 
 pub(crate) use backlog::IndexBacklog;
+pub(crate) use commit::check_second_copy;
 pub(crate) use pending::PendingWrites;
 pub use prepare::PreparedWrite;
 pub(crate) use queue::CommitQueue;

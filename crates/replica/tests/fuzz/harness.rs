@@ -105,6 +105,8 @@ impl Harness {
             membership_digest: Some(
                 PEERS.iter().fold(own, |digest, peer| digest ^ get_origin(*peer).incarnation.0),
             ),
+            round: 0,
+            echoed_round: 0,
             contacts: PEERS.map(|peer| get_origin(peer).replica).to_vec(),
             durable: self.replica.get_status().watermark.iter().collect(),
             finished: vec![get_origin(3).incarnation],
@@ -194,8 +196,12 @@ impl Harness {
     }
 
     fn open(disk: Arc<MemoryDisk>, origin: Origin) -> Self {
-        let create_member =
-            |member| Member { name: get_origin(member).replica, region: (member / 2).to_string() };
+        let create_member = |member| Member {
+            name: get_origin(member).replica,
+            region: (member / 2).to_string(),
+            url: String::new(),
+            peer_address: String::new(),
+        };
         let settings = Settings {
             segment_bytes: 2048,
             reserved_disk_bytes: 0,
@@ -207,6 +213,7 @@ impl Harness {
             cluster_id: CLUSTER_ID,
             origin,
             members,
+            restored_at: None,
             dimension: DIMENSION,
             settings,
         };

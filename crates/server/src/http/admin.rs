@@ -1,13 +1,11 @@
 //! The routes for operators.
 
-use std::collections::BTreeMap;
-
 use http::HeaderValue;
 use http::header::CONTENT_TYPE;
 use recallstore_api::{
     self as api, AuditResponse, DEFAULT_LIMIT, LogResponse, MemberReport, PeerState, StatusResponse,
 };
-use recallstore_model::{Origin, ReplicaName, Sequence};
+use recallstore_model::{Origin, Sequence};
 use recallstore_replica::{Host, PeerStatus, Progress, ReplicaState, Status};
 
 use super::execution::Workload;
@@ -104,7 +102,7 @@ impl Api {
             safe_to_wipe: status.is_safe_to_wipe,
             certificate_expires_at: self.tls.borrow().expires_at,
             lag: status.lag,
-            peers: status.peers.into_iter().map(|peer| convert_peer(peer, &self.urls)).collect(),
+            peers: status.peers.into_iter().map(convert_peer).collect(),
             rebuild: status.rebuild.map(convert_progress),
             compaction: status.compaction.map(convert_progress),
             index: api::IndexStatus {
@@ -130,11 +128,11 @@ fn convert_progress(Progress { done_bytes, total_bytes }: Progress) -> api::Prog
     api::Progress { done_bytes, total_bytes }
 }
 
-fn convert_peer(peer: PeerStatus, urls: &BTreeMap<ReplicaName, String>) -> api::PeerStatus {
+fn convert_peer(peer: PeerStatus) -> api::PeerStatus {
     api::PeerStatus {
         name: peer.name,
         region: peer.region,
-        url: urls[&peer.name].clone(),
+        url: peer.url,
         state: match peer.state {
             Some(ReplicaState::Ready) => PeerState::Ready,
             Some(ReplicaState::CatchingUp) => PeerState::CatchingUp,

@@ -46,6 +46,7 @@ impl Route {
             | Self::Audit
             | Self::Rebuild
             | Self::Compact
+            | Self::Members(_)
             | Self::Cluster(
                 ClusterRoute::StartAudit | ClusterRoute::GetAudit | ClusterRoute::CancelAudit,
             ) => Access::Cluster,

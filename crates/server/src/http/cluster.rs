@@ -103,6 +103,15 @@ impl Api {
                     slice_tasks.remove(&peer);
                     host.send_response(caller, Channel::Control, Ok(()));
                 }
+                Ok(PeerRequest::Leave) => {
+                    tokio::spawn(async move {
+                        host.send_response(
+                            caller,
+                            Channel::Control,
+                            Ok(self.leave_cluster().await),
+                        );
+                    });
+                }
                 Err(error) => {
                     let cause = format!("it does not support the request: {error}");
                     host.send_response(caller, Channel::Control, Err::<(), _>(cause));

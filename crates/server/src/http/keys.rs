@@ -123,7 +123,7 @@ impl Api {
 
     /// Whoever uses a key has no token of the session that changed it, so the change waits for
     /// all replicas instead. Returns those that still lack it.
-    async fn wait_for_peers(&self, receipt: &Receipt) -> Vec<ReplicaName> {
+    pub(super) async fn wait_for_peers(&self, receipt: &Receipt) -> Vec<ReplicaName> {
         let deadline = Instant::now() + PROPAGATION_TIMEOUT;
         loop {
             let (names, are_in_contact): (_, Vec<bool>) =

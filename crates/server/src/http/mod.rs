@@ -12,6 +12,7 @@ mod cursor;
 mod execution;
 mod headers;
 mod keys;
+mod members;
 mod observation;
 mod openapi;
 mod read;
@@ -20,7 +21,6 @@ mod response;
 mod route;
 mod write;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +29,7 @@ use http::request::Parts;
 use hyper::body::Incoming;
 use recallstore_api::OkResponse;
 use recallstore_model::limits::MAX_BODY_BYTES;
-use recallstore_model::{DateTime, ReplicaName, StoreError, TokenKey};
+use recallstore_model::{DateTime, StoreError, TokenKey};
 use recallstore_replica::Replica;
 use tokio::sync::Semaphore;
 
@@ -61,7 +61,6 @@ pub(crate) struct Api {
     replica: Arc<Replica>,
     host: Arc<ProcessHost>,
     region: String,
-    urls: BTreeMap<ReplicaName, String>,
     admin_key_hash: blake3::Hash,
     token_key: TokenKey,
     restored_at: Option<DateTime>,
@@ -96,7 +95,6 @@ impl Api {
             replica,
             host,
             region: config.get_own_member()?.region.clone(),
-            urls: config.members.iter().map(|member| (member.name, member.url.clone())).collect(),
             admin_key_hash: config.parse_admin_key_hash()?,
             token_key: config.read_token_key()?,
             restored_at: config.parse_restored_at()?,
@@ -185,6 +183,7 @@ impl Api {
             }
             Route::Cluster(route) => Box::pin(self.handle_cluster(route, body)).await,
             Route::Backup(route) => Box::pin(self.handle_backup(route, body)).await,
+            Route::Members(route) => Box::pin(self.handle_members(route, &parameters, body)).await,
             Route::Metrics => Ok(self.handle_metrics()),
             Route::Console(file) => Ok(file.to_response()),
             Route::OpenApi => Ok(self.openapi_response.clone()),

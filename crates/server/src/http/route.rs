@@ -4,7 +4,8 @@ use std::str::FromStr;
 
 use http::HeaderValue;
 use percent_encoding::percent_decode_str;
-use recallstore_model::{ErrorCode, KeyId, Origin, StoreError};
+use recallstore_api::RemovalMode;
+use recallstore_model::{ErrorCode, KeyId, Origin, ReplicaName, StoreError};
 use smallvec::SmallVec;
 
 use super::ApiResult;
@@ -24,6 +25,7 @@ pub(super) enum Route {
     Compact,
     Cluster(ClusterRoute),
     Backup(BackupRoute),
+    Members(MemberRoute),
     Metrics,
     Console(&'static ConsoleFile),
     OpenApi,
@@ -42,6 +44,12 @@ pub(super) enum BackupRoute {
     Open,
     ReadPage { id: u32, index: usize },
     Close { id: u32 },
+}
+
+pub(super) enum MemberRoute {
+    List,
+    Add,
+    Remove { name: ReplicaName },
 }
 
 pub(super) enum ReadRoute {
@@ -88,6 +96,7 @@ impl Route {
                 !matches!(route, WriteRoute::Delete { .. } | WriteRoute::Erase)
             }
             Self::Cluster(route) => matches!(route, ClusterRoute::StartAudit),
+            Self::Members(route) => matches!(route, MemberRoute::Add),
             Self::Keys(route) => matches!(route, KeyRoute::Create),
             Self::Backup(route) => matches!(route, BackupRoute::Open),
             _ => false,
@@ -99,6 +108,7 @@ impl Route {
             Self::Read(ReadRoute::Get { .. }) => &["include_embedding", "full_watermark"],
             Self::Read(ReadRoute::Assistants) => &["prefix", "cursor", "limit", "full_watermark"],
             Self::Keys(KeyRoute::List) => &["cursor", "limit", "full_watermark"],
+            Self::Members(MemberRoute::Remove { .. }) => &["mode"],
             Self::Log(_) => &["from", "limit", "full_watermark"],
             Self::Read(_)
             | Self::Write { route: WriteRoute::DeleteMatching, .. }
@@ -146,6 +156,11 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("DELETE", ["v1", "backups", id]) => Route::Backup(BackupRoute::Close {
             id: parse_value("backup_id", id, "an unsigned integer")?,
         }),
+        ("GET", ["v1", "cluster", "members"]) => Route::Members(MemberRoute::List),
+        ("POST", ["v1", "cluster", "members"]) => Route::Members(MemberRoute::Add),
+        ("DELETE", ["v1", "cluster", "members", name]) => {
+            Route::Members(MemberRoute::Remove { name: name.parse()? })
+        }
         ("GET", ["metrics"]) => Route::Metrics,
         ("GET", ["ui"] | ["ui", ""]) => {
             return Ok(ConsoleFile::find("index.html").map(Route::Console));
@@ -199,6 +214,7 @@ pub(super) struct Parameters {
     pub include_embedding: bool,
     pub prefix: String,
     pub cursor: Option<String>,
+    pub mode: RemovalMode,
     pub from: Option<u64>,
     pub limit: Option<usize>,
 }
@@ -220,6 +236,9 @@ impl Parameters {
                 _ if value.is_empty() => {}
                 "full_watermark" => parameters.full_watermark = parse_flag()?,
                 "include_embedding" => parameters.include_embedding = parse_flag()?,
+                "mode" => {
+                    parameters.mode = parse_value(name, &value, "drain, unreachable or force")?
+                }
                 "prefix" => parameters.prefix = value,
                 "cursor" => parameters.cursor = Some(value),
                 "from" => parameters.from = Some(parse_value(name, &value, "an unsigned integer")?),

@@ -1,11 +1,12 @@
 //! Establishes one authenticated connection to a compatible member.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{ClusterId, FORMAT_VERSION, ReplicaName};
-use recallstore_replica::{Channel, ReplicaConfig};
+use recallstore_model::{ClusterId, FORMAT_VERSION, Member, ReplicaName, TokenKey};
+use recallstore_replica::{Channel, Greeting, Replica, ReplicaConfig};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::io::BufReader;
@@ -14,12 +15,11 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use super::framing::{MessageWriter, read_message};
-use crate::MemberConfig;
 use crate::tls::CurrentTls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_HELLO_BYTES: usize = 1024;
+const MAX_HELLO_BYTES: usize = 4096;
 /// By itself, rustls reads as little as 4 KiB in each system call.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -43,7 +43,13 @@ impl Connection {
             TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
         }
         let channel = if hello.is_bulk { Channel::Bulk } else { Channel::Control };
-        Self { stream, peer: hello.name, channel, handshake_start, link_id: hello.link_id }
+        Self {
+            stream,
+            peer: hello.greeting.member.name,
+            channel,
+            handshake_start,
+            link_id: hello.link_id,
+        }
     }
 
     /// Whether the two connections form one link.
@@ -57,25 +63,30 @@ impl Connection {
 struct Hello {
     cluster_id: ClusterId,
     dimension: usize,
-    name: ReplicaName,
+    greeting: Greeting,
+    /// Ties the token key to the name. An unknown peer needs it, because the certificate authority
+    /// may also sign for hosts outside the cluster.
+    key_proof: [u8; 32],
     /// Chosen by the dialer, and echoed by the acceptor unless it refuses the link.
     link_id: u64,
     is_bulk: bool,
 }
 
 pub(super) struct Handshaker {
-    config: ReplicaConfig,
+    replica: Arc<Replica>,
+    proof_key: [u8; 32],
     tls: CurrentTls,
 }
 
 impl Handshaker {
-    pub fn new(config: ReplicaConfig, tls: &CurrentTls) -> Self {
-        Self { config, tls: tls.clone() }
+    pub fn new(replica: Arc<Replica>, tls: &CurrentTls, token_key: &TokenKey) -> Self {
+        let proof_key = blake3::derive_key("recallstore member proof", &token_key.0);
+        Self { replica, proof_key, tls: tls.clone() }
     }
 
     pub async fn dial_channel(
         &self,
-        member: &MemberConfig,
+        member: &Member,
         link_id: u64,
         channel: Channel,
     ) -> Result<Connection> {
@@ -87,7 +98,7 @@ impl Handshaker {
             let name = to_server_name(member.name)?;
             let connector = self.tls.borrow().peer_connector.clone();
             let mut stream = connector.connect(name, socket).await?.into();
-            self.send_hello(&mut stream, link_id, channel == Channel::Bulk).await?;
+            self.send_hello(&mut stream, member.name, link_id, channel == Channel::Bulk).await?;
             let hello = receive_hello(&mut stream).await?;
             self.verify_peer(&stream, &hello)?;
             ensure!(hello.link_id == link_id, "the peer refused the link and logged the cause");
@@ -102,27 +113,38 @@ impl Handshaker {
             let acceptor = self.tls.borrow().peer_acceptor.clone();
             let mut stream = acceptor.accept(socket).await?.into();
             let hello = receive_hello(&mut stream).await;
+            let own_name = self.replica.config().origin.replica;
+            let peer = hello.as_ref().map_or(own_name, |hello| hello.greeting.member.name);
             let hello = hello.and_then(|hello| self.verify_peer(&stream, &hello).map(|()| hello));
             // A refused dialer also gets a reply, so that both sides can log the mismatch.
             let (link_id, is_bulk) =
                 hello.as_ref().map_or((0, false), |hello| (hello.link_id, hello.is_bulk));
-            let reply_result = self.send_hello(&mut stream, link_id, is_bulk).await;
+            let reply_result = self.send_hello(&mut stream, peer, link_id, is_bulk).await;
             let hello = hello?;
             reply_result.map(|()| Connection::new(stream, &hello, start))
         };
         timeout(HANDSHAKE_TIMEOUT, handshake).await.context("handshake timeout")?
     }
 
-    async fn send_hello(&self, stream: &mut PeerStream, link_id: u64, is_bulk: bool) -> Result<()> {
-        let ReplicaConfig { cluster_id, dimension, origin, .. } = self.config;
-        let hello = Hello { cluster_id, dimension, name: origin.replica, link_id, is_bulk };
+    async fn send_hello(
+        &self,
+        stream: &mut PeerStream,
+        peer: ReplicaName,
+        link_id: u64,
+        is_bulk: bool,
+    ) -> Result<()> {
+        let ReplicaConfig { cluster_id, dimension, origin, .. } = *self.replica.config();
+        let (greeting, key_proof) =
+            (self.replica.build_greeting(peer), self.compute_key_proof(origin.replica).into());
+        let hello = Hello { cluster_id, dimension, greeting, key_proof, link_id, is_bulk };
         let mut writer = MessageWriter::new(stream);
         writer.append_message(&postcard::to_stdvec(&(FORMAT_VERSION, hello))?, &[]).await?;
         Ok(writer.flush().await?)
     }
 
     fn verify_peer(&self, stream: &PeerStream, hello: &Hello) -> Result<()> {
-        let (&Hello { cluster_id, dimension, name, .. }, config) = (hello, &self.config);
+        let (&Hello { cluster_id, dimension, .. }, config) = (hello, self.replica.config());
+        let name = hello.greeting.member.name;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.context("the peer sent no certificate")?.try_into()?;
         rustls::client::verify_server_name(&certificate, &to_server_name(name)?)
@@ -137,12 +159,13 @@ impl Handshaker {
             "peer {name} has dimension {dimension}, but this replica has {}",
             config.dimension
         );
-        ensure!(
-            name != config.origin.replica
-                && config.members.iter().any(|member| member.name == name),
-            "peer {name} is not one of the other [[members]] of this replica"
-        );
-        Ok(())
+        let is_proven = self.compute_key_proof(name) == hello.key_proof;
+        let has_entries = hello.greeting.has_entries && is_proven;
+        Ok(self.replica.admit_peer(&Greeting { has_entries, ..hello.greeting.clone() })?)
+    }
+
+    fn compute_key_proof(&self, name: ReplicaName) -> blake3::Hash {
+        blake3::keyed_hash(&self.proof_key, name.as_str().as_bytes())
     }
 }
 

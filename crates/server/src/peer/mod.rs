@@ -1,5 +1,5 @@
 //! Links between replicas. A link is two mutual-TLS connections, one for each `Channel`.
-//! Of each pair of members, the one with the lower name dials.
+//! Of each pair of members, the one with the lower name dials. The other sends only handshakes.
 
 mod framing;
 mod handshake;
@@ -7,26 +7,27 @@ mod link;
 #[cfg(all(test, target_os = "linux"))]
 mod measurement;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use recallstore_model::ReplicaName;
+use recallstore_model::{Member, ReplicaName, TokenKey};
 use recallstore_replica::{Channel, Replica};
 
 pub(crate) use link::LinkTable;
 
 use self::handshake::{Connection, Handshaker};
 use self::link::run_link;
-use crate::MemberConfig;
 use crate::host::ProcessHost;
 use crate::listener::Listener;
 use crate::tls::{CurrentTls, generate_random_bytes};
 
 pub(crate) const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
+/// Below the contact timeout, so that a starting replica learns of all members before it serves.
+const GREETING_INTERVAL: Duration = Duration::from_millis(300);
 /// A misconfigured peer fails 20 handshakes a second.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -40,17 +41,20 @@ pub(crate) struct Transport {
 }
 
 impl Transport {
-    pub fn new(replica: Arc<Replica>, host: Arc<ProcessHost>, tls: &CurrentTls) -> Arc<Self> {
-        let handshaker = Handshaker::new(replica.config().clone(), tls);
+    pub fn new(
+        replica: Arc<Replica>,
+        host: Arc<ProcessHost>,
+        tls: &CurrentTls,
+        token_key: &TokenKey,
+    ) -> Arc<Self> {
+        let handshaker = Handshaker::new(replica.clone(), tls, token_key);
         let next_refusal_log = Instant::now().into();
         Arc::new(Self { replica, host, handshaker, unpaired: Mutex::default(), next_refusal_log })
     }
 
-    pub async fn maintain_links(self: Arc<Self>, listener: Listener, members: Vec<MemberConfig>) {
+    pub async fn maintain_links(self: Arc<Self>, listener: Listener) {
         let own_name = self.replica.config().origin.replica;
-        for member in members.into_iter().filter(|member| member.name > own_name) {
-            tokio::spawn(self.clone().dial_member(member));
-        }
+        tokio::spawn(self.clone().dial_members());
         loop {
             let (stream, address, permit) = listener.accept_connection().await;
             let transport = self.clone();
@@ -58,6 +62,7 @@ impl Transport {
                 let result = transport.handshaker.accept_channel(stream).await;
                 drop(permit);
                 match result {
+                    Ok(connection) if connection.peer > own_name => {}
                     Ok(connection) => transport.pair_connection(connection).await,
                     Err(error) => transport.log_refusal(address, &error),
                 }
@@ -65,25 +70,56 @@ impl Transport {
         }
     }
 
-    async fn dial_member(self: Arc<Self>, member: MemberConfig) {
-        let mut logged_failure = String::new();
+    /// Runs one `dial_member` for each peer, as the membership changes.
+    async fn dial_members(self: Arc<Self>) {
+        let mut started = HashSet::from([self.replica.config().origin.replica]);
         loop {
-            let link_id = u64::from_le_bytes(generate_random_bytes());
-            let dial_channel = |channel| self.handshaker.dial_channel(&member, link_id, channel);
-            match tokio::try_join!(dial_channel(Channel::Control), dial_channel(Channel::Bulk)) {
-                Ok(connections) => {
-                    logged_failure.clear();
-                    run_link(&self.replica, &self.host, connections.into()).await;
-                }
-                Err(error) if format!("{error:#}") == logged_failure => {}
-                Err(error) => {
-                    logged_failure = format!("{error:#}");
-                    let MemberConfig { name, peer_address, .. } = &member;
-                    tracing::info!("cannot connect to {name} at {peer_address}: {logged_failure}");
+            for member in self.replica.list_members() {
+                if started.insert(member.name) {
+                    tokio::spawn(self.clone().dial_member(member));
                 }
             }
             tokio::time::sleep(DIAL_INTERVAL).await;
         }
+    }
+
+    async fn dial_member(self: Arc<Self>, member: Member) {
+        let is_dialer = self.replica.config().origin.replica < member.name;
+        let mut logged_failure = String::new();
+        while !self.replica.list_removed_members().contains(&member.name) {
+            let result = if is_dialer {
+                self.dial_link(&member).await
+            } else {
+                self.greet_member(&member).await
+            };
+            let failure = result.err().map(|error| format!("{error:#}")).unwrap_or_default();
+            if !failure.is_empty() && failure != logged_failure {
+                let Member { name, peer_address, .. } = &member;
+                tracing::info!("cannot connect to {name} at {peer_address}: {failure}");
+            }
+            logged_failure = failure;
+            let is_urgent = is_dialer && !self.replica.is_leaving();
+            tokio::time::sleep(if is_urgent { DIAL_INTERVAL } else { GREETING_INTERVAL }).await;
+        }
+    }
+
+    /// Returns when the link has ended.
+    async fn dial_link(&self, member: &Member) -> anyhow::Result<()> {
+        let link_id = u64::from_le_bytes(generate_random_bytes());
+        let dial_channel = |channel| self.handshaker.dial_channel(member, link_id, channel);
+        let connections =
+            tokio::try_join!(dial_channel(Channel::Control), dial_channel(Channel::Bulk))?;
+        run_link(&self.replica, &self.host, connections.into()).await;
+        Ok(())
+    }
+
+    /// A member that does not dial may not know of this replica, or may have removed it.
+    async fn greet_member(&self, member: &Member) -> anyhow::Result<()> {
+        if self.replica.list_links().iter().all(|link| link.peer != member.name) {
+            let link_id = u64::from_le_bytes(generate_random_bytes());
+            self.handshaker.dial_channel(member, link_id, Channel::Control).await?;
+        }
+        Ok(())
     }
 
     async fn pair_connection(&self, second: Connection) {

@@ -93,8 +93,20 @@ fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
     is_older(simulation, record, retention)
         && simulation.model.iter_greater_versions(record, held).any(|greater| {
             is_older(simulation, greater, retention)
-                && count_holders(simulation, greater) == simulation.nodes.len()
+                && (0..simulation.nodes.len()).all(|other| {
+                    holds_entry(&simulation.nodes[other].ever_held, greater.entry.as_entry())
+                        || may_ignore_member(simulation, node, other, greater)
+                })
         })
+}
+
+/// Whether `node` holds the removal of `other`, or held `record` before it learned of `other`.
+fn may_ignore_member(simulation: &Simulation, node: usize, other: usize, record: &Record) -> bool {
+    let process = simulation.get_process(node);
+    super::holds_removal(simulation, &process.logged, other)
+        || simulation.nodes[other].was_added
+            && (process.watermarks_at_addition.get(&other))
+                .is_none_or(|held| holds_entry(held, record.entry.as_entry()))
 }
 
 fn may_remove_content(simulation: &Simulation, node: usize, id: EntryId) -> bool {

@@ -14,6 +14,9 @@ mod e1_retention;
 mod e2_erasure;
 mod e3_service;
 mod e4_log_size;
+mod m1_agreement;
+mod m2_drain;
+mod m3_exclusion;
 mod r1_sequences;
 mod r2_no_orphans;
 mod r3_convergence;
@@ -35,7 +38,10 @@ mod w5_backpressure;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use recallstore_model::{Entries, Incarnation, Origin, Sequence, VectorId, VersionVector};
+use recallstore_model::{
+    Entries, Incarnation, MemberChange, MemberRecord, Origin, OwnedEntry, Sequence, VectorId,
+    VersionVector,
+};
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState};
 
 pub use s1_exact_reads::check_log_page;
@@ -45,7 +51,7 @@ pub use w4_availability::check_exit_cause;
 
 use crate::clients::{Answer, Query, Session};
 use crate::disk::scan_entries;
-use crate::model::{Record, get_entry_id, list_entry_ids};
+use crate::model::{Record, get_entry_id, get_last_entry, holds_entry, list_entry_ids};
 use crate::{AttemptIndex, Simulation};
 
 /// What the checkers remember across replicas and restarts.
@@ -59,6 +65,16 @@ pub struct Observations {
     compacted: e1_retention::CompactedEntries,
     /// The processes that started with an empty disk and have not been ready since.
     empty_processes: BTreeSet<Incarnation>,
+    member_changes: Vec<(MemberChange, OwnedEntry)>,
+}
+
+/// Whether `held` contains a removal of `node`.
+fn holds_removal(simulation: &Simulation, held: &VersionVector, node: usize) -> bool {
+    simulation.observations.member_changes.iter().any(|(change, entry)| {
+        change.name() == simulation.nodes[node].member.name
+            && !matches!(change, MemberChange::Add(_))
+            && holds_entry(held, entry.as_entry())
+    })
 }
 
 /// A query, with the state of its session and its replica when it arrived.
@@ -91,6 +107,9 @@ pub fn observe_start(simulation: &mut Simulation, node: usize) {
 
 pub fn observe_tick(simulation: &mut Simulation, node: usize) {
     e2_erasure::check_finished_request(simulation, node);
+    if simulation.operator.has_sent_request {
+        m1_agreement::check_known_members(simulation, node);
+    }
     if r4_catch_up::check_readiness_change(simulation, node) {
         w1_durability::record_ready_copy(simulation, node);
     }
@@ -126,6 +145,21 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
 }
 
 fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
+    let last = get_last_entry(frame);
+    if let Some(MemberRecord { change, .. }) = MemberRecord::from_entry(last) {
+        m2_drain::check_change(simulation, node, &change);
+        simulation.observations.member_changes.push((change, last.to_owned_entry()));
+        simulation.observations.written.advance_to(last.origin(), last.sequence());
+        simulation.model.insert_record(Record::new(last, None));
+    } else {
+        observe_client_frame(simulation, node, frame);
+    }
+    let Simulation { model, observations, .. } = simulation;
+    model.insert_frame(frame);
+    observations.max_frame_bytes = observations.max_frame_bytes.max(frame.byte_count() as u64);
+}
+
+fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
     let index = w2_refusals::find_write(simulation, frame);
     // The frame's earlier entries are in `held`, but enter the model only one by one below.
     let held = simulation.get_process(node).logged.clone();
@@ -158,8 +192,6 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         model.insert_record(record);
         observations.written.advance_to(entry.origin(), entry.sequence());
     }
-    model.insert_frame(frame);
-    observations.max_frame_bytes = observations.max_frame_bytes.max(frame.byte_count() as u64);
 }
 
 pub fn observe_commit(simulation: &mut Simulation, node: usize) {
@@ -172,6 +204,10 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
     simulation.get_process_mut(node).watermark = status.watermark;
     let is_serving = status.state == ReplicaState::Ready;
+    if is_serving {
+        let process = simulation.get_process_mut(node);
+        process.watermark_while_serving = process.watermark.clone();
+    }
     e1_retention::check_skipped_winners(simulation, node, is_serving);
     e3_service::check_service(simulation, node, is_serving);
     if r4_catch_up::may_serve(simulation, node) {
@@ -240,10 +276,12 @@ impl Simulation {
         w4_availability::check_writes_after_heal(self, self.list_nodes());
         self.wait_for_convergence();
         for node in self.list_nodes() {
+            m1_agreement::check_final_members(self, node);
             w1_durability::check_final_state(self, node);
             r1_sequences::check_stored_log(self, node);
             s3_read_your_writes::check_tokens_are_served(self, node);
         }
         r3_convergence::check_answers(self);
+        m3_exclusion::check_removed_nodes(self);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use recallstore_model::VersionVector;
 use recallstore_replica::{
     AuditReport, ReadMode, ReadResponse, Replica, ReplicaState, RequestError,
 };
@@ -46,7 +47,10 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
     if let Some(node) = simulation.list_nodes().find(|node| !simulation.is_responsive(*node)) {
         return Some(("R3", format!("node {node} is not running")));
     }
-    let expected = &simulation.get_process(0).watermark;
+    if let Some((node, (request, _))) = simulation.operator.requests.first_key_value() {
+        return Some(("M1", format!("{request:?} of node {node} is not acknowledged")));
+    }
+    let expected = get_first_watermark(simulation);
     let in_replicas = simulation.list_nodes().find_map(|node| {
         let status = simulation.get_replica(node).get_status();
         let (promise, cause) = if status.state != ReplicaState::Ready {
@@ -54,7 +58,7 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
         } else if status.watermark != *expected
             || status.watermark != simulation.get_process(node).logged
         {
-            ("R3", format!("is at {:?}, and node 0 at {expected:?}", status.watermark))
+            ("R3", format!("is at {:?}, and the first node at {expected:?}", status.watermark))
         } else if status.peers.iter().any(|peer| peer.state != Some(ReplicaState::Ready))
             || !simulation.has_intact_links(node)
         {
@@ -78,6 +82,10 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
     in_replicas.or_else(|| traffic::find_remaining_traffic(simulation))
 }
 
+fn get_first_watermark(simulation: &Simulation) -> &VersionVector {
+    &simulation.get_process(simulation.list_nodes().as_slice()[0]).watermark
+}
+
 pub fn check_digest(observations: &mut Observations, node: usize, report: &AuditReport) {
     let slot = observations.digests_by_watermark.entry(report.watermark.iter().collect());
     let expected = slot.or_insert_with(|| report.digest.clone());
@@ -96,7 +104,7 @@ pub fn check_answers(simulation: &mut Simulation) {
         r2_no_orphans::check_audit(simulation, node, &report);
         check_digest(&mut simulation.observations, node, &report);
     }
-    let live = simulation.model.list_live(|_| true, &simulation.get_process(0).watermark);
+    let live = simulation.model.list_live(|_| true, get_first_watermark(simulation));
     let traced =
         live.iter().step_by(live.len() / FINAL_QUERY_COUNT + 1).map(|entry| entry.as_entry());
     let mut queries: Vec<_> = traced

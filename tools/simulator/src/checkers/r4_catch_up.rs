@@ -69,12 +69,19 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
             is_non_empty(&peer.incarnation) && simulation.is_same_region(node, peer.node),
         );
     }
-    if contact_count + 1 == simulation.nodes.len() {
+    // M1 has checked this list against the log.
+    let members = match simulation.operator.has_sent_request {
+        true => simulation.get_replica(node).list_members(),
+        false => simulation.nodes[node].configured_members.clone(),
+    };
+    if contact_count + 1 == members.len() {
         tracing::debug!("readiness: heard from all members");
     } else if has_ready_peer {
         tracing::debug!("readiness: heard from a ready peer");
     } else {
-        let is_majority = 2 * (non_empty_count + 1) > simulation.list_region(node).len();
+        let region =
+            members.iter().filter(|member| member.region == simulation.nodes[node].member.region);
+        let is_majority = 2 * (non_empty_count + 1) > region.count();
         require!(
             "R4",
             is_majority && is_non_empty(&process.incarnation),

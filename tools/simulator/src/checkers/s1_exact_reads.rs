@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use recallstore_model::{DateTime, EmbeddingKind, OwnedEntry, Sequence, VersionVector};
+use recallstore_model::{
+    DateTime, EmbeddingKind, KEY_ASSISTANT, OwnedEntry, Sequence, VersionVector,
+};
 use recallstore_replica::{ListOrder, ListRequest, LogPage, QueryInput, Scope, SearchRequest};
 
 use super::Read;
@@ -20,7 +22,8 @@ pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &Answ
     );
 }
 
-/// The page must reach `limit` entries or the sequence `last`, and may omit only removed entries.
+/// The page must reach `limit` entries or the sequence `last`, and may omit only removed entries
+/// and membership changes.
 pub fn check_log_page(
     simulation: &Simulation,
     first: EntryId,
@@ -29,7 +32,12 @@ pub fn check_log_page(
     page: &LogPage,
 ) {
     let is_removed = |sequence| {
-        simulation.observations.compacted.removed.contains(&(first.0, Sequence(sequence)))
+        let id = (first.0, Sequence(sequence));
+        simulation.observations.compacted.removed.contains(&id)
+            || simulation
+                .model
+                .find_entry(id)
+                .is_some_and(|entry| entry.assistant() == KEY_ASSISTANT)
     };
     let mut next = first.1.0;
     let is_ordered = page.entries.iter().map(OwnedEntry::as_entry).all(|entry| {

@@ -1,5 +1,6 @@
 //! An entry enters each region once, and an idle cluster sends only heartbeats.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::w4_availability;
@@ -16,7 +17,8 @@ pub fn find_remaining_traffic(simulation: &Simulation) -> Option<(&'static str, 
 }
 
 pub fn check_region_crossings(simulation: &mut Simulation) {
-    let other_region_count = simulation.parameters.region_sizes.len() - 1;
+    let regions = simulation.list_nodes().map(|node| &simulation.nodes[node].member.region);
+    let other_region_count = BTreeSet::from_iter(regions).len() - 1;
     if other_region_count == 0 {
         return;
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Sequence, StoreError};
+use recallstore_model::{KEY_ASSISTANT, Sequence, StoreError};
 use recallstore_replica::{ReadMode, Replica, RequestError, RequestResult};
 
 use super::Query;
@@ -20,6 +20,7 @@ impl Simulation {
     pub(crate) fn probe_compacted_entry(&mut self, node: usize) {
         let id = self.get_process_mut(node).compacted_append.take();
         let entry = id.and_then(|id| self.model.find_entry(id));
+        let entry = entry.filter(|entry| entry.assistant() != KEY_ASSISTANT);
         let Some((session, entry)) = self.clients.probe_session.zip(entry) else { return };
         let (assistant, id) = (entry.assistant().to_owned(), entry.id().to_owned());
         let query = match self.rng.u32(..4) {

@@ -2,7 +2,8 @@
 //!
 //! A fault is undone if it destroys the last intact copy of a frame that two disks have synced,
 //! since that frame is acknowledged or can still be. Every other loss is allowed. A compacted
-//! frame counts as a copy, because the same rule protects what superseded it.
+//! frame counts as a copy, because the same rule protects what superseded it. A copy on a
+//! departing member counts as destroyed.
 
 use std::collections::BTreeSet;
 
@@ -76,20 +77,50 @@ impl Simulation {
         }
     }
 
+    /// Whether losing the whole disk of `node` is outside the fault model.
+    pub(crate) fn holds_last_copy(&self, node: usize) -> bool {
+        self.was_any_replicated(
+            node,
+            &self.list_last_copies(node, list_recoverable_frames(self, node)),
+        )
+    }
+
+    /// Whether `node` has a frame that is intact on no staying member, although one reports it.
+    pub(crate) fn holds_last_intact_copy(&self, node: usize) -> bool {
+        let frames = self.list_last_copies(node, list_recoverable_frames(self, node));
+        self.nodes.iter().filter(|other| !other.is_departing).any(|other| {
+            let logged =
+                other.process.as_ref().map_or(&other.logged_at_exit, |process| &process.logged);
+            frames.intersection(&other.destroyed_frames).any(|id| logged.contains(id.0, id.1))
+        })
+    }
+
+    /// Returns those of `frames` that are safe on no other member.
+    fn list_last_copies(&self, node: usize, mut frames: BTreeSet<EntryId>) -> BTreeSet<EntryId> {
+        for other in self.list_nodes().filter(|other| *other != node) {
+            if !frames.is_empty() && !self.nodes[other].is_departing {
+                frames = &frames - &list_safe_frames(self, other);
+            }
+        }
+        frames
+    }
+
+    fn was_any_replicated(&self, node: usize, frames: &BTreeSet<EntryId>) -> bool {
+        (0..self.nodes.len()).filter(|other| *other != node).any(|other| {
+            !self.nodes[other].destroyed_frames.is_disjoint(frames)
+                || self.nodes[other].is_departing
+                    && !list_recoverable_frames(self, other).is_disjoint(frames)
+        })
+    }
+
     /// Returns whether `damage` is within the fault model and was applied.
     fn damage_disk(&mut self, node: usize, damage: impl FnOnce(&mut Image)) -> bool {
         let original = self.nodes[node].disk.lock().image.clone();
         damage(&mut self.nodes[node].disk.lock().image);
         let destroyed =
             list_destroyed_frames(&self.model, &original, &self.nodes[node].disk.lock().image);
-        let others = self.list_nodes().filter(|other| *other != node);
-        let mut lost = destroyed.clone();
-        for other in others.clone() {
-            if !lost.is_empty() {
-                lost = &lost - &list_safe_frames(self, other);
-            }
-        }
-        if others.into_iter().any(|other| !self.nodes[other].destroyed_frames.is_disjoint(&lost)) {
+        let lost = self.list_last_copies(node, destroyed.clone());
+        if self.was_any_replicated(node, &lost) {
             tracing::debug!("disk: kept the last copy of a replicated write");
             self.nodes[node].disk.lock().image = original;
             return false;

@@ -10,15 +10,16 @@ pub use destructive::list_recoverable_frames;
 
 use crate::disk::{DiskFaults, Image};
 use crate::random::Draw;
-use crate::{Crash, Simulation};
+use crate::{Crash, MemberRequest, Simulation};
 
 macro_rules! define_faults {
-    ($($name:ident),* $(,)?) => {
+    ($($name:ident),*; $($change:ident),* $(,)?) => {
         #[derive(Clone, Copy, Debug)]
-        pub enum Fault { $($name),* }
+        pub enum Fault { $($name,)* $($change),* }
 
         impl Fault {
-            pub const ALL: [Self; [$(Fault::$name),*].len()] = [$(Self::$name),*];
+            pub const FAILURES: [Self; [$(Fault::$name),*].len()] = [$(Self::$name),*];
+            pub const MEMBERSHIP: [Self; [$(Fault::$change),*].len()] = [$(Self::$change),*];
         }
     };
 }
@@ -48,7 +49,10 @@ define_faults!(
     DeletedDirectory,
     RequestedRebuild,
     OldDisk,
-    EmptyDisk,
+    EmptyDisk;
+    AddedMember,
+    DrainedMember,
+    DeadMember,
 );
 
 impl Simulation {
@@ -200,6 +204,9 @@ impl Simulation {
                     }
                 });
             }
+            Fault::AddedMember => self.start_addition(node),
+            Fault::DrainedMember => self.start_removal(node, MemberRequest::Drain),
+            Fault::DeadMember => self.start_removal(node, MemberRequest::RemoveUnreachable),
             Fault::EmptyDisk => {
                 self.crash_and_restart(node);
                 self.wipe_disk(node);

@@ -5,6 +5,7 @@ mod compaction;
 mod conflicts;
 mod damage;
 mod digests;
+mod membership;
 mod readiness;
 mod retries;
 mod seeds;

@@ -1,20 +1,33 @@
 //! The fixed seeds.
 
-use recallstore_simulator::{Fault, Report, run_seed};
+use std::ops::Range;
+
+use recallstore_simulator::{FIRST_MEMBERSHIP_SEED, Fault, Report, run_seed};
 
 const SEED_COUNT: u64 = 400;
+const MEMBERSHIP_SEED_COUNT: u64 = 60;
 /// One event message per line. Lines that start with `#` are headings.
 const REQUIRED_EVENTS: &str = include_str!("required-events.txt");
 
 #[test]
 fn fixed_seeds_keep_every_promise_and_reach_every_rare_path() {
+    check_seeds(0..SEED_COUNT, REQUIRED_EVENTS, &Fault::FAILURES);
+}
+
+#[test]
+fn fixed_seeds_with_membership_changes_keep_every_promise() {
+    let seeds = FIRST_MEMBERSHIP_SEED..FIRST_MEMBERSHIP_SEED + MEMBERSHIP_SEED_COUNT;
+    check_seeds(seeds, include_str!("required-membership-events.txt"), &Fault::MEMBERSHIP);
+}
+
+fn check_seeds(seeds: Range<u64>, required_events: &str, faults: &[Fault]) {
     let mut total = Report::default();
-    for seed in 0..SEED_COUNT {
+    for seed in seeds {
         total.add_report(run_seed(seed).unwrap_or_else(|message| panic!("seed {seed}: {message}")));
     }
-    let listed = REQUIRED_EVENTS.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let listed = required_events.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
     let required =
-        listed.map(str::to_owned).chain(Fault::ALL.map(|fault| format!("fault: {fault:?}")));
+        listed.map(str::to_owned).chain(faults.iter().map(|fault| format!("fault: {fault:?}")));
     let missing: Vec<_> =
         required.filter(|message| !total.counters.contains_key(message)).collect();
     assert!(missing.is_empty(), "no seed emitted {missing:#?}");

@@ -9,6 +9,7 @@ pub(super) fn add_operations(document: &mut Document) {
     add_reads(document);
     add_keys(document);
     add_backups(document);
+    add_members(document);
     add_administration(document);
 }
 
@@ -126,6 +127,24 @@ fn add_backups(document: &mut Document) {
         .add_operation("DELETE", "/v1/backups/{backup_id}", "close_backup")
         .with_summary("Release a pinned log, also if it is not open")
         .with_response::<OkResponse>();
+}
+
+fn add_members(document: &mut Document) {
+    document
+        .add_operation("GET", "/v1/cluster/members", "list_members")
+        .with_summary("List the members, and the names that were removed")
+        .with_response::<MembersResponse>();
+    document
+        .add_operation("POST", "/v1/cluster/members", "add_member")
+        .with_summary("Add a replica, in an existing or a new region")
+        .with_request::<Member>()
+        .with_response::<MemberReceipt>()
+        .with_errors(&[412, 504]);
+    document
+        .add_operation("DELETE", "/v1/cluster/members/{name}", "remove_member")
+        .with_summary("Remove a replica permanently")
+        .with_response::<MemberReceipt>()
+        .with_errors(&[412, 504]);
 }
 
 fn add_administration(document: &mut Document) {

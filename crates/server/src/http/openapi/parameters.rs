@@ -1,5 +1,6 @@
 //! The path, query and header parameters of a route.
 
+use recallstore_api::RemovalMode;
 use recallstore_api::schema::{build_reference, describe_limit, describe_string};
 use recallstore_model::limits::{MAX_ASSISTANT_BYTES, MAX_ID_BYTES, MAX_IDEMPOTENCY_KEY_BYTES};
 use serde_json::{Value, json};
@@ -89,6 +90,12 @@ fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
         "key_id" => ("The id of the key.", build_reference("KeyId")),
         "backup_id" => ("The `id` of an open backup.", number),
         "page_index" => ("From 0 to the backup's `page_count`, exclusive.", number),
+        "name" => ("The name of the member.", build_reference("ReplicaName")),
+        "mode" => (
+            "`drain` for a running member, `unreachable` for a dead one, and `force` to also accept \
+             the loss of writes that only dead members held.",
+            json!({"type": "string", "enum": RemovalMode::ALL.map(RemovalMode::as_str), "default": "drain"}),
+        ),
         "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
         "include_embedding" => ("Also return the embedding.", flag),
         "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),

@@ -1,0 +1,56 @@
+//! Keeps the `[[members]]` of the local `replica.toml` files current, because commands and clients
+//! take their URLs from them. Comments and formatting are preserved.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use recallstore_model::{Member, ReplicaName};
+use tempfile::NamedTempFile;
+use toml_edit::{ArrayOfTables, DocumentMut, Table};
+
+use super::{LocalCluster, read_file};
+
+pub(super) fn record_addition(cluster: &LocalCluster, member: &Member) -> Result<()> {
+    let Member { name, region, url, peer_address } = member;
+    let fields =
+        [("name", name.as_str()), ("region", region), ("url", url), ("peer_address", peer_address)];
+    for replica in &cluster.replicas {
+        if replica.config.members.iter().all(|listed| listed.name != *name) {
+            edit_members(&replica.config_path, |members| members.push(Table::from_iter(fields)))?;
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Result<()> {
+    for replica in &cluster.replicas {
+        let path = &replica.config_path;
+        if replica.config.name == name {
+            // `cluster up` then skips the directory.
+            fs::rename(path, path.with_extension("toml.removed"))
+                .with_context(|| format!("cannot rename {}", path.display()))?;
+        } else if replica.config.members.len() > 2 {
+            // A file with one member is invalid, and a removed member in it has no effect.
+            edit_members(path, |members| {
+                members.retain(|member| member["name"].as_str() != Some(name.as_str()))
+            })?;
+        }
+    }
+    Ok(())
+}
+
+fn edit_members(path: &Path, edit: impl FnOnce(&mut ArrayOfTables)) -> Result<()> {
+    let replace_file = || {
+        let mut document: DocumentMut = read_file(path)?.parse()?;
+        edit(document["members"].as_array_of_tables_mut().context("it has no [[members]] tables")?);
+        let mut file = NamedTempFile::new_in(path.parent().expect("the file is in a directory"))?;
+        file.write_all(document.to_string().as_bytes())?;
+        file.as_file().set_permissions(path.metadata()?.permissions())?;
+        file.as_file().sync_all()?;
+        anyhow::Ok(drop(file.persist(path)?))
+    };
+    replace_file()
+        .with_context(|| format!("the change is in force, but {} was not updated", path.display()))
+}

@@ -1,0 +1,40 @@
+//! The operations on the membership. Repeating a change has no further effect.
+
+use http::{Method, StatusCode};
+use recallstore_api::{Member, MemberReceipt, MembersResponse, RemovalMode};
+use recallstore_model::ReplicaName;
+use serde::de::DeserializeOwned;
+
+use crate::client::parse_body;
+use crate::dispatch::dispatch_request;
+use crate::request::Request;
+use crate::{Client, Error, WriteOptions};
+
+const MEMBERS_PATH: &str = "/v1/cluster/members";
+
+impl Client {
+    pub async fn list_members(&self) -> Result<MembersResponse, Error> {
+        self.send_member_request(Request::new(Method::GET, MEMBERS_PATH.to_owned())?).await
+    }
+
+    pub async fn add_member(&self, member: &Member) -> Result<MemberReceipt, Error> {
+        let request = Request::new(Method::POST, MEMBERS_PATH.to_owned())?.with_body(member)?;
+        self.send_member_request(request.into_write(WriteOptions::default())?).await
+    }
+
+    pub async fn remove_member(
+        &self,
+        name: ReplicaName,
+        mode: RemovalMode,
+    ) -> Result<MemberReceipt, Error> {
+        let path = format!("{MEMBERS_PATH}/{name}?mode={}", mode.as_str());
+        let request = Request::new(Method::DELETE, path)?;
+        self.send_member_request(request.into_write(WriteOptions::default())?).await
+    }
+
+    async fn send_member_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+        let request = request.mark_long_if(true);
+        let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };
+        parse_body(StatusCode::OK, &dispatch_request(self, &request).await?).map_err(wrap_failure)
+    }
+}

@@ -1,0 +1,84 @@
+//! Releases the sessions whose acknowledged writes were lost with removed members.
+//!
+//! A write is acknowledged before its token exists. So if every member reports, after a request
+//! with that token was refused, that it lacks the write, then no member will ever hold it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use recallstore_model::{Incarnation, Sequence, Token, VersionVector};
+
+use crate::{ClusterView, Replicator};
+
+/// Bounds the memory of a long partition. A refused request reports its write again.
+const MAX_SUSPECT_COUNT: usize = 4096;
+
+type WriteId = (Incarnation, Sequence);
+/// The writes that refused requests needed, each with the round that asks the peers for it.
+type Suspects = BTreeMap<WriteId, Option<u64>>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LostWrites {
+    /// `None` until an operator has removed a member without draining it.
+    suspects: Option<Arc<Mutex<Suspects>>>,
+    /// For each origin, the last sequence that all members hold, and the last that is lost.
+    ranges: BTreeMap<Incarnation, (Sequence, Sequence)>,
+}
+
+impl LostWrites {
+    pub fn enable_detection(&mut self) {
+        self.suspects.get_or_insert_default();
+    }
+
+    /// The session's earlier writes on the same origin may have survived, so those stay.
+    pub fn remove_from_token(&self, token: &mut Token) {
+        for (&incarnation, &(held, lost)) in &self.ranges {
+            token.lower_write(incarnation, lost, held);
+        }
+    }
+}
+
+impl ClusterView {
+    /// Returns a write of `token` that `watermark` lacks and that is not known to be lost.
+    pub fn find_missing_write(&self, token: &Token, watermark: &VersionVector) -> Option<WriteId> {
+        let missing = token.find_missing_write(watermark)?;
+        let Some(suspects) = &self.lost_writes.suspects else { return Some(missing) };
+        let mut token = token.clone();
+        self.lost_writes.remove_from_token(&mut token);
+        let missing = token.find_missing_write(watermark)?;
+        if !self.active_origins.iter().any(|origin| origin.incarnation == missing.0) {
+            let mut suspects = suspects.lock();
+            if suspects.len() < MAX_SUSPECT_COUNT {
+                suspects.entry(missing).or_default();
+            }
+        }
+        Some(missing)
+    }
+}
+
+impl Replicator {
+    pub(crate) fn detect_lost_writes(&mut self) {
+        let Some(suspects) = self.lost_writes.suspects.clone() else { return };
+        if self.find_agreed_digest().is_none() {
+            return;
+        }
+        suspects.lock().retain(|&(incarnation, sequence), round| {
+            let round = *round.get_or_insert_with(|| {
+                self.round += 1;
+                self.round
+            });
+            let held = self.durable.get(incarnation);
+            let is_lost = held < sequence
+                && self.peers.iter().all(|peer| peer.has_echoed_round(round))
+                && self.peers.iter().all(|peer| peer.durable.get(incarnation) == held);
+            if is_lost {
+                tracing::warn!(%incarnation, %sequence, "no member holds an acknowledged write");
+                let range = self.lost_writes.ranges.entry(incarnation).or_default();
+                *range = (held, sequence.max(range.1));
+                self.is_view_stale = true;
+            }
+            held < sequence && !is_lost
+        });
+    }
+}

@@ -1,0 +1,159 @@
+//! Derives the peers from the configuration, the logged changes and the peers' greetings.
+//! journal/membership.md shows why the promises hold while replicas disagree on them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use recallstore_model::{Member, MemberChange, ReplicaName};
+use serde::{Deserialize, Serialize};
+
+use crate::peer::Peer;
+use crate::{ReplicaState, Replicator};
+
+pub(crate) struct Membership {
+    pub own: Member,
+    additions: BTreeMap<ReplicaName, Member>,
+    pub removed: BTreeSet<ReplicaName>,
+    pub is_leaving: bool,
+}
+
+impl Membership {
+    pub fn new(own: Member) -> Self {
+        Self { own, additions: BTreeMap::new(), removed: BTreeSet::new(), is_leaving: false }
+    }
+}
+
+/// What two replicas exchange before a link, because the log cannot reach a replica without one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub member: Member,
+    /// Only a replica that was admitted before has entries.
+    pub has_entries: bool,
+    pub is_receiver_removed: bool,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdmissionError {
+    #[error("peer {0} was removed from the cluster")]
+    PeerRemoved(ReplicaName),
+    #[error("peer {0} reports that this replica was removed from the cluster")]
+    RemovedByPeer(ReplicaName),
+    #[error("peer {0} is not one of the other [[members]] of this replica, and has not been added")]
+    UnknownPeer(ReplicaName),
+}
+
+impl Replicator {
+    /// The resulting names depend neither on the order of the calls nor on repeats.
+    pub fn apply_member_change(&mut self, change: &MemberChange) {
+        match change {
+            MemberChange::Add(member) => {
+                let first = self.membership.additions.entry(member.name).or_insert(member.clone());
+                if first == member {
+                    self.add_peer(member);
+                } else {
+                    // Two processes may have this name, and their peers cannot distinguish them.
+                    self.apply_member_change(&MemberChange::RemoveUnreachable(member.name));
+                }
+            }
+            MemberChange::Remove(name) => self.remove_member(*name),
+            MemberChange::RemoveUnreachable(name) => {
+                self.lost_writes.enable_detection();
+                self.remove_member(*name);
+            }
+        }
+    }
+
+    pub fn build_greeting(&self, receiver: ReplicaName) -> Greeting {
+        Greeting {
+            member: self.membership.own.clone(),
+            has_entries: !self.durable.is_empty(),
+            is_receiver_removed: self.is_removed(receiver),
+        }
+    }
+
+    /// Decides whether to link to an authenticated peer. An unknown peer that has entries is a
+    /// member whose addition this replica lacks, and may be the only one left to supply it.
+    pub fn admit_peer(&mut self, greeting: &Greeting) -> Result<(), AdmissionError> {
+        let name = greeting.member.name;
+        let is_known = self.find_member(name).is_some();
+        if name == self.origin.replica
+            || !(is_known || greeting.has_entries || self.is_removed(name))
+        {
+            return Err(AdmissionError::UnknownPeer(name));
+        }
+        if self.is_removed(name) {
+            tracing::debug!("refusing a removed peer");
+            return Err(AdmissionError::PeerRemoved(name));
+        }
+        if greeting.is_receiver_removed {
+            self.remove_member(self.origin.replica);
+            return Err(AdmissionError::RemovedByPeer(name));
+        }
+        if !is_known {
+            tracing::debug!("admitting a peer whose addition has not arrived");
+            self.add_peer(&greeting.member);
+        }
+        Ok(())
+    }
+
+    /// Yields this replica too, unless it was removed.
+    pub fn iter_members(&self) -> impl Iterator<Item = &Member> {
+        let own = Some(&self.membership.own).filter(|own| !self.is_removed(own.name));
+        self.peers.iter().map(|peer| &peer.member).chain(own)
+    }
+
+    /// Prefers the logged record, because a configured `peer_address` may be a local proxy.
+    pub fn find_member(&self, name: ReplicaName) -> Option<&Member> {
+        let member = self.iter_members().find(|member| member.name == name)?;
+        Some(self.membership.additions.get(&name).unwrap_or(member))
+    }
+
+    pub fn list_removed_members(&self) -> Vec<ReplicaName> {
+        self.membership.removed.iter().copied().collect()
+    }
+
+    pub fn is_removed(&self, name: ReplicaName) -> bool {
+        self.membership.removed.contains(&name)
+    }
+
+    /// Whether this replica is removed, or is draining for its removal.
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.membership.is_leaving
+    }
+
+    /// A leaving replica serves nothing and is no second copy.
+    pub(crate) fn get_announced_state(&self) -> ReplicaState {
+        if self.is_leaving() { ReplicaState::CatchingUp } else { self.state }
+    }
+
+    fn add_peer(&mut self, member: &Member) {
+        if member.name == self.origin.replica || self.is_removed(member.name) {
+            return;
+        }
+        let found = self.peers.binary_search_by_key(&member.name, |peer| peer.member.name);
+        let index = found.unwrap_or_else(|index| {
+            tracing::info!(member = %member.name, "added a member");
+            self.peers.insert(index, Peer::new(member, &self.membership.own));
+            index
+        });
+        self.peers[index].was_added = true;
+        self.is_view_stale = true;
+    }
+
+    fn remove_member(&mut self, name: ReplicaName) {
+        if !self.membership.removed.insert(name) {
+            return;
+        }
+        if name == self.origin.replica {
+            // Its links stay open until each peer has the removal, so it still supplies entries.
+            tracing::warn!("this replica was removed from the cluster, and serves no requests");
+            self.membership.is_leaving = true;
+        } else if let Some(index) = self.peers.iter().position(|peer| peer.member.name == name) {
+            tracing::info!(member = %name, "removed a member");
+            if let Some(link) = self.peers[index].link() {
+                self.close_link(link);
+            }
+            self.peers.remove(index);
+        }
+        self.is_view_stale = true;
+    }
+}

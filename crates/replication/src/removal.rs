@@ -1,0 +1,110 @@
+//! Decides whether a member may be removed without loss.
+
+use std::collections::BTreeSet;
+
+use recallstore_model::{ReplicaName, VersionVector};
+
+use crate::Replicator;
+use crate::peer::Peer;
+
+/// The entries that the remaining members must hold before this replica is removed.
+pub struct DrainTarget {
+    entries: VersionVector,
+    /// A peer's report counts only if the peer had received this round.
+    round: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RemovalError {
+    #[error(
+        "fewer than two other members are ready and in contact with it; add or start one first"
+    )]
+    TooFewMembers,
+    #[error("it holds entries that fewer than two other ready members hold")]
+    TooFewCopies,
+    #[error("it holds entries that would remain in one region only")]
+    TooFewRegions,
+    #[error("it has salvage files, whose entries no other member may hold")]
+    Salvaging,
+    #[error("it is in contact with {0}; use mode drain, or stop it first")]
+    Reachable(ReplicaName),
+    #[error(
+        "{0:?} are unreachable or not ready too, so acknowledged writes could be lost; \
+         start them, or accept the loss with mode force"
+    )]
+    PossibleLoss(Vec<ReplicaName>),
+}
+
+impl Replicator {
+    /// The target is fixed, so continuing writes cannot postpone a removal.
+    pub fn build_drain_target(&self) -> DrainTarget {
+        DrainTarget { entries: self.durable.clone(), round: self.round }
+    }
+
+    /// Stops serving and confirming writes. Of replicas that do so concurrently, the last sees that
+    /// the others are not ready, so two members always remain.
+    pub fn start_drain(&mut self) -> DrainTarget {
+        self.membership.is_leaving = true;
+        self.round += 1;
+        self.publish_view();
+        // Before any further `Progress`, which a peer would take for a ready replica's copy.
+        self.send_heartbeats(self.last_tick.1);
+        self.build_drain_target()
+    }
+
+    pub fn cancel_drain(&mut self) {
+        self.membership.is_leaving = self.is_removed(self.origin.replica);
+        self.is_view_stale = true;
+    }
+
+    pub fn check_drained(&self, target: &DrainTarget) -> Result<(), RemovalError> {
+        let ready = self.peers.iter().filter(|peer| peer.is_ready());
+        let holds_target = |peer: &&Peer| {
+            let mut entries = target.entries.iter();
+            entries.all(|(origin, last)| peer.durable.contains(origin.incarnation, last))
+        };
+        let holders = ready.clone().filter(holds_target);
+        let holders = holders.filter(|peer| peer.has_echoed_round(target.round));
+        let keeps_regions = holders.clone().any(|peer| peer.is_same_region)
+            || count_regions(holders.clone()) >= count_regions(self.peers.iter()).min(2);
+        if ready.count() < 2 {
+            Err(RemovalError::TooFewMembers)
+        } else if self.pruning.is_salvaging {
+            Err(RemovalError::Salvaging)
+        } else if holders.count() < 2 {
+            Err(RemovalError::TooFewCopies)
+        } else if !keeps_regions {
+            Err(RemovalError::TooFewRegions)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// An acknowledged write is on two members, so it survives if only `name` is missing.
+    pub fn check_unreachable_removal(
+        &self,
+        name: ReplicaName,
+        accepts_loss: bool,
+    ) -> Result<(), RemovalError> {
+        let own_name = self.origin.replica;
+        if name == own_name || self.iter_contacts().any(|peer| peer.member.name == name) {
+            return Err(RemovalError::Reachable(own_name));
+        }
+        let reaches_member =
+            |peer: &&Peer| peer.report().is_some_and(|report| report.contacts.contains(&name));
+        if let Some(peer) = self.peers.iter().find(reaches_member) {
+            return Err(RemovalError::Reachable(peer.member.name));
+        }
+        let others = self.peers.iter().filter(|peer| peer.member.name != name && !peer.is_ready());
+        let others: Vec<_> = others.map(|peer| peer.member.name).collect();
+        if others.is_empty() || accepts_loss {
+            Ok(())
+        } else {
+            Err(RemovalError::PossibleLoss(others))
+        }
+    }
+}
+
+fn count_regions<'a>(peers: impl Iterator<Item = &'a Peer>) -> usize {
+    peers.map(|peer| &peer.member.region).collect::<BTreeSet<_>>().len()
+}
