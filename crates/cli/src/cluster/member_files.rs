@@ -49,7 +49,8 @@ fn edit_members(path: &Path, edit: impl FnOnce(&mut ArrayOfTables)) -> Result<()
         file.write_all(document.to_string().as_bytes())?;
         file.as_file().set_permissions(path.metadata()?.permissions())?;
         file.as_file().sync_all()?;
-        anyhow::Ok(drop(file.persist(path)?))
+        file.persist(path)?;
+        anyhow::Ok(())
     };
     replace_file()
         .with_context(|| format!("the change is in force, but {} was not updated", path.display()))

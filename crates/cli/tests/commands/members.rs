@@ -183,3 +183,18 @@ fn a_refused_change_leaves_no_file_and_no_member() {
     assert!(!cluster.directory().join("r1-2").exists());
     wait_until_connected(&[&cluster["r1-1"], &cluster["r2-1"]]);
 }
+
+#[test]
+fn a_restored_cluster_ignores_the_changes_in_its_backup() {
+    let (source, files) = (
+        ClusterBuilder::new(BINARY).with_topology(3, 1).start().unwrap(),
+        tempfile::tempdir().unwrap(),
+    );
+    run_command(source.directory(), &["cluster", "remove", "r2-1"]).expect_success();
+    let path = files.path().join("full");
+    run_command(source.directory(), &["backup", "create", path.to_str().unwrap()]).expect_success();
+    let restored = crate::backup::restore_pair(files.path(), "full");
+    let listing =
+        run_command(restored.directory(), &["cluster", "members", "--json"]).expect_json();
+    assert_eq!((&listing["members"][1]["name"], &listing["removed"]), (&json!("r2-1"), &json!([])));
+}

@@ -1,4 +1,4 @@
-//! M1 to M4: additions and removals while members are cut off, down or out of date.
+//! M1 to M3: additions and removals while members are cut off, down or out of date.
 
 use recallstore_model::ErrorCode::{
     self, BehindToken, CatchingUp, NotFound, PreconditionFailed, ReplicationTimeout,
