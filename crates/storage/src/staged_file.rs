@@ -8,7 +8,7 @@ use crate::{CachePolicy, Directory, File, LogRange, StorageError, StorageResult,
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
 const BUFFER_BYTES: usize = 512 << 10;
 /// Larger, because each uncached write waits for the device.
-const UNCACHED_BUFFER_BYTES: usize = 4 << 20;
+const UNCACHED_BUFFER_BYTES: usize = 3 << 20;
 /// Bounds the dirty pages of one file, because a log sync can wait for their write-back.
 const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
 

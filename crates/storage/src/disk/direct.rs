@@ -2,14 +2,18 @@
 
 use std::fs;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
+use std::sync::mpsc;
+use std::thread;
 
 use bytes::Bytes;
 use rustix::fs::{Mode, OFlags};
 
 /// Below this size, waiting for the device once more costs more than the page cache does.
 const MIN_DIRECT_BYTES: usize = 256 << 10;
+const WRITE_BYTES: usize = 2 << 20;
 /// Requests' small reads queue behind one read of this size for each scanning thread.
 const MAX_READ_BYTES: usize = 512 << 10;
 
@@ -34,13 +38,52 @@ impl<'a> DirectFile<'a> {
         Some(Self { cached, direct, alignment: rustix::param::page_size() })
     }
 
-    /// The partial pages at both ends go through the page cache.
     pub fn write_all_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        let mut buffer = self.allocate_buffer(offset, parts.iter().map(|part| part.len()).sum());
-        let padding_bytes = buffer.len();
-        parts.iter().for_each(|part| buffer.extend_from_slice(part));
+        let byte_count: usize = parts.iter().map(|part| part.len()).sum();
+        let mut pieces = self.copy_pieces(parts, offset..offset + byte_count as u64);
+        let write_piece = |(piece, offset): (Bytes, u64)| self.write_piece(&piece, offset);
+        if byte_count <= WRITE_BYTES {
+            return pieces.try_for_each(write_piece);
+        }
+        // The device would otherwise idle during each copy.
+        thread::scope(|scope| {
+            let (sender, receiver) = mpsc::sync_channel(0);
+            scope.spawn(move || pieces.try_for_each(|piece| sender.send(piece)));
+            receiver.into_iter().try_for_each(write_piece)
+        })
+    }
+
+    /// Yields aligned copies of `parts` with their offsets. All but the last end with a whole page.
+    fn copy_pieces(
+        &self,
+        parts: &[&[u8]],
+        mut offsets: Range<u64>,
+    ) -> impl Iterator<Item = (Bytes, u64)> {
+        let (mut parts, mut part) = (parts.iter(), &[][..]);
+        std::iter::from_fn(move || {
+            let offset = Some(offsets.start).filter(|start| *start < offsets.end)?;
+            offsets.start = (offset + WRITE_BYTES as u64)
+                .next_multiple_of(self.alignment as u64)
+                .min(offsets.end);
+            let byte_count = (offsets.start - offset) as usize;
+            let mut buffer = self.allocate_buffer(offset, byte_count);
+            let range = buffer.len()..buffer.len() + byte_count;
+            while buffer.len() < range.end {
+                if part.is_empty() {
+                    part = parts.next().expect("offsets has the length of parts");
+                }
+                let copied;
+                (copied, part) = part.split_at(part.len().min(range.end - buffer.len()));
+                buffer.extend_from_slice(copied);
+            }
+            Some((Bytes::from(buffer).slice(range), offset))
+        })
+    }
+
+    /// The partial pages at both ends go through the page cache.
+    fn write_piece(&self, piece: &[u8], offset: u64) -> io::Result<()> {
         let pages_offset = offset.next_multiple_of(self.alignment as u64);
-        let (prefix, rest) = buffer[padding_bytes..].split_at((pages_offset - offset) as usize);
+        let (prefix, rest) = piece.split_at((pages_offset - offset) as usize);
         let (pages, suffix) = rest.split_at(rest.len() - rest.len() % self.alignment);
         self.cached.write_all_at(prefix, offset)?;
         self.direct.write_all_at(pages, pages_offset).or_else(|error| match error.kind() {
@@ -83,7 +126,7 @@ impl<'a> DirectFile<'a> {
 
 #[cfg(test)]
 mod tests {
-    use super::MIN_DIRECT_BYTES;
+    use super::{MIN_DIRECT_BYTES, WRITE_BYTES};
     use crate::{Directory, Disk, ReadMode, SystemDisk};
 
     #[test]
@@ -91,7 +134,9 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         let file = SystemDisk::open(root.path()).unwrap().create_file(Directory::Log, "a").unwrap();
         let mut offset = 0;
-        for extra_bytes in [0, 1, 4094, 1, 5000, 77] {
+        for extra_bytes in
+            [0, 1, 4094, 1, 5000, 77, WRITE_BYTES - MIN_DIRECT_BYTES + 1, 2 * WRITE_BYTES]
+        {
             let byte_count = MIN_DIRECT_BYTES + extra_bytes;
             let expected: Vec<u8> = (offset..).take(byte_count).map(|i| (i % 251) as u8).collect();
             file.write_uncached_at(&[&expected[..9], &expected[9..]], offset).unwrap();

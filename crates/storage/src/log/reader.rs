@@ -19,7 +19,7 @@ use crate::{
 const SCAN_BYTES: u64 = 512 << 10;
 const PREFETCH_BYTES: u64 = 4 * SCAN_BYTES;
 /// Larger, because nothing reads ahead of an uncached read.
-const UNCACHED_SCAN_BYTES: u64 = 8 << 20;
+const UNCACHED_SCAN_BYTES: u64 = 4 << 20;
 /// The first read of an entry whose size is unknown.
 const ENTRY_PROBE_BYTES: u64 = 4 << 10;
 
