@@ -14,17 +14,25 @@ pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
 /// How long a request waits for the watermark to cover its token.
 const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A bounded share of tokio's blocking threads, with a bounded queue.
+/// A bounded number of threads, with a bounded queue.
 pub(super) struct BlockingPool {
+    /// Only supplies the threads. Each event loop's runtime would keep its own, at about 1 MiB each.
+    runtime: tokio::runtime::Runtime,
     job_name: &'static str,
     running: Semaphore,
     admitted: Semaphore,
 }
 
 impl BlockingPool {
-    pub fn new(job_name: &'static str, thread_count: usize, queue_length: usize) -> Self {
+    pub fn new(
+        job_name: &'static str,
+        thread_count: usize,
+        queue_length: usize,
+    ) -> std::io::Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.max_blocking_threads(thread_count).thread_name("blocking").build()?;
         let admitted = Semaphore::new(thread_count + queue_length);
-        Self { job_name, running: Semaphore::new(thread_count), admitted }
+        Ok(Self { runtime, job_name, running: Semaphore::new(thread_count), admitted })
     }
 
     pub async fn run_job<T: Send + 'static>(
@@ -51,7 +59,7 @@ impl BlockingPool {
     ) -> ApiResult<T> {
         let running = self.running.acquire().await;
         // The job owns the permits, because it continues if the client disconnects.
-        let task = tokio::task::spawn_blocking(move || {
+        let task = self.runtime.spawn_blocking(move || {
             let _permit = running;
             job()
         });

@@ -87,6 +87,7 @@ impl Api {
         tls: CurrentTls,
     ) -> anyhow::Result<&'static Self> {
         let body_bytes = (resources.memory_budget_bytes as usize / 8).max(4 * MAX_BODY_BYTES);
+        let affordable_thread_count = (resources.memory_budget_bytes / (8 << 20)) as usize;
         Ok(Box::leak(Box::new(Self {
             metrics: RequestMetrics::default(),
             memory_budget_bytes: resources.memory_budget_bytes,
@@ -104,11 +105,11 @@ impl Api {
             // More threads than cores, because most of them wait for the disk.
             request_pool: BlockingPool::new(
                 "requests",
-                4 * resources.core_count.clamp(2, 32),
+                (4 * resources.core_count).min(affordable_thread_count).clamp(8, 128),
                 1024,
-            ),
-            scan_pool: BlockingPool::new("wide scans", (resources.core_count / 4).clamp(1, 8), 64),
-            audit_pool: BlockingPool::new("audits", 1, 8),
+            )?,
+            scan_pool: BlockingPool::new("wide scans", (resources.core_count / 4).clamp(1, 8), 64)?,
+            audit_pool: BlockingPool::new("audits", 1, 8)?,
             body_permits: Semaphore::new(body_bytes),
             openapi_response: openapi::render_document(config.dimension),
         })))
