@@ -77,7 +77,7 @@ impl Settings {
             history_retention: Duration::from_hours(1),
             erasure_deadline: Duration::from_hours(7 * 24),
         }
-        .with_tail_bytes(get_share(16, 1 << 20, 256 << 20))
+        .with_tail_bytes(get_share(16, 1 << 20, 1 << 30))
     }
 
     /// Also scales the steps of a replay, so that it cannot overshoot into the part of the index

@@ -16,6 +16,8 @@ const PASSES_PER_RETENTION: u32 = 4;
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the cost of those passes, each of which reads all rows, if the retention is short.
 const SCANNED_BYTES_PER_SECOND: u64 = 16 << 20;
+/// A tail below this fraction of its full size is not worth an early flush.
+const EARLY_SEAL_DIVISOR: u64 = 256;
 /// Leaves time for a pass to finish, or to be repeated after a crash.
 const ERASURES_PER_DEADLINE: u32 = 3;
 /// When the last complete erasure pass started.
@@ -35,6 +37,8 @@ struct CompactionState {
     /// The growth of the log after which its garbage may exceed the budget.
     spare_bytes: u64,
     last_erasure_time: Timestamp,
+    /// The end of the log at a moment up to one retention period ago.
+    checkpoint: (Duration, LogPosition),
 }
 
 #[derive(Default)]
@@ -101,6 +105,7 @@ impl Replica {
             return Ok(false);
         }
         let state = &mut *self.maintenance.compaction.state.lock();
+        self.seal_expired_history(&mut state.checkpoint);
         let did_work = match &mut state.pass {
             None => self.start_pass(state),
             Some(pass @ Pass { jobs: None, .. }) => {
@@ -126,6 +131,22 @@ impl Replica {
     pub(super) fn discard_compaction_jobs(&self) {
         if let Some(pass) = &mut self.maintenance.compaction.state.lock().pass {
             pass.jobs = None;
+        }
+    }
+
+    /// A pass cannot reach the tail or the open segment, which may exceed a small store's live data.
+    fn seal_expired_history(&self, checkpoint: &mut (Duration, LogPosition)) {
+        let (settings, now) = (&self.config.settings, self.host.get_monotonic_time());
+        if now < checkpoint.0 + settings.history_retention.max(MIN_PASS_INTERVAL) {
+            return;
+        }
+        let snapshot = self.snapshot.load_full();
+        let log = &snapshot.log;
+        let (_, expired_end) = std::mem::replace(checkpoint, (now, log.end()));
+        let budget_bytes = log.count_stored_bytes(log.range()) * settings.garbage_percent / 100;
+        let max_bytes = (budget_bytes / 4).max(settings.tail_bytes / EARLY_SEAL_DIVISOR);
+        if expired_end.0 > find_rewritable_end(&snapshot).0 + max_bytes && !self.is_replaying() {
+            self.request_seal(expired_end);
         }
     }
 

@@ -56,6 +56,19 @@ fn the_log_follows_the_live_data_under_sustained_overwrites() {
 }
 
 #[test]
+fn a_store_that_is_smaller_than_a_tail_frees_its_garbage() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = Duration::ZERO;
+    (parameters.settings.tail_bytes, parameters.settings.segment_bytes) = (1 << 18, 1 << 18);
+    let mut cluster = start_with(parameters);
+    let text = "x".repeat(2000);
+    (0..50).for_each(|_| cluster.put_memory(0, "door", &text).unwrap());
+    cluster.run_for(6 * SECOND);
+    let log_bytes = cluster.get_replica(0).get_status().counters.log_bytes;
+    assert!(log_bytes < 2 * text.len() as u64, "{log_bytes} bytes for one memory");
+}
+
+#[test]
 fn the_deadline_erases_content_despite_restarts_and_a_longer_retention() {
     let mut parameters = Parameters::for_script(&[2]);
     parameters.settings.erasure_deadline = 30 * SECOND;
