@@ -43,7 +43,8 @@ pub fn run_catch_up(
     let sizes = compute_assistant_sizes(options.backlog_count.get());
     let backlog = common.load_workload(&target.select_replicas(0..sender_count), sizes)?;
     for sender in &cluster.replicas()[..sender_count] {
-        evict_page_cache(&sender.directory.join("data/log"))?;
+        let data_directory = sender.read_config()["data_directory"].clone().try_into::<String>()?;
+        evict_page_cache(&sender.directory.join(data_directory).join("log"))?;
     }
     job.measure_during(Duration::ZERO, || measure_heal(cluster, sender_count))?;
 
