@@ -153,16 +153,16 @@ impl Replicator {
     /// Counts the entries that no peer of another region has reported, if there is such a peer.
     pub fn count_single_region_entries(&self) -> Option<u64> {
         let remote = self.peers.iter().filter(|peer| !peer.is_same_region);
-        let count_entries = |Origin { incarnation, .. }| {
+        let add_entries = |sum: u64, Origin { incarnation, .. }| {
             let held = remote.clone().map(|peer| peer.durable.get(incarnation)).max()?;
-            Some(self.durable.get(incarnation).0.saturating_sub(held.0))
+            Some(sum.saturating_add(self.durable.get(incarnation).0.saturating_sub(held.0)))
         };
         if remote.clone().any(Peer::is_in_contact) {
-            return self.active_origins.iter().copied().map(count_entries).sum();
+            return self.active_origins.iter().copied().try_fold(0, add_entries);
         }
         // In a cut-off region, an origin becomes inactive before any other region holds it.
         remote.clone().next()?;
-        self.durable.iter().map(|(origin, _)| count_entries(origin)).sum()
+        self.durable.iter().map(|(origin, _)| origin).try_fold(0, add_entries)
     }
 
     pub fn list_peer_statuses(&self) -> Vec<PeerStatus> {
