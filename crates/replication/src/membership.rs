@@ -157,3 +157,35 @@ impl Replicator {
         self.is_view_stale = true;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use recallstore_model::{Incarnation, Origin};
+
+    use super::*;
+
+    fn build_member(name: &str, region: &str) -> Member {
+        let (name, region) = (name.parse().unwrap(), region.to_owned());
+        Member { name, region, url: String::new(), peer_address: String::new() }
+    }
+
+    #[test]
+    fn a_removal_and_a_conflicting_addition_win_in_either_order() {
+        let additions =
+            [("kept", "a"), ("kept", "a"), ("twice", "a"), ("twice", "b"), ("removed", "a")];
+        let mut changes =
+            additions.map(|(name, region)| MemberChange::Add(build_member(name, region))).to_vec();
+        changes.push(MemberChange::Remove("removed".parse().unwrap()));
+        for _ in 0..2 {
+            changes.reverse();
+            let own = build_member("own", "a");
+            let origin = Origin { incarnation: Incarnation(1), replica: own.name };
+            let (settings, durable, now) = Default::default();
+            let mut replicator = Replicator::new(settings, origin, &[own], durable, now);
+            changes.iter().for_each(|change| replicator.apply_member_change(change));
+            let names =
+                Vec::from_iter(replicator.iter_members().map(|member| member.name.as_str()));
+            assert_eq!(names, ["kept", "own"]);
+        }
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use recallstore_client::Error;
 use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode};
 use recallstore_model::{Member, ReplicaName};
@@ -69,6 +69,11 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     })?;
     let client = arguments.client.create_client()?;
     let mut others = client.list_members().await?.members;
+    ensure!(
+        others.iter().any(|member| cluster.has_url(&member.url)),
+        "--url belongs to another cluster than the one in {}",
+        root.display()
+    );
     others.retain(|member| member.name != name);
     // A repeat of the command finds the files of its first run.
     let existing = cluster.replicas.iter().find(|replica| replica.config.name == name);
@@ -76,7 +81,7 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     let member = choose_address(&arguments, existing, &others)?;
     let directory = root.join(name.as_str());
     match existing {
-        Some(existing) => anyhow::ensure!(
+        Some(existing) => ensure!(
             *existing == member,
             "{} already exists, with region {:?} and url {:?}",
             directory.display(),

@@ -155,3 +155,20 @@ fn data_of_another_cluster_or_format_version_is_refused_and_kept() {
         assert!(fs::read(&path).unwrap() == bytes);
     }
 }
+
+#[test]
+fn unknown_peer_with_entries_is_admitted_only_with_the_token_key() {
+    let cluster = start_pair();
+    let (unknown, replica) = (&cluster["r1-1"], &cluster["r1-2"]);
+    unknown.build_put("m", "note").send().expect_ok();
+    cluster.replicas().iter().for_each(ReplicaProcess::kill);
+    replica.set_member_field(0, "name", "r1-0");
+    fs::write(unknown.directory.join("token.key"), "another key ".repeat(4)).unwrap();
+    cluster.replicas().iter().for_each(ReplicaProcess::start);
+    wait_until_logged(replica, "has not been added");
+
+    fs::copy(replica.directory.join("token.key"), unknown.directory.join("token.key")).unwrap();
+    unknown.restart();
+    unknown.wait_until_ready();
+    assert_eq!(replica.get_status()["peers"][1]["name"], "r1-1");
+}

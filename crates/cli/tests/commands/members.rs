@@ -157,7 +157,7 @@ fn replacing_members_and_restarting_all_in_turn_fails_no_request() {
         assert!(replica.terminate().success());
         load.wait_for_progress();
         replica.start();
-        wait_until_connected(&members);
+        replica.wait_until_ready();
     }
     // An empty disk, and a configuration that lists only removed peers.
     first.wipe_data();
