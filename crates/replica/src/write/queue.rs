@@ -13,8 +13,8 @@ use crate::snapshot::DerivedBatch;
 
 /// A commit costs far more CPU than an entry, so concurrent writes wait for each other: this long
 /// for each further request or message in the previous group (journal/main-job-cost.md).
-const DELAY_PER_ITEM: Duration = Duration::from_millis(1);
-const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(5);
+const DELAY_PER_ITEM: Duration = Duration::from_micros(1500);
+const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(8);
 /// A group of this size is worth a commit at once.
 const FULL_GROUP_BYTES: usize = 1 << 20;
 
