@@ -15,6 +15,7 @@ mod memory;
 mod parse;
 mod read;
 mod record;
+mod render;
 pub mod schema;
 mod serde_adapters;
 mod status;
@@ -38,6 +39,7 @@ pub use read::{
     TraceResponse, Watermark,
 };
 pub use record::MemoryRecord;
+pub use render::MemoryRenderer;
 pub use serde_adapters::deserialize_optional_integer;
 pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,

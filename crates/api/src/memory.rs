@@ -3,13 +3,13 @@
 use std::borrow::Cow;
 
 use recallstore_model::{
-    DateTime, EmbeddingKind, EntityTag, Entry, OperationKind, Origin, Sequence, Timestamp, VectorId,
+    DateTime, EntityTag, Entry, OperationKind, Origin, Sequence, Timestamp, VectorId,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
-use crate::embedding::{Embedding, decode_f32_values};
+use crate::embedding::Embedding;
 use crate::schema::Metadata;
 use crate::serde_adapters::{deserialize_present, text};
 
@@ -46,40 +46,6 @@ pub struct Memory<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub client_embedding: Option<Option<Embedding>>,
-}
-
-impl<'a> Memory<'a> {
-    pub fn from_entry(entry: Entry<'a>, include_embedding: bool) -> Self {
-        let vector_id = entry.vector_id();
-        let embedding_bytes = Some(entry.embedding_bytes()).filter(|bytes| !bytes.is_empty());
-        Self {
-            assistant: entry.assistant().into(),
-            id: entry.id().into(),
-            score: None,
-            text: entry.text().into(),
-            metadata: borrow_metadata(entry),
-            created_at: entry.created_at(),
-            updated_at: entry.updated_at(),
-            origin: entry.origin(),
-            sequence: entry.sequence(),
-            vector_id,
-            etag: EntityTag::new(vector_id, entry.version()),
-            embedding: include_embedding.then(|| embedding_bytes.map(decode_f32_values)),
-            client_embedding: None,
-        }
-    }
-
-    /// Fills in `client_embedding` from the entry that this memory was made from.
-    pub fn with_client_embedding(self, entry: Entry<'_>, is_requested: bool) -> Self {
-        let client_embedding = match is_requested.then(|| entry.embedding_kind()) {
-            None | Some(EmbeddingKind::BuiltIn) => None,
-            Some(EmbeddingKind::None) => Some(None),
-            Some(EmbeddingKind::Client) => {
-                Some(Some(Embedding(decode_f32_values(entry.embedding_bytes()))))
-            }
-        };
-        Self { client_embedding, ..self }
-    }
 }
 
 /// One operation in a trace or a log page.

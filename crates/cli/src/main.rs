@@ -1,5 +1,6 @@
 //! The `recallstore` command.
 
+mod allocator;
 mod answers;
 mod backup;
 mod cluster;
@@ -25,9 +26,6 @@ use clap::{Parser, Subcommand};
 use recallstore_client::Error;
 
 use crate::cluster::ClusterArguments;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Nothing was written, and the same command can succeed later.
 const EXIT_RETRYABLE: u8 = 3;

@@ -112,17 +112,22 @@ struct ReplayedLog<'a> {
 }
 
 impl EntrySource for ReplayedLog<'_> {
-    fn read_entry(&self, location: LogLocation, mode: ReadMode) -> StorageResult<OwnedEntry> {
+    fn read_entries(
+        &self,
+        locations: &[LogLocation],
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
         let mut reads = self.reads.borrow_mut();
-        let entry = match reads.pop_front_if(|read| read.0 == location) {
-            Some((_, entry)) => entry,
-            None => self.store.read_entry(location, mode)?.as_entry().to_owned_entry(),
+        let read_entry = |&location: &LogLocation| {
+            let entry = match reads.pop_front_if(|read| read.0 == location) {
+                Some((_, entry)) => entry,
+                None => self.store.read_entries(&[location], mode)?[0].as_entry().to_owned_entry(),
+            };
+            reads.push_back((location, entry.clone()));
+            Ok(entry)
         };
-        reads.push_back((location, entry.clone()));
-        Ok(entry)
+        locations.iter().map(read_entry).collect()
     }
-
-    fn prefetch_entry(&self, _location: LogLocation) {}
 
     fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
         self.store.locate_entries(assistant, range)

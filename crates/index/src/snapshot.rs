@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use recallstore_model::{LogLocation, LogPosition, OwnedEntry};
-use recallstore_storage::{BlockHandle, LogRange, ReadMode, Run, StorageError, StorageResult};
+use recallstore_storage::{
+    BlockHandle, LogRange, ReadMode, Run, StorageError, StorageResult, read_overlapped,
+};
 
 use crate::batch::OwnedRecord;
 use crate::budget::{Work, WorkBudget};
@@ -12,15 +14,16 @@ use crate::chunk::Chunk;
 use crate::view::Changes;
 use crate::{AssistantView, IndexRun, IndexTail};
 
-/// How many reads a blocking load keeps in flight.
-const PREFETCH_COUNT: usize = 32;
+/// The most entries that are read together. It bounds their memory at about 20 MB.
+pub(crate) const MAX_BATCH_LENGTH: usize = 128;
 
 /// The log and the row table of one snapshot.
 pub trait EntrySource {
-    fn read_entry(&self, location: LogLocation, mode: ReadMode) -> StorageResult<OwnedEntry>;
-
-    /// Starts reading an entry in the background, so that several reads overlap.
-    fn prefetch_entry(&self, location: LogLocation);
+    fn read_entries(
+        &self,
+        locations: &[LogLocation],
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>>;
 
     /// Returns, in ascending order, the locations in `range` of at least the winners, tombstones
     /// and erases of `assistant`. It may include other assistants' entries, and may block.
@@ -116,13 +119,18 @@ impl IndexSnapshot<'_> {
         if mode == ReadMode::NonBlocking {
             return Err(StorageError::WouldBlock);
         }
-        let locations = self.source.locate_entries(assistant, gap)?;
-        let prefetch_entry = |location| self.source.prefetch_entry(location);
-        for location in iter_with_prefetch(&locations, mode, prefetch_entry) {
-            let entry = self.source.read_entry(location, mode)?;
-            let entry = entry.as_entry();
-            if entry.assistant() == assistant {
-                records.push(OwnedRecord::from_entry(entry, location.position, self.dimension()));
+        for locations in self.source.locate_entries(assistant, gap)?.chunks(MAX_BATCH_LENGTH) {
+            for (location, entry) in
+                locations.iter().zip(self.source.read_entries(locations, mode)?)
+            {
+                let entry = entry.as_entry();
+                if entry.assistant() == assistant {
+                    records.push(OwnedRecord::from_entry(
+                        entry,
+                        location.position,
+                        self.dimension(),
+                    ));
+                }
             }
         }
         Ok(())
@@ -137,25 +145,9 @@ fn read_run_chunks(
     let byte_count = blocks.iter().map(|(_, block)| block.byte_count as usize).sum();
     budget.reserve_work(Work::LoadBlockBytes(byte_count))?;
     let mode = budget.mode();
-    let mut chunks =
-        iter_with_prefetch(blocks, mode, |(run, block)| run.file().prefetch_block(block))
-            .map(|(run, block)| run.read_chunk(block, mode));
+    let prefetch_block = |(run, block): (&IndexRun, _)| run.file().prefetch_block(block);
+    let read_chunk = |(run, block): (&IndexRun, _)| run.read_chunk(block, mode);
+    let mut chunks = read_overlapped(blocks, mode, prefetch_block, read_chunk)?.into_iter();
     let groups = blocks.chunk_by(|left, right| std::ptr::eq(left.0, right.0));
-    groups.map(|group| chunks.by_ref().take(group.len()).collect()).collect()
-}
-
-/// Yields `items`. In blocking mode, it first prefetches the items that follow the yielded one.
-pub(crate) fn iter_with_prefetch<T: Copy>(
-    items: &[T],
-    mode: ReadMode,
-    prefetch_item: impl Fn(T),
-) -> impl Iterator<Item = T> {
-    let mut upcoming = items.iter().skip(1);
-    items.iter().enumerate().map(move |(index, item)| {
-        if mode == ReadMode::Blocking {
-            let count = if index == 0 { PREFETCH_COUNT } else { 1 };
-            upcoming.by_ref().take(count).for_each(|item| prefetch_item(*item));
-        }
-        *item
-    })
+    Ok(groups.map(|group| chunks.by_ref().take(group.len()).collect()).collect())
 }

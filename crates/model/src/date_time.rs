@@ -3,6 +3,7 @@
 use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
+use jiff::fmt::temporal::DateTimePrinter;
 
 use crate::Timestamp;
 
@@ -16,6 +17,16 @@ impl DateTime {
     pub fn parse(text: &str) -> Option<Self> {
         text.parse::<jiff::Timestamp>().ok().map(|instant| Self(instant.as_microsecond()))
     }
+
+    /// Appends what `Display` writes, at a fraction of its cost.
+    pub fn append_text(self, output: &mut Vec<u8>) {
+        const PRINTER: DateTimePrinter = DateTimePrinter::new();
+        PRINTER.print_timestamp(&self.to_instant(), output).expect("a Vec accepts every write");
+    }
+
+    fn to_instant(self) -> jiff::Timestamp {
+        jiff::Timestamp::from_microsecond(self.0).unwrap_or(jiff::Timestamp::MAX)
+    }
 }
 
 impl From<Timestamp> for DateTime {
@@ -26,7 +37,6 @@ impl From<Timestamp> for DateTime {
 
 impl fmt::Display for DateTime {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let instant = jiff::Timestamp::from_microsecond(self.0).unwrap_or(jiff::Timestamp::MAX);
-        fmt::Display::fmt(&instant, formatter)
+        fmt::Display::fmt(&self.to_instant(), formatter)
     }
 }

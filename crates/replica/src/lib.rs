@@ -39,7 +39,8 @@ pub use recallstore_replication::{
     Member, Message, MessageError, PeerStatus, ProtocolSettings, ReplicaState,
 };
 pub use recallstore_storage::{
-    Directory, Disk, File, ReadMode, StorageError, StorageResult, StoredPage, SystemDisk,
+    DeferredRead, Directory, Disk, File, ReadMode, StorageError, StorageResult, StoredPage,
+    SystemDisk, collect_deferred_reads,
 };
 pub use replica::{Replica, TICK_INTERVAL};
 pub use status::{Counters, IndexStatus, Progress, Status};

@@ -15,6 +15,7 @@ use recallstore_storage::{
 use crate::ReplicaConfig;
 use crate::keys::KeyTable;
 use crate::maintenance::derive_row_run;
+use crate::read::entry_cache::EntryCache;
 use crate::snapshot::{DerivedBatch, Layout, Snapshot};
 use crate::write::IndexBacklog;
 
@@ -38,8 +39,17 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
     });
     missing_dependencies.remove_satisfied(&watermark);
     let (layout, (cluster, keys)) = (Arc::new(layout), Default::default());
-    let snapshot =
-        Snapshot { log, layout, watermark, max_timestamp, missing_dependencies, cluster, keys };
+    let entries = Arc::new(EntryCache::new(config.settings.cache_bytes / 2, config.dimension));
+    let snapshot = Snapshot {
+        log,
+        layout,
+        watermark,
+        max_timestamp,
+        missing_dependencies,
+        entries,
+        cluster,
+        keys,
+    };
     // After a failure the scrub worker reports the damage, and tries again until its repair.
     Ok(Snapshot { keys: KeyTable::read_from(&snapshot).unwrap_or_default(), ..snapshot })
 }

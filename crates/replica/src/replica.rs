@@ -17,7 +17,6 @@ use crate::error::Failure;
 use crate::maintenance::Maintenance;
 use crate::membership::MembershipState;
 use crate::peers::ShipJob;
-use crate::read::entry_cache::EntryCache;
 use crate::recovery::recover_snapshot;
 use crate::snapshot::Snapshot;
 use crate::write::{CommitQueue, PendingWrites};
@@ -44,7 +43,6 @@ pub struct Replica {
     /// Used by the commit worker alone, also during I/O.
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) views: ViewCache,
-    pub(crate) entries: EntryCache,
     pub(crate) clock: LogicalClock,
     pub(crate) stalls: StallDetector,
     pub(crate) maintenance: Maintenance,
@@ -94,8 +92,7 @@ impl Replica {
         let writer =
             LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
         let replica = Self {
-            views: ViewCache::new(settings.cache_bytes * 2 / 3, config.hash_seed()),
-            entries: EntryCache::new(settings.cache_bytes / 3),
+            views: ViewCache::new(settings.cache_bytes / 2, config.hash_seed()),
             clock: LogicalClock::new(snapshot.max_timestamp),
             stalls: StallDetector::new(now),
             snapshot: ArcSwap::from_pointee(snapshot),

@@ -16,6 +16,7 @@ use recallstore_storage::{
 use crate::ReplicaConfig;
 use crate::error::Failure;
 use crate::keys::KeyTable;
+use crate::read::entry_cache::EntryCache;
 
 /// Published by one pointer swap, so a row, its index entry, its log entry and the watermark
 /// become visible together.
@@ -29,6 +30,8 @@ pub(crate) struct Snapshot {
     pub missing_dependencies: Dependencies,
     pub cluster: Arc<ClusterView>,
     pub keys: KeyTable,
+    /// Shared by all snapshots.
+    pub entries: Arc<EntryCache>,
 }
 
 /// The structures that are derived from the log.
@@ -113,9 +116,7 @@ impl Snapshot {
 
     /// Reads the entry that `row` points to, and checks that the two agree.
     pub fn read_row_entry(&self, row: &Row, mode: ReadMode) -> StorageResult<OwnedEntry> {
-        let entry = self.log.read_entry(row.location(), mode)?;
-        let is_match = entry.as_entry().version() == row.version;
-        if is_match { Ok(entry) } else { Err(Damage::LogEntry(row.position).into()) }
+        check_row_entry(row, self.log.read_entry(row.location(), mode)?)
     }
 
     /// Returns the memory's winning version, unless that is deleted or erased.
@@ -127,7 +128,8 @@ impl Snapshot {
     ) -> Result<Option<OwnedEntry>, Failure> {
         let winner = self.rows().find_winner(RowKey::for_memory(assistant, id), mode)?;
         let Some(row) = winner.filter(Row::has_content) else { return Ok(None) };
-        let entry = self.read_row_entry(&row, mode)?;
+        let entry = self.entries.read_entries(&self.log, &[row.location()], mode)?.remove(0);
+        let entry = check_row_entry(&row, entry)?;
         match self.find_hiding_erase(entry.as_entry(), mode)? {
             Some(_) => Ok(None),
             None if entry.as_entry().is_bare() => Err(build_bare_winner_error(assistant).into()),
@@ -180,19 +182,41 @@ impl Snapshot {
     }
 }
 
-impl EntrySource for Snapshot {
-    fn read_entry(&self, location: LogLocation, mode: ReadMode) -> StorageResult<OwnedEntry> {
-        self.log.read_entry(location, mode)
-    }
+fn check_row_entry(row: &Row, entry: OwnedEntry) -> StorageResult<OwnedEntry> {
+    let is_match = entry.as_entry().version() == row.version;
+    if is_match { Ok(entry) } else { Err(Damage::LogEntry(row.position).into()) }
+}
 
-    fn prefetch_entry(&self, location: LogLocation) {
-        self.log.prefetch_entry(location);
+impl EntrySource for Snapshot {
+    fn read_entries(
+        &self,
+        locations: &[LogLocation],
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        self.log.read_entries(locations, mode)
     }
 
     fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
         tracing::debug!("building an assistant from rows during a rebuild");
         let rows = self.rows().list_assistant_rows(assistant, range)?;
         Ok(rows.iter().filter(|row| self.has_entry(row)).map(Row::location).collect())
+    }
+}
+
+/// Reads the live entries of a snapshot through its cache.
+pub(crate) struct CachedEntries<'a>(pub &'a Snapshot);
+
+impl EntrySource for CachedEntries<'_> {
+    fn read_entries(
+        &self,
+        locations: &[LogLocation],
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        self.0.entries.read_entries(&self.0.log, locations, mode)
+    }
+
+    fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
+        self.0.locate_entries(assistant, range)
     }
 }
 

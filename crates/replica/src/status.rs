@@ -83,7 +83,7 @@ impl Replica {
             backlog: IndexBacklog::measure(&snapshot, &self.config.settings).0,
             unflushed_bytes: snapshot.log.end() - flushed.end,
             run_count: snapshot.layout.index_runs.len(),
-            cache_bytes: self.views.byte_count() + self.entries.byte_count(),
+            cache_bytes: self.views.byte_count() + snapshot.entries.byte_count(),
             kernel: recallstore_vector::get_kernel_name(),
         };
         let compaction = self.get_compaction_progress();

@@ -3,6 +3,8 @@
 
 mod cluster_audit;
 mod config;
+#[cfg(target_os = "linux")]
+mod disk_ring;
 mod event_loops;
 mod host;
 mod http;

@@ -3,18 +3,23 @@
 mod disk;
 mod error;
 mod log;
+mod overlapped;
 mod pod_bytes;
 mod rows;
 mod run;
 mod staged_file;
 mod volume;
 
-pub use disk::{CachePolicy, Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk};
+pub use disk::{
+    CachePolicy, DeferredRead, Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk,
+    collect_deferred_reads,
+};
 pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
     LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageFile, SegmentRewriter,
     StoredForm, StoredPage, open_log, truncate_log,
 };
+pub use overlapped::read_overlapped;
 pub use rows::{Row, RowBatch, RowKey, RowRun, RowTable, RowTail};
 pub use run::{BlockHandle, Coverage, LogRange, Run, RunFile, RunSet, RunWriter, remove_run_file};
 pub use volume::Volume;

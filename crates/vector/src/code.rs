@@ -22,6 +22,13 @@ pub struct CodeFactors {
     pub(crate) error_norm: f32,
 }
 
+impl CodeFactors {
+    /// Returns a value that is usually just below the score whose upper bound is `bound`.
+    pub fn estimate_score(self, bound: f32) -> f32 {
+        bound - 1.1 * self.error_norm
+    }
+}
+
 /// Returns the stride of one code: `dimension`, rounded up to a multiple of 128.
 pub fn get_code_bytes(dimension: usize) -> usize {
     dimension.next_multiple_of(BLOCK_LENGTH)

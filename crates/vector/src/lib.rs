@@ -9,6 +9,7 @@ mod code;
 mod embedder;
 mod kernel;
 mod lanes;
+mod prefetch;
 mod query;
 mod rotation;
 mod score;
@@ -16,6 +17,7 @@ mod score;
 pub use code::{CodeFactors, get_code_bytes};
 pub use embedder::embed_text;
 pub use kernel::{Kernel, encode_vector, get_kernel_name};
+pub use prefetch::prefetch_bytes;
 pub use query::Query;
 
 /// The largest dimension that the proof of the upper bound covers.

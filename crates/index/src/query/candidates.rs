@@ -8,6 +8,7 @@ use recallstore_model::filter::Bitmap;
 use recallstore_vector::Query;
 
 use crate::chunk::ChunkData;
+use crate::record::Slot;
 
 const GROUP_LENGTH: usize = 32;
 /// Marks padding and the bounds that were taken. Real bounds are finite.
@@ -25,6 +26,17 @@ pub(super) struct Candidate<'a> {
     pub data: &'a ChunkData<'a>,
     pub slot_index: usize,
     pub bound: f32,
+}
+
+impl<'a> Candidate<'a> {
+    pub fn get_slot(self) -> &'a Slot {
+        &self.data.slots[self.slot_index]
+    }
+
+    pub fn estimate_score(self) -> f32 {
+        let code_index = self.data.extents[self.slot_index].code_index;
+        self.data.factors[usize::from(code_index)].estimate_score(self.bound)
+    }
 }
 
 /// A search takes few of its candidates, so only each group's maximum is in the heap. Finding
@@ -64,6 +76,10 @@ impl<'a> CandidateQueue<'a> {
             }));
         }
         Self { selections, bounds, heap: groups.into() }
+    }
+
+    pub fn peek_bound(&self) -> Option<f32> {
+        self.heap.peek().map(|group| group.max_bound)
     }
 
     /// Takes the best candidate, unless its bound is below `threshold`. Equal bounds come in

@@ -11,7 +11,7 @@ use recallstore_storage::{ReadMode, StorageResult};
 use super::matcher::Matcher;
 use crate::budget::Work;
 use crate::chunk::ChunkData;
-use crate::snapshot::iter_with_prefetch;
+
 use crate::view::ViewChunk;
 use crate::{AssistantView, EntrySource};
 
@@ -95,18 +95,12 @@ impl<'a> Listing<'a> {
 
     pub fn finish(mut self) -> StorageResult<ListPage> {
         let has_next_page = self.is_full();
-        let (source, mode) = (self.matcher.source, self.matcher.budget.mode());
-        let matches: Vec<_> = self.matches.values().take(self.limit).collect();
-        let entries = iter_with_prefetch(&matches, mode, |(location, entry)| {
-            if entry.is_none() {
-                source.prefetch_entry(*location);
-            }
-        });
-        let entries: Vec<_> = entries
-            .map(|(location, entry)| {
-                entry.clone().map_or_else(|| self.matcher.read_entry(*location), Ok)
-            })
-            .collect::<StorageResult<_>>()?;
+        let matches: Vec<_> = self.matches.into_values().take(self.limit).collect();
+        let unread = matches.iter().filter(|(_, entry)| entry.is_none());
+        let unread: Vec<_> = unread.map(|(location, _)| *location).collect();
+        let mut loaded = self.matcher.read_entries(&unread)?.into_iter();
+        let entries: Vec<_> =
+            matches.into_iter().filter_map(|(_, entry)| entry.or_else(|| loaded.next())).collect();
         let last_entry = entries.last().filter(|_| has_next_page).map(OwnedEntry::as_entry);
         let next_cursor = last_entry.map(|entry| ListCursor {
             assistant: entry.assistant().to_owned(),
@@ -192,17 +186,16 @@ impl<'a> Listing<'a> {
         if self.is_full() && last_key < Some(key) {
             return Ok(false);
         }
-        let mut entry = None;
+        let (location, mut entry) = (data.slots[slot_index].location(), None);
         if self.matcher.is_undecided(data, slot_index) {
-            entry = self.matcher.read_matching_entry(data, slot_index)?;
-            if entry.is_none() {
+            let entry = entry.insert(self.matcher.read_entries(&[location])?.remove(0));
+            if !self.matcher.check_entry(data, slot_index, entry.as_entry())? {
                 return Ok(true);
             }
         }
         if self.is_full() {
             self.matches.pop_last();
         }
-        let location = data.slots[slot_index].location();
         self.matches.insert((date_key, view.assistant().clone(), id.into()), (location, entry));
         self.matcher.budget.record_work(Work::ProcessRecords(1)).map(|()| true)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
-use recallstore_model::{LogLocation, OwnedEntry};
+use recallstore_model::{Entry, LogLocation, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
@@ -12,7 +12,7 @@ use crate::{AssistantView, EntrySource};
 
 pub(super) struct Matcher<'a> {
     filter: Option<&'a Filter>,
-    pub source: &'a dyn EntrySource,
+    source: &'a dyn EntrySource,
     pub budget: WorkBudget,
     has_built_column: bool,
 }
@@ -42,27 +42,26 @@ impl<'a> Matcher<'a> {
         })
     }
 
-    pub fn read_entry(&mut self, location: LogLocation) -> StorageResult<OwnedEntry> {
-        self.budget.record_work(Work::ReadEntries(1))?;
-        self.budget.record_work(Work::LoadBlockBytes(location.byte_count as usize))?;
-        self.source.read_entry(location, self.budget.mode())
+    pub fn read_entries(&mut self, locations: &[LogLocation]) -> StorageResult<Vec<OwnedEntry>> {
+        let byte_count = locations.iter().map(|location| location.byte_count as usize).sum();
+        self.budget.record_work(Work::ReadEntries(locations.len()))?;
+        self.budget.record_work(Work::LoadBlockBytes(byte_count))?;
+        self.source.read_entries(locations, self.budget.mode())
     }
 
-    /// Reads the entry of a selected slot, and returns it if it matches.
-    pub fn read_matching_entry(
+    /// Whether `entry`, which belongs to a selected slot, matches.
+    pub fn check_entry(
         &mut self,
         data: &ChunkData<'_>,
         slot_index: usize,
-    ) -> StorageResult<Option<OwnedEntry>> {
-        let entry = self.read_entry(data.slots[slot_index].location())?;
-        match self.filter {
-            Some(filter) if self.is_undecided(data, slot_index) => {
-                let byte_count = entry.as_entry().byte_count() * filter.condition_count();
-                self.budget.record_work(Work::FilterEntryBytes(byte_count))?;
-                Ok(filter.matches_entry(entry.as_entry()).then_some(entry))
-            }
-            _ => Ok(Some(entry)),
-        }
+        entry: Entry<'_>,
+    ) -> StorageResult<bool> {
+        let Some(filter) = self.filter.filter(|_| self.is_undecided(data, slot_index)) else {
+            return Ok(true);
+        };
+        let byte_count = entry.byte_count() * filter.condition_count();
+        self.budget.record_work(Work::FilterEntryBytes(byte_count))?;
+        Ok(filter.matches_entry(entry))
     }
 }
 

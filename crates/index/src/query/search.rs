@@ -3,16 +3,16 @@
 use recallstore_model::filter::Filter;
 use recallstore_model::{EmbeddingKind, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageResult};
-use recallstore_vector::Query;
+use recallstore_vector::{Query, prefetch_bytes};
 
 use super::candidates::{Candidate, CandidateQueue, Selection};
 use super::matcher::Matcher;
 use crate::budget::Work;
-use crate::snapshot::iter_with_prefetch;
+use crate::snapshot::MAX_BATCH_LENGTH;
 use crate::{AssistantView, EntrySource};
 
-/// In blocking mode, at least this many candidates are taken together so that their reads overlap.
-const MIN_BLOCKING_BATCH_LENGTH: usize = 16;
+/// Candidates that a batch may have beyond the missing hits, so that their reads overlap.
+const MAX_SPECULATIVE_COUNT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct SearchHit {
@@ -118,37 +118,64 @@ impl<'a> Search<'a> {
         assistant: &str,
         mut queue: CandidateQueue<'_>,
     ) -> StorageResult<()> {
-        let (source, mode) = (self.matcher.source, self.matcher.budget.mode());
-        let prefetch_candidate = |candidate: Candidate<'_>| {
-            source.prefetch_entry(candidate.data.slots[candidate.slot_index].location());
-        };
-        let min_batch_length =
-            if mode == ReadMode::Blocking { MIN_BLOCKING_BATCH_LENGTH } else { 1 };
-        let mut batch = Vec::with_capacity(MIN_BLOCKING_BATCH_LENGTH);
+        let mut is_first_batch = true;
         loop {
-            let threshold = self.get_kth_hit().map_or(self.min_score, |hit| hit.score);
-            let candidates = std::iter::from_fn(|| queue.pop_candidate(threshold))
-                .filter(|candidate| !self.is_excluded_duplicate(assistant, *candidate));
-            batch.clear();
-            batch.extend(candidates.take(min_batch_length.max(self.k - self.results.hits.len())));
+            let batch = self.take_batch(assistant, &mut queue, std::mem::take(&mut is_first_batch));
             if batch.is_empty() {
                 return Ok(());
             }
-            for candidate in iter_with_prefetch(&batch, mode, prefetch_candidate) {
-                self.score_candidate(assistant, candidate)?;
+            let locations = batch.iter().map(|candidate| candidate.get_slot().location());
+            let entries = self.matcher.read_entries(&Vec::from_iter(locations))?;
+            for (candidate, entry) in batch.into_iter().zip(entries) {
+                self.score_candidate(assistant, candidate, entry)?;
             }
         }
     }
 
-    fn score_candidate(&mut self, assistant: &str, candidate: Candidate<'_>) -> StorageResult<()> {
+    /// Takes a candidate for each missing hit, and those that the k-th hit is unlikely to exclude.
+    fn take_batch<'q>(
+        &self,
+        assistant: &str,
+        queue: &mut CandidateQueue<'q>,
+        is_first: bool,
+    ) -> Vec<Candidate<'q>> {
+        let mut threshold = self.get_kth_hit().map_or(self.min_score, |hit| hit.score);
+        let missing_count = self.k - self.results.hits.len();
+        let max_length = MAX_BATCH_LENGTH.min(missing_count + MAX_SPECULATIVE_COUNT);
+        let mut batch = Vec::with_capacity(max_length);
+        while batch.len() < max_length
+            && let Some(candidate) = queue.pop_candidate(threshold)
+        {
+            if self.is_excluded_duplicate(assistant, candidate) {
+                continue;
+            }
+            prefetch_bytes(std::slice::from_ref(candidate.get_slot()));
+            batch.push(candidate);
+            // The next one is probably a duplicate, which this one's score excludes without a read.
+            if batch.len() >= missing_count && queue.peek_bound() == Some(candidate.bound) {
+                break;
+            }
+            // After the first batch, hits are missing because the filter rejects entries.
+            if is_first && batch.len() == missing_count {
+                threshold = threshold.max(candidate.estimate_score().into());
+            }
+        }
+        batch
+    }
+
+    fn score_candidate(
+        &mut self,
+        assistant: &str,
+        candidate: Candidate<'_>,
+        entry: OwnedEntry,
+    ) -> StorageResult<()> {
         let Candidate { data, slot_index, bound } = candidate;
         // The k-th hit may have improved since the candidate was taken.
-        if self.get_kth_hit().is_some_and(|hit| hit.score > bound.into()) {
+        if self.get_kth_hit().is_some_and(|hit| hit.score > bound.into())
+            || !self.matcher.check_entry(data, slot_index, entry.as_entry())?
+        {
             return Ok(());
         }
-        let Some(entry) = self.matcher.read_matching_entry(data, slot_index)? else {
-            return Ok(());
-        };
         let score = self.query.compute_score(entry.as_entry().embedding_bytes());
         self.last_scored = Some((identify_embedding(candidate), score));
         let id = entry.as_entry().id().as_bytes();
@@ -179,5 +206,5 @@ impl<'a> Search<'a> {
 }
 
 fn identify_embedding(candidate: Candidate<'_>) -> EmbeddingIdentity {
-    (candidate.data.slots[candidate.slot_index].embedding_hash, candidate.bound)
+    (candidate.get_slot().embedding_hash, candidate.bound)
 }

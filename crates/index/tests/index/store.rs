@@ -107,16 +107,21 @@ impl Store {
 }
 
 impl EntrySource for Store {
-    fn read_entry(&self, location: LogLocation, _mode: ReadMode) -> StorageResult<OwnedEntry> {
-        self.read_count.update(|count| count + 1);
-        if self.read_count.get() > self.read_limit {
-            return Err(Damage::LogEntry(location.position).into());
-        }
-        let index = self.log.binary_search_by_key(&location, |(location, _)| *location).unwrap();
-        Ok(self.log[index].1.clone())
+    fn read_entries(
+        &self,
+        locations: &[LogLocation],
+        _mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        let read_entry = |location: &LogLocation| {
+            self.read_count.update(|count| count + 1);
+            if self.read_count.get() > self.read_limit {
+                return Err(Damage::LogEntry(location.position).into());
+            }
+            let index = self.log.binary_search_by_key(location, |(location, _)| *location).unwrap();
+            Ok(self.log[index].1.clone())
+        };
+        locations.iter().map(read_entry).collect()
     }
-
-    fn prefetch_entry(&self, _location: LogLocation) {}
 
     /// Returns the entries of all assistants, which is a valid superset.
     fn locate_entries(&self, _assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {

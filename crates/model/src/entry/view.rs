@@ -272,6 +272,16 @@ impl OwnedEntry {
         Ok(Self(bytes))
     }
 
+    /// Copies an entry without verifying it again. Returns `None` if `bytes` has another length.
+    ///
+    /// # Safety
+    ///
+    /// `bytes` must start where a copy of some `Entry::as_bytes` starts.
+    pub unsafe fn copy_verified(bytes: &[u8]) -> Option<Self> {
+        let header = Entry(bytes.get(..HEADER_BYTES)?).header();
+        (header.entry_byte_count() == bytes.len()).then(|| Entry(bytes).to_owned_entry())
+    }
+
     #[inline]
     pub fn as_entry(&self) -> Entry<'_> {
         Entry(&self.0)

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use recallstore_index::{AssistantView, ListOrder, ListPage, Listing, Search, SearchResults};
+use recallstore_index::{
+    AssistantView, EntrySource, ListOrder, ListPage, Listing, Search, SearchResults,
+};
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
     check_assistant, check_embedding, check_range,
@@ -13,9 +15,8 @@ use recallstore_storage::{ReadMode, StorageResult};
 use recallstore_vector::{Query, embed_text};
 
 use super::ReadAttempt;
-use super::entry_cache::CachedEntries;
 use crate::error::{Failure, require_blocking};
-use crate::snapshot::{Snapshot, build_bare_winner_error};
+use crate::snapshot::{CachedEntries, Snapshot, build_bare_winner_error};
 use crate::{
     AssistantPage, ListRequest, QueryInput, ReadResponse, Replica, RequestResult, Scope,
     SearchRequest,
@@ -23,6 +24,8 @@ use crate::{
 
 /// Assistant names that a prefix scan takes from the index at a time.
 const NAME_PAGE_SIZE: usize = 1024;
+/// Longer pages are exports, which must not evict the entries that searches use.
+const MAX_CACHED_PAGE_LENGTH: usize = 200;
 /// A prefix scan reads at most this much log to find the assistants in index gaps.
 const MAX_GAP_SCAN_BYTES: u64 = 256 << 20;
 
@@ -47,7 +50,7 @@ impl Replica {
             }
         };
         let mut response = self.execute_read(token, |attempt| {
-            let entries = CachedEntries { snapshot: attempt.snapshot, cache: &self.entries };
+            let entries = CachedEntries(attempt.snapshot);
             let mut search =
                 Search::new(&query, kind, *k, filter.as_ref(), *min_score, &entries, mode);
             self.visit_views(attempt, scope, None, mode, |_, view| {
@@ -75,14 +78,11 @@ impl Replica {
         let is_by_id = matches!(order, ListOrder::Id);
         let start = cursor.as_ref().filter(|_| is_by_id).map(|cursor| cursor.assistant.as_str());
         let mut response = self.execute_read(token, |attempt| {
-            let mut listing = Listing::new(
-                *order,
-                cursor.as_ref(),
-                *limit,
-                filter.as_ref(),
-                attempt.snapshot,
-                mode,
-            );
+            let is_cached = *limit <= MAX_CACHED_PAGE_LENGTH && matches!(scope, Scope::Named(_));
+            let entries: &dyn EntrySource =
+                if is_cached { &CachedEntries(attempt.snapshot) } else { attempt.snapshot };
+            let mut listing =
+                Listing::new(*order, cursor.as_ref(), *limit, filter.as_ref(), entries, mode);
             self.visit_views(attempt, scope, start, mode, |_, view| {
                 listing.scan_view(view)?;
                 Ok(stop_if(is_by_id && listing.is_full()))

@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use recallstore_model::{ErrorCode, StoreError};
-use recallstore_replica::{ReadMode, RequestError, RequestResult};
-use tokio::sync::Semaphore;
+use recallstore_replica::{ReadMode, RequestError, RequestResult, collect_deferred_reads};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Api, ApiResult};
 
 /// JSON of this size takes well under a millisecond to parse or render.
 pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
+/// Each round repeats the work before it, so a request that needs more goes to a thread.
+const MAX_READ_ROUND_COUNT: u32 = 6;
 /// How long a request waits for the watermark to cover its token.
 const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -35,16 +37,20 @@ impl BlockingPool {
         Ok(Self { runtime, job_name, running: Semaphore::new(thread_count), admitted })
     }
 
-    pub async fn run_job<T: Send + 'static>(
-        &'static self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> ApiResult<T> {
-        let admitted = self.admitted.try_acquire().map_err(|_| {
+    fn admit_job(&self) -> ApiResult<SemaphorePermit<'_>> {
+        self.admitted.try_acquire().map_err(|_| {
             StoreError::new(
                 ErrorCode::Overloaded,
                 format!("the queue of {} is full", self.job_name),
             )
-        })?;
+        })
+    }
+
+    pub async fn run_job<T: Send + 'static>(
+        &'static self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let admitted = self.admit_job()?;
         self.run_job_when_possible(move || {
             let _permit = admitted;
             job()
@@ -79,8 +85,8 @@ pub(super) enum Workload {
 }
 
 impl Api {
-    /// Runs `call`, which must write nothing, and repeats it as needed: on a blocking thread if it
-    /// would block, and after each advance of the watermark while that is behind its token.
+    /// Runs `call`, which must write nothing, and repeats it as needed: after its disk reads, on a
+    /// blocking thread if it is long, and after each advance of a watermark that is behind its token.
     pub(super) async fn call_replica<T: Send + 'static>(
         &'static self,
         workload: Workload,
@@ -92,13 +98,15 @@ impl Api {
             Workload::Audit => &self.audit_pool,
         };
         let mut is_inline = matches!(workload, Workload::Interactive | Workload::KeyedWrite);
-        let mut deadline = None;
+        let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
         loop {
             // Created before the call, so that an advance during the call is not missed.
             let advanced = self.host.watermark_advanced.notified();
             let result;
             (result, call) = if is_inline {
-                (call(ReadMode::NonBlocking), call)
+                let result;
+                (result, reads) = collect_deferred_reads(reads, || call(ReadMode::NonBlocking));
+                (result, call)
             } else if workload == Workload::KeyedWrite {
                 pool.run_job_when_possible(move || (call(ReadMode::Blocking), call)).await?
             } else {
@@ -106,8 +114,19 @@ impl Api {
             };
             match result {
                 Ok(value) => return Ok(value),
+                #[cfg(target_os = "linux")]
+                Err(RequestError::WouldBlock)
+                    if !reads.is_empty() && read_round_count < MAX_READ_ROUND_COUNT =>
+                {
+                    read_round_count += 1;
+                    let _permit =
+                        (workload != Workload::KeyedWrite).then(|| pool.admit_job()).transpose()?;
+                    reads = crate::disk_ring::perform_reads(reads).await.unwrap_or_default();
+                    is_inline = !reads.is_empty();
+                }
                 Err(RequestError::WouldBlock) => is_inline = false,
                 Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {
+                    reads.clear();
                     let now = Instant::now();
                     let deadline = *deadline.get_or_insert(now + TOKEN_TIMEOUT);
                     if now >= deadline || timeout_at(deadline, advanced).await.is_err() {

@@ -2,8 +2,8 @@
 
 use http::HeaderMap;
 use recallstore_api::{
-    self as api, AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse,
-    ListResponse, Memory, ReadFields, SearchResponse, TraceResponse,
+    self as api, AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, MemoryRenderer,
+    ReadFields, TraceResponse,
 };
 use recallstore_model::filter::Filter;
 use recallstore_model::{DateTime, ErrorCode, StoreError, Token};
@@ -17,7 +17,9 @@ use super::authentication::Caller;
 use super::body::RequestBody;
 use super::cursor::CursorKind;
 use super::execution::Workload;
-use super::response::{add_entity_tag, estimate_bytes, render_error, render_json};
+use super::response::{
+    add_entity_tag, build_json_response, estimate_bytes, render_error, render_json,
+};
 use super::route::{Parameters, ReadRoute};
 use super::{Api, ApiResult, Response, headers};
 
@@ -81,15 +83,9 @@ impl Reader {
         let byte_count =
             estimate_bytes(results.hits.iter().map(|hit| &hit.entry), include_embedding);
         let render_results = move || {
-            let memories = results.hits.iter().map(|hit| Memory {
-                score: Some(hit.score),
-                ..Memory::from_entry(hit.entry.as_entry(), include_embedding)
-            });
-            let skipped_count = results.skipped_count;
-            render_json(
-                &SearchResponse { results: memories.collect(), skipped_count, read },
-                byte_count,
-            )
+            let hits = results.hits.iter().map(|hit| (hit.entry.as_entry(), hit.score));
+            let renderer = MemoryRenderer::new(byte_count, include_embedding);
+            build_json_response(renderer.render_search(hits, results.skipped_count, &read))
         };
         self.api.process_bytes(byte_count, render_results).await
     }
@@ -117,13 +113,9 @@ impl Reader {
         let byte_count = estimate_bytes(&page.entries, include_embedding);
         let render_page = move || {
             let entries = page.entries.iter().map(|entry| entry.as_entry());
-            let memories = entries
-                .map(|entry| {
-                    Memory::from_entry(entry, include_embedding)
-                        .with_client_embedding(entry, include_client_embedding)
-                })
-                .collect();
-            render_json(&ListResponse { memories, next_cursor, read }, byte_count)
+            let renderer = MemoryRenderer::new(byte_count, include_embedding)
+                .with_client_embedding(include_client_embedding);
+            build_json_response(renderer.render_list(entries, next_cursor.as_deref(), &read))
         };
         self.api.process_bytes(byte_count, render_page).await
     }
@@ -134,10 +126,10 @@ impl Reader {
         let (entry, read) = self.read_snapshot(Workload::Interactive, get_entry).await?;
         let Some(entry) = entry else { return Ok(render_not_found(&assistant, &id, read)) };
         let include_embedding = self.parameters.include_embedding;
+        let byte_count = estimate_bytes([&entry], include_embedding);
         let body =
-            GetResponse { memory: Memory::from_entry(entry.as_entry(), include_embedding), read };
-        let response = render_json(&body, estimate_bytes([&entry], include_embedding));
-        Ok(add_entity_tag(response, body.memory.etag))
+            MemoryRenderer::new(byte_count, include_embedding).render_get(entry.as_entry(), &read);
+        Ok(add_entity_tag(build_json_response(body), entry.as_entry().entity_tag()))
     }
 
     async fn trace_memory(&self, assistant: String, id: String) -> ApiResult {

@@ -22,6 +22,10 @@ const MAX_MESSAGE_BYTES: usize = 1200;
 pub(super) fn render_json(value: &impl Serialize, estimated_bytes: usize) -> Response {
     let mut body = Vec::with_capacity(estimated_bytes);
     serde_json::to_writer(&mut body, value).expect("response types always serialize");
+    build_json_response(body)
+}
+
+pub(super) fn build_json_response(mut body: Vec<u8>) -> Response {
     body.push(b'\n');
     let mut response = Response::new(body.into());
     response

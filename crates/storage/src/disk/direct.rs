@@ -17,6 +17,13 @@ const WRITE_BYTES: usize = 2 << 20;
 /// Requests' small reads queue behind one read of this size for each scanning thread.
 const MAX_READ_BYTES: usize = 512 << 10;
 
+pub(super) fn reopen_direct(cached: &fs::File) -> Option<fs::File> {
+    // This path also reaches a file that has been renamed or removed.
+    let path = format!("/proc/self/fd/{}", cached.as_raw_fd());
+    let flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
+    Some(rustix::fs::open(path, flags, Mode::empty()).ok()?.into())
+}
+
 /// A second descriptor of a file, with `O_DIRECT`.
 pub(super) struct DirectFile<'a> {
     cached: &'a fs::File,
@@ -31,10 +38,7 @@ impl<'a> DirectFile<'a> {
         if byte_count < MIN_DIRECT_BYTES {
             return None;
         }
-        // This path also reaches a file that has been renamed or removed.
-        let path = format!("/proc/self/fd/{}", cached.as_raw_fd());
-        let flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
-        let direct = rustix::fs::open(path, flags, Mode::empty()).ok()?.into();
+        let direct = reopen_direct(cached)?;
         Some(Self { cached, direct, alignment: rustix::param::page_size() })
     }
 

@@ -1,8 +1,11 @@
 //! The interface through which all stored data is read and written.
 
+mod deferred;
 #[cfg(target_os = "linux")]
 mod direct;
 mod memory;
+#[cfg(target_os = "linux")]
+mod non_blocking;
 mod system;
 
 use std::io;
@@ -10,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use deferred::{DeferredRead, collect_deferred_reads};
 pub use memory::MemoryDisk;
 pub use system::SystemDisk;
 
@@ -38,7 +42,7 @@ impl Directory {
 pub enum ReadMode {
     Blocking,
     /// For event-loop threads: the call fails with `WouldBlock` instead of waiting, and the
-    /// caller repeats it as `Blocking` on another thread.
+    /// caller repeats it after its [`DeferredRead`]s, or as `Blocking` on another thread.
     NonBlocking,
 }
 

@@ -8,6 +8,8 @@ use std::sync::Arc;
 
 #[cfg(target_os = "linux")]
 use super::direct::DirectFile;
+#[cfg(target_os = "linux")]
+use super::non_blocking::NonBlockingReader;
 use super::{Directory, Disk, File, ReadMode};
 
 /// A data directory, locked against other processes while this value exists.
@@ -40,17 +42,27 @@ impl SystemDisk {
         self.root.join(directory.as_str()).join(name)
     }
 
-    fn open_path(path: &Path, create: bool) -> io::Result<Arc<dyn File>> {
+    fn open_or_create(
+        &self,
+        directory: Directory,
+        name: &str,
+        create: bool,
+    ) -> io::Result<Arc<dyn File>> {
         let file = fs::File::options()
             .read(true)
             .write(true)
             .create(create)
             .truncate(create)
-            .open(path)?;
+            .open(self.build_path(directory, name))?;
         // Every read names the exact range that it needs, so read-ahead only wastes page cache.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
-        Ok(Arc::new(SystemFile(file)))
+        let file = Arc::new(file);
+        Ok(Arc::new(SystemFile {
+            #[cfg(target_os = "linux")]
+            non_blocking: NonBlockingReader::new(file.clone(), directory),
+            file,
+        }))
     }
 }
 
@@ -62,11 +74,11 @@ impl Disk for SystemDisk {
     }
 
     fn create_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>> {
-        Self::open_path(&self.build_path(directory, name), true)
+        self.open_or_create(directory, name, true)
     }
 
     fn open_file(&self, directory: Directory, name: &str) -> io::Result<Arc<dyn File>> {
-        Self::open_path(&self.build_path(directory, name), false)
+        self.open_or_create(directory, name, false)
     }
 
     fn rename_file(&self, directory: Directory, from: &str, to: &str) -> io::Result<()> {
@@ -87,37 +99,34 @@ impl Disk for SystemDisk {
     }
 }
 
-struct SystemFile(fs::File);
+struct SystemFile {
+    file: Arc<fs::File>,
+    #[cfg(target_os = "linux")]
+    non_blocking: NonBlockingReader,
+}
 
 impl SystemFile {
     #[cfg(target_os = "linux")]
     fn advise_range(&self, offset: u64, byte_count: u64, advice: rustix::fs::Advice) {
         // Advice affects only speed, so its failure is not an error.
-        let _ = rustix::fs::fadvise(&self.0, offset, std::num::NonZero::new(byte_count), advice);
+        let _ = rustix::fs::fadvise(&self.file, offset, std::num::NonZero::new(byte_count), advice);
     }
 }
 
 impl File for SystemFile {
     fn get_length(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.0.set_len(length)
+        self.file.set_len(length)
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()> {
         match mode {
             #[cfg(target_os = "linux")]
-            ReadMode::NonBlocking => {
-                let expected = Ok(buffer.len());
-                let buffers = &mut [io::IoSliceMut::new(buffer)];
-                let flags = rustix::io::ReadWriteFlags::NOWAIT;
-                // A partly cached range gives a short read. The blocking retry reports real errors.
-                let is_complete = rustix::io::preadv2(&self.0, buffers, offset, flags) == expected;
-                if is_complete { Ok(()) } else { Err(io::ErrorKind::WouldBlock.into()) }
-            }
-            _ => self.0.read_exact_at(buffer, offset),
+            ReadMode::NonBlocking => self.non_blocking.read_exact_at(buffer, offset),
+            _ => self.file.read_exact_at(buffer, offset),
         }
     }
 
@@ -126,7 +135,7 @@ impl File for SystemFile {
         let mut remaining = slices.as_mut_slice();
         while !remaining.is_empty() {
             let written_bytes =
-                rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.0, remaining, offset))?;
+                rustix::io::retry_on_intr(|| rustix::io::pwritev(&self.file, remaining, offset))?;
             offset += written_bytes as u64;
             IoSlice::advance_slices(&mut remaining, written_bytes);
         }
@@ -135,14 +144,14 @@ impl File for SystemFile {
 
     #[cfg(target_os = "linux")]
     fn read_uncached_at(&self, offset: u64, byte_count: usize) -> io::Result<bytes::Bytes> {
-        let direct = DirectFile::open(&self.0, byte_count);
+        let direct = DirectFile::open(&self.file, byte_count);
         let bytes = direct.and_then(|direct| direct.read_bytes_at(offset, byte_count));
         bytes.map_or_else(|| self.read_bytes_at(offset, byte_count, ReadMode::Blocking), Ok)
     }
 
     #[cfg(target_os = "linux")]
     fn write_uncached_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()> {
-        match DirectFile::open(&self.0, parts.iter().map(|part| part.len()).sum()) {
+        match DirectFile::open(&self.file, parts.iter().map(|part| part.len()).sum()) {
             Some(direct) => direct.write_all_at(parts, offset),
             None => self.write_all_at(parts, offset),
         }
@@ -151,7 +160,7 @@ impl File for SystemFile {
     #[cfg(target_os = "linux")]
     fn reserve_space(&self, end: u64) -> io::Result<()> {
         let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
-        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.0, flags, 0, end)) {
+        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, 0, end)) {
             Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
             result => Ok(result?),
         }
@@ -165,7 +174,7 @@ impl File for SystemFile {
 
     /// The standard library uses `fdatasync` on Linux and `F_FULLFSYNC` on macOS.
     fn sync_data(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     #[cfg(target_os = "linux")]

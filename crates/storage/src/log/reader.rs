@@ -12,7 +12,7 @@ use super::map::SegmentMap;
 use super::segment::Segment;
 use crate::{
     CachePolicy, Coverage, Damage, LogRange, ReadMode, RewrittenSegment, Row, StorageError,
-    StorageResult, StoredForm, Volume,
+    StorageResult, StoredForm, Volume, read_overlapped,
 };
 
 /// Size of a sequential read. It fits a core's cache, so parsing does not read memory again.
@@ -151,6 +151,20 @@ impl LogReader {
         let bytes = self.read_stored_bytes(location.into(), u64::MAX, mode)?;
         let entry = OwnedEntry::parse(bytes).ok().filter(|entry| !entry.as_entry().is_skip());
         Ok(entry.ok_or(Damage::LogEntry(location.position))?)
+    }
+
+    /// Reads entries that are whole or bare, so that the device works on all of them at once.
+    pub fn read_entries(
+        &self,
+        locations: &[LogLocation],
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        read_overlapped(
+            locations,
+            mode,
+            |location| self.prefetch_entry(location),
+            |location| self.read_entry(location, mode),
+        )
     }
 
     /// Reads the stored entry of any form that starts at `position`.

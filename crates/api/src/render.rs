@@ -1,0 +1,250 @@
+//! Writes responses that hold memories directly from log entries.
+//!
+//! The output equals that of serializing [`Memory`](crate::Memory). Through serde, escaping the
+//! field names and identifiers cost more than the search did (journal/main-job-cost.md).
+
+use hex_simd::AsciiCase;
+use recallstore_model::{EmbeddingKind, EntityTag, Entry, Origin};
+use serde::Serialize;
+
+use crate::ReadFields;
+use crate::embedding::{Embedding, decode_f32_values};
+
+pub struct MemoryRenderer {
+    output: Vec<u8>,
+    include_embedding: bool,
+    include_client_embedding: bool,
+}
+
+impl MemoryRenderer {
+    pub fn new(capacity_bytes: usize, include_embedding: bool) -> Self {
+        Self {
+            output: Vec::with_capacity(capacity_bytes),
+            include_embedding,
+            include_client_embedding: false,
+        }
+    }
+
+    pub fn with_client_embedding(self, include_client_embedding: bool) -> Self {
+        Self { include_client_embedding, ..self }
+    }
+
+    /// Returns a [`SearchResponse`](crate::SearchResponse).
+    pub fn render_search<'a>(
+        mut self,
+        hits: impl Iterator<Item = (Entry<'a>, f64)>,
+        skipped_count: usize,
+        read: &ReadFields,
+    ) -> Vec<u8> {
+        self.write_raw(r#"{"results":"#);
+        self.write_memories(hits.map(|(entry, score)| (entry, Some(score))));
+        self.write_value(r#","skipped_count":"#, &skipped_count);
+        self.finish_response(read)
+    }
+
+    /// Returns a [`ListResponse`](crate::ListResponse).
+    pub fn render_list<'a>(
+        mut self,
+        entries: impl Iterator<Item = Entry<'a>>,
+        next_cursor: Option<&str>,
+        read: &ReadFields,
+    ) -> Vec<u8> {
+        self.write_raw(r#"{"memories":"#);
+        self.write_memories(entries.map(|entry| (entry, None)));
+        self.write_value(r#","next_cursor":"#, &next_cursor);
+        self.finish_response(read)
+    }
+
+    /// Returns a [`GetResponse`](crate::GetResponse).
+    pub fn render_get(mut self, entry: Entry<'_>, read: &ReadFields) -> Vec<u8> {
+        self.write_open_memory(entry, None);
+        self.finish_response(read)
+    }
+
+    fn write_memories<'a>(&mut self, memories: impl Iterator<Item = (Entry<'a>, Option<f64>)>) {
+        self.write_raw("[");
+        for (entry, score) in memories {
+            self.write_open_memory(entry, score);
+            self.write_raw("},");
+        }
+        self.close_container("]");
+    }
+
+    /// Writes an object without its closing brace.
+    fn write_open_memory(&mut self, entry: Entry<'_>, score: Option<f64>) {
+        self.write_string(r#"{"assistant":"#, entry.assistant());
+        self.write_string(r#","id":"#, entry.id());
+        if let Some(score) = score {
+            self.write_value(r#","score":"#, &score);
+        }
+        self.write_string(r#","text":"#, entry.text());
+        self.write_raw(r#","metadata":"#);
+        // The origin validated it, and the entry's checksum covers it.
+        self.write_raw(entry.metadata());
+        self.write_raw(r#","created_at":""#);
+        entry.created_at().append_text(&mut self.output);
+        self.write_raw(r#"","updated_at":""#);
+        entry.updated_at().append_text(&mut self.output);
+        self.write_origin(r#"","origin":""#, entry.origin());
+        self.write_value(r#"","sequence":"#, &entry.sequence());
+        let vector_id = entry.vector_id();
+        self.write_hex(r#","vector_id":""#, &vector_id.0);
+        self.write_hex(
+            r#"","etag":""#,
+            &EntityTag::new(vector_id, entry.version()).0.to_be_bytes(),
+        );
+        self.write_raw("\"");
+        let bytes = Some(entry.embedding_bytes()).filter(|bytes| !bytes.is_empty());
+        if self.include_embedding {
+            self.write_value(r#","embedding":"#, &bytes.map(decode_f32_values));
+        }
+        if self.include_client_embedding && entry.embedding_kind() != EmbeddingKind::BuiltIn {
+            self.write_value(
+                r#","client_embedding":"#,
+                &bytes.map(decode_f32_values).map(Embedding),
+            );
+        }
+    }
+
+    fn finish_response(mut self, read: &ReadFields) -> Vec<u8> {
+        let ReadFields { replica, token, watermark, unreached_replicas } = read;
+        self.write_string(r#","replica":"#, replica.as_str());
+        self.write_string(r#","token":"#, token);
+        self.write_raw(r#","watermark":{"#);
+        for (origin, sequence) in &watermark.0 {
+            self.write_origin("\"", *origin);
+            self.write_value("\":", sequence);
+            self.write_raw(",");
+        }
+        self.close_container("}");
+        if !unreached_replicas.is_empty() {
+            self.write_value(r#","unreached_replicas":"#, unreached_replicas);
+        }
+        self.write_raw("}");
+        self.output
+    }
+
+    fn close_container(&mut self, bracket: &str) {
+        self.output.pop_if(|last| *last == b',');
+        self.write_raw(bracket);
+    }
+
+    #[inline]
+    fn write_raw(&mut self, json: &str) {
+        self.output.extend_from_slice(json.as_bytes());
+    }
+
+    #[inline]
+    fn write_value(&mut self, prefix: &str, value: &(impl Serialize + ?Sized)) {
+        self.write_raw(prefix);
+        serde_json::to_writer(&mut self.output, value).expect("these values always serialize");
+    }
+
+    #[inline]
+    fn write_string(&mut self, prefix: &str, text: &str) {
+        // No short circuit, so that the loop vectorizes.
+        let is_special = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
+        if text.bytes().fold(false, |found, byte| found | is_special(byte)) {
+            return self.write_value(prefix, text);
+        }
+        for part in [prefix, "\"", text, "\""] {
+            self.write_raw(part);
+        }
+    }
+
+    fn write_origin(&mut self, prefix: &str, origin: Origin) {
+        self.write_raw(prefix);
+        self.write_raw(origin.replica.as_str());
+        self.write_hex(".", &origin.incarnation.0.to_be_bytes());
+    }
+
+    #[inline]
+    fn write_hex(&mut self, prefix: &str, bytes: &[u8]) {
+        self.write_raw(prefix);
+        hex_simd::encode_append(bytes, &mut self.output, AsciiCase::Lower);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use recallstore_model::{
+        Content, DateTime, EmbeddingKind, EntryDraft, FrameBuilder, OperationKind, Sequence, Stamp,
+        Timestamp,
+    };
+
+    use super::*;
+    use crate::{GetResponse, ListResponse, SearchResponse};
+
+    fn parse_canonical<T: Serialize + serde::de::DeserializeOwned>(json: Vec<u8>) -> T {
+        let value = serde_json::from_slice(&json).unwrap();
+        assert_eq!(serde_json::to_string(&value).unwrap(), String::from_utf8(json).unwrap());
+        value
+    }
+
+    #[test]
+    fn the_output_equals_that_of_serde() {
+        let origin: Origin = "r1-1.0a".parse().unwrap();
+        let mut builder = FrameBuilder::new(origin, None);
+        for character in ('\0'..='\u{80}').chain(['東']) {
+            let (text, created_at) =
+                (format!("a{character}"), Some(DateTime(-1000 * character as i64)));
+            let (embedding_kind, embedding_bytes) = (EmbeddingKind::Client, &0.1_f32.to_le_bytes());
+            let content = match character {
+                ',' => Content::default(),
+                _ => Content {
+                    text: &text,
+                    metadata: r#"{"a": [1]}"#,
+                    embedding_kind,
+                    embedding_bytes,
+                    created_at,
+                    updated_at: None,
+                },
+            };
+            let (operation, ancestor) = (OperationKind::Put, None);
+            builder.push_entry(EntryDraft {
+                operation,
+                assistant: &text,
+                id: &text,
+                content,
+                ancestor,
+            });
+        }
+        let (cluster_id, timestamp) = (Default::default(), Timestamp(1_800_000_000_123_456_000));
+        let frame =
+            builder.finish_frame(Stamp { cluster_id, first_sequence: Sequence(1), timestamp });
+        for count in [0, 2, 1000] {
+            let read = ReadFields {
+                replica: origin.replica,
+                token: "token".to_owned(),
+                watermark: std::iter::repeat_n((origin, Sequence(7)), count.min(2)).collect(),
+                unreached_replicas: vec![origin.replica; count.min(2)],
+            };
+            let (renderer, entries) = (
+                || MemoryRenderer::new(0, count > 2).with_client_embedding(count > 2),
+                || frame.iter().take(count),
+            );
+            let hits = entries().map(|entry| (entry, 0.25));
+            let search: SearchResponse = parse_canonical(renderer().render_search(hits, 3, &read));
+            let list: ListResponse =
+                parse_canonical(renderer().render_list(entries(), None, &read));
+            assert_eq!(
+                (search.results.len(), list.memories.len()),
+                (entries().count(), entries().count())
+            );
+            for entry in entries() {
+                let GetResponse { memory, read: parsed } =
+                    parse_canonical(renderer().render_get(entry, &read));
+                assert_eq!(parsed, read);
+                assert_eq!((&*memory.id, &*memory.text), (entry.id(), entry.text()));
+                assert_eq!(
+                    (memory.created_at, memory.updated_at),
+                    (entry.created_at(), entry.updated_at())
+                );
+                assert_eq!(
+                    (memory.vector_id, memory.etag),
+                    (entry.vector_id(), entry.entity_tag())
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,11 @@
+//! The global allocator. Cached data is allocated by one thread and freed by another, so
+//! allocators with a heap for each thread needed twice the memory (journal/main-job-cost.md).
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// jemalloc reads its options from this symbol. Few arenas let threads reuse each other's memory.
+#[cfg(target_os = "linux")]
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static OPTIONS: &u8 =
+    &c"narenas:2,thp:always,metadata_thp:auto,dirty_decay_ms:2000".to_bytes_with_nul()[0];
