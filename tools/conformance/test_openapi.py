@@ -20,6 +20,15 @@ async def fetch_document(cluster):
     return document
 
 
+async def add_backup_example(cluster, document):
+    """Schemathesis does not find the pages of the backups that it opens."""
+    await cluster.transport.send_request("r1-1", "POST", "/v1/assistants/a/memories", {"text": ""})
+    _, backup = await cluster.transport.send_request("r1-1", "POST", "/v1/backups")
+    operation = document["paths"]["/v1/backups/{backup_id}/pages/{page_index}"]["get"]
+    for parameter, example in zip(operation["parameters"], [backup["id"], 0], strict=True):
+        parameter["example"] = example
+
+
 async def run_schemathesis(cluster, directory, document, *options):
     endpoints = cluster.transport.endpoints
     (directory / "openapi.json").write_text(json.dumps(document))
@@ -51,7 +60,8 @@ async def run_schemathesis(cluster, directory, document, *options):
 async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
     # A replica would dial generated addresses, and generated names could remove its peers.
-    del document["paths"][MEMBERS]["post"], document["paths"][MEMBERS + "/{name}"]
+    del document["paths"][MEMBERS], document["paths"][MEMBERS + "/{name}"]
+    await add_backup_example(cluster, document)
     exit_code, _ = await run_schemathesis(cluster, tmp_path, document)
     assert exit_code == 0
 
@@ -68,6 +78,7 @@ async def test_membership_changes_conform_to_the_document(cluster):
         member = {"name": "r9", "region": "r9", "url": f"http://{address}", "peer_address": address}
         for method, template, path, body in [
             ("POST", MEMBERS, MEMBERS, member),
+            ("GET", MEMBERS, MEMBERS, None),
             ("DELETE", MEMBERS + "/{name}", MEMBERS + "/r9?mode=force", None),
         ]:
             status, receipt = await cluster.transport.send_request("r1-1", method, path, body)

@@ -10,7 +10,7 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::schema::Filter;
-use crate::serde_adapters::{Text, deserialize_optional_integer, is_false};
+use crate::serde_adapters::{Integer, Text, deserialize_optional_integer, is_false};
 use crate::{Embedding, LogEntry, Memory};
 
 pub const DEFAULT_K: usize = 10;
@@ -152,8 +152,8 @@ impl<'de> Visitor<'de> for WatermarkVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Watermark, A::Error> {
         let mut pairs = Vec::new();
-        while let Some((Text(origin), sequence)) = map.next_entry()? {
-            pairs.push((origin, sequence));
+        while let Some((Text(origin), Integer(sequence))) = map.next_entry()? {
+            pairs.push((origin, Sequence(sequence)));
         }
         Ok(Watermark(pairs))
     }

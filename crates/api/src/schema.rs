@@ -1,6 +1,7 @@
 //! The parts of the JSON Schemas that a derive cannot state: limits, the cluster's dimension,
 //! rules that span fields, and the filter grammar.
 
+use recallstore_model::Origin;
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_BATCH_OPERATIONS, MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH,
     MAX_FILTER_VALUES, MAX_ID_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_METADATA_BYTES, MAX_METADATA_DEPTH,
@@ -93,6 +94,10 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         "CreateKeyRequest": {
             "anyOf": (["assistant", "prefix"].map(|name| json!({"properties": {name: {"type": "null"}}}))),
             "properties": {"assistant": name_limits, "prefix": name_limits},
+        },
+        "Watermark": {
+            "propertyNames": Origin::schema(),
+            "additionalProperties": {"format": null, "maximum": u64::MAX},
         },
         "ListRequest": {
             "properties": {"limit": allow_null(describe_limit()), "assistant_prefix": name_limits},

@@ -95,7 +95,7 @@ pub(crate) fn deserialize_present<'de, T: Deserialize<'de>, D: Deserializer<'de>
 }
 
 /// An unsigned integer that may be written as `10.0`, which JSON Schema counts as an integer.
-struct Integer<T>(T);
+pub(crate) struct Integer<T>(pub T);
 
 impl<'de, T: TryFrom<u64>> Deserialize<'de> for Integer<T> {
     fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {

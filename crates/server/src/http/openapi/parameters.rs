@@ -77,7 +77,8 @@ pub(super) fn get_sample_value(name: &str) -> &str {
 
 fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
     let (flag, string) = (json!({"type": "boolean", "default": false}), json!({"type": "string"}));
-    let number = json!({"type": "integer", "minimum": 0, "maximum": i32::MAX});
+    let describe_integer =
+        |maximum: u64| json!({"type": "integer", "minimum": 0, "maximum": maximum});
     let timestamp = build_reference("Timestamp");
     match name {
         "assistant" => ("An assistant needs no creation.", describe_string(1, MAX_ASSISTANT_BYTES)),
@@ -88,8 +89,10 @@ fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
             json!({"type": "string", "minLength": 1, "examples": ["main.js"]}),
         ),
         "key_id" => ("The id of the key.", build_reference("KeyId")),
-        "backup_id" => ("The `id` of an open backup.", number),
-        "page_index" => ("From 0 to the backup's `page_count`, exclusive.", number),
+        "backup_id" => ("The `id` of an open backup.", describe_integer(u32::MAX.into())),
+        "page_index" => {
+            ("From 0 to the backup's `page_count`, exclusive.", describe_integer(u64::MAX))
+        }
         "name" => ("The name of the member.", build_reference("ReplicaName")),
         "mode" => (
             "`drain` for a running member, `unreachable` for a dead one, and `force` to also accept \
