@@ -49,7 +49,6 @@ impl FrameDraft {
     /// Repeats a stored frame, which then gets new sequences and a new timestamp.
     pub fn push_stored_frame(&mut self, frame: &Entries) {
         for entry in frame.iter() {
-            self.builder.set_has_more_matches(entry.has_more_matches());
             let updates_same_frame = entry.version().generation == entry.timestamp();
             self.push_entry(EntryDraft {
                 operation: entry.operation(),

@@ -9,8 +9,9 @@ use super::prepare::FilterMatches;
 use crate::{Receipt, WriteCallback, WriteOptions, WriteResponse};
 
 pub(super) struct PendingWrite {
-    /// The frame's last entry; `None` if a delete by filter had nothing to delete.
-    last_entry: Option<(Origin, Sequence)>,
+    /// The last entries that need a second copy: of an earlier attempt of a delete by filter, and
+    /// of this attempt, unless it had nothing to delete.
+    last_entries: [Option<(Origin, Sequence)>; 2],
     durability: Durability,
     response: WriteResponse,
     callback: WriteCallback,
@@ -29,7 +30,15 @@ impl PendingWrite {
         let last = frame.iter().last();
         if let Some(last) = last {
             token.timestamp = token.timestamp.max(last.timestamp());
-            token.record_write(last.incarnation(), last.sequence());
+        } else if let Some(after) = options.after {
+            token.timestamp = token.timestamp.max(after);
+        }
+        let last_entries = [
+            matches.as_ref().and_then(|matches| matches.earlier_attempt),
+            last.map(|last| (last.origin(), last.sequence())),
+        ];
+        for (origin, sequence) in last_entries.into_iter().flatten() {
+            token.record_write(origin.incarnation, sequence);
         }
         cluster.prune_token(&mut token);
         let receipts = frame.iter().map(|entry| Receipt {
@@ -46,8 +55,7 @@ impl PendingWrite {
                 .map(|matches| crate::ReadContext { token: token.clone(), ..matches.context }),
             token,
         };
-        let last_entry = last.map(|last| (last.origin(), last.sequence()));
-        Self { last_entry, durability: options.durability, response, callback }
+        Self { last_entries, durability: options.durability, response, callback }
     }
 }
 
@@ -73,11 +81,14 @@ impl PendingWrites {
         // Nearly all writes have the same origin and durability, so one lookup serves them.
         let mut cached = None;
         let is_confirmed = |(_, write): &mut (Duration, PendingWrite)| {
-            let Some((origin, sequence)) = write.last_entry else { return true };
-            let key = (origin.incarnation, write.durability);
-            cached = cached.filter(|(cached_key, _)| *cached_key == key);
-            cached.get_or_insert_with(|| (key, replicator.get_confirmed_sequence(key.0, key.1))).1
-                >= Some(sequence)
+            write.last_entries.into_iter().flatten().all(|(origin, sequence)| {
+                let key = (origin.incarnation, write.durability);
+                cached = cached.filter(|(cached_key, _)| *cached_key == key);
+                cached
+                    .get_or_insert_with(|| (key, replicator.get_confirmed_sequence(key.0, key.1)))
+                    .1
+                    >= Some(sequence)
+            })
         };
         for (_, write) in self.writes.extract_if(.., is_confirmed) {
             (write.callback)(Ok(write.response));

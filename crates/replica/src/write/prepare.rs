@@ -10,8 +10,8 @@ use recallstore_index::ListOrder;
 use recallstore_model::filter::Filter;
 use recallstore_model::limits::MAX_DELETE_MATCHES;
 use recallstore_model::{
-    Entries, ErrorCode, FrameBuilder, LogPosition, OperationKind, RequestIdentity, RequestKey,
-    StoreError, Timestamp, Version, is_erased,
+    Entries, ErrorCode, FrameBuilder, LogPosition, OperationKind, Origin, RequestIdentity,
+    RequestKey, Sequence, StoreError, Timestamp, Version, is_erased,
 };
 use recallstore_storage::{ReadMode, RowKey};
 
@@ -49,6 +49,8 @@ pub(super) struct FilterMatches {
     versions: Vec<(String, Version)>,
     pub has_more: bool,
     pub context: ReadContext,
+    /// The last entry of a stored attempt, whose deletes are missing from `versions`.
+    pub earlier_attempt: Option<(Origin, Sequence)>,
 }
 
 impl PreparedWrite {
@@ -97,6 +99,10 @@ impl Replica {
         // The repeat of a stored attempt is never refused.
         if let Plan::Commit(_) = plan {
             admission?;
+            // A delete without matches draws no timestamp, but must outdate the attempts in doubt.
+            if let (Some(_), Some(after)) = (&matches, request.options.after) {
+                self.clock.observe_timestamp(after);
+            }
         }
         Ok(PreparedWrite {
             request: request.clone(),
@@ -150,21 +156,30 @@ impl Replica {
         // An attempt whose content is erased cannot be repeated, so the request is executed again.
         let is_usable =
             |frame: &Entries| is_replayable(frame) || !frame.iter().any(|entry| entry.is_bare());
-        if let Some(frame) =
-            attempt.map_err(|failure| self.convert_lookup_failure(failure))?.filter(is_usable)
-        {
-            if let WriteAction::DeleteMatching(_) = action {
-                let has_more = frame.iter().any(|entry| entry.has_more_matches());
-                let context = build_context(snapshot, &options.token);
-                *matches =
-                    Some(Box::new(FilterMatches { versions: Vec::new(), has_more, context }));
-            }
-            if is_replayable(&frame) {
+        let is_delete_by_filter = matches!(action, WriteAction::DeleteMatching(_));
+        let mut earlier_attempt = None;
+        match attempt.map_err(|failure| self.convert_lookup_failure(failure))?.filter(is_usable) {
+            Some(frame) if is_replayable(&frame) => {
+                if is_delete_by_filter {
+                    *matches = Some(Box::new(FilterMatches {
+                        versions: Vec::new(),
+                        has_more: frame.iter().any(|entry| entry.has_more_matches()),
+                        context: build_context(snapshot, &options.token),
+                        earlier_attempt: None,
+                    }));
+                }
                 return Ok(Plan::Replay(frame));
             }
-            tracing::debug!("repeating a stored attempt with a later timestamp");
-            draft.push_stored_frame(&frame);
-            return Ok(Plan::Commit(draft));
+            // Its ids may have been written again, with content that does not match the filter.
+            Some(frame) if is_delete_by_filter => {
+                earlier_attempt = frame.iter().last().map(|last| (last.origin(), last.sequence()));
+            }
+            Some(frame) => {
+                tracing::debug!("repeating a stored attempt with a later timestamp");
+                draft.push_stored_frame(&frame);
+                return Ok(Plan::Commit(draft));
+            }
+            None => {}
         }
         match action {
             WriteAction::Erase => draft.push_tombstone(OperationKind::Erase, assistant, ""),
@@ -192,6 +207,7 @@ impl Replica {
                     }
                     None => matches.insert(self.find_matches(request, filter)?.into()),
                 };
+                matches.earlier_attempt = earlier_attempt;
                 draft.builder.set_has_more_matches(matches.has_more);
                 for (id, _) in &matches.versions {
                     draft.push_tombstone(OperationKind::Delete, assistant, id);
@@ -245,6 +261,7 @@ impl Replica {
             versions: entries.map(|entry| (entry.id().to_owned(), entry.version())).collect(),
             has_more: page.value.next_cursor.is_some(),
             context: page.context,
+            earlier_attempt: None,
         })
     }
 }

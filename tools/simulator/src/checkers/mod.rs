@@ -222,9 +222,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
         Ok(response) => {
             w1_durability::check_acknowledgement(simulation, node, write, response);
             t1_idempotency::check_receipts(write, response);
-            let may_be_repeat =
-                attempt.request.options.replay_after.is_some() && write.frames.len() > 1;
-            if !response.is_replay && !may_be_repeat {
+            if !response.is_replay {
                 w3_atomic_batches::check_filter_matches(simulation, &write.input, response);
             }
         }

@@ -26,7 +26,8 @@ pub fn find_repeated_attempt<'a>(
     held: &VersionVector,
     compacted: &CompactedEntries,
 ) -> Option<&'a Entries> {
-    let latest = write.find_latest_frame(held)?;
+    // Each attempt of a delete by filter is evaluated by itself.
+    let latest = write.find_latest_frame(held).filter(|_| write.input.condition.is_none())?;
     if !latest.iter().any(|entry| compacted.contains(entry)) {
         return Some(latest);
     }

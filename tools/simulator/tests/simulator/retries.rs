@@ -1,6 +1,6 @@
 //! T1 and T2: repeats are answered from the log, and abandoned attempts undo nothing.
 
-use recallstore_model::ErrorCode::ReplicationTimeout;
+use recallstore_model::ErrorCode::{NotAfterExceeded, ReplicationTimeout};
 use recallstore_replica::Directory;
 use recallstore_simulator::Simulation;
 
@@ -67,4 +67,40 @@ fn a_repeat_whose_stored_attempt_is_damaged_has_an_unknown_outcome() {
     cluster.flip_bit(0, Directory::Log, 0, -1);
     cluster.run_for(4 * SECOND);
     assert_eq!(cluster.execute_attempt(repeat, 0).err(), Some(ReplicationTimeout));
+}
+
+/// The third attempt wrote the tombstones of the first one again, without evaluating the filter.
+#[test]
+fn a_third_attempt_of_a_delete_by_filter_keeps_a_memory_that_no_longer_matches() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let deletion = cluster.begin_delete_by_filter("tea");
+    let (first, _lost) = (cluster.create_attempt(deletion, 0), cluster.create_attempt(deletion, 1));
+    cluster.execute_attempt(first, 0).unwrap();
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    cluster.complete_write(deletion, 0).unwrap();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+}
+
+#[test]
+fn a_third_attempt_of_a_delete_by_filter_waits_for_a_second_copy_of_the_first() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let deletion = cluster.begin_delete_by_filter("tea");
+    let (first, _lost) = (cluster.create_attempt(deletion, 0), cluster.create_attempt(deletion, 1));
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    assert_eq!(cluster.execute_attempt(first, 0).err(), Some(ReplicationTimeout));
+    assert_eq!(cluster.complete_write(deletion, 0), Err(ReplicationTimeout));
+}
+
+/// An attempt without matches drew no timestamp, so the put was stamped before the abandoned one.
+#[test]
+fn an_abandoned_delete_by_filter_undoes_no_put_after_a_retry_without_matches() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let deletion = cluster.begin_delete_by_filter("tea");
+    let abandoned = cluster.create_attempt(deletion, 0);
+    cluster.complete_write(deletion, 0).unwrap();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    assert_eq!(cluster.execute_attempt(abandoned, 0).err(), Some(NotAfterExceeded));
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
 }
