@@ -279,6 +279,8 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
                 stack.callback(replica.disk.unmount)
                 replica.disk.mount()
                 replica.disk.create_canary()
+            if (restored_data := root / replica.name / "data").exists():
+                shutil.move(restored_data, replica.data_directory)
             stack.push_async_callback(replica.kill)
             replica.start()
         cluster = Cluster(options, replicas, network, transport, recorder)
