@@ -17,6 +17,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: The index backlog is 69%. Writes are refused at 100%.
+              runbook: docs/runbooks.md#an-index-backlog
 
   - name: a disk that is full after 20 hours fires in the first hour
     interval: 1m
@@ -32,6 +33,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: At the rate of the last 6 hours, the disk is full within a day.
+              runbook: docs/runbooks.md#a-full-disk
 
   - name: low space fires far above the reserve
     interval: 1m
@@ -49,6 +51,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Only 20kiB of disk space is free.
+              runbook: docs/runbooks.md#a-full-disk
 
   - name: one ready peer fires, unless the cluster is a pair
     interval: 1m
@@ -110,6 +113,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning, job: recallstore }
             exp_annotations:
               summary: The replica does not answer scrapes.
+              runbook: docs/runbooks.md#a-dead-disk
       - alertname: RecallstoreReplicaNotReady
         eval_time: 6m
         exp_alerts:
@@ -122,6 +126,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning, peer: a }
             exp_annotations:
               summary: The link to a is down.
+              runbook: docs/runbooks.md#a-lost-region
 
   - name: frequent refusals fire by code, and rare ones or client errors do not
     interval: 15s
@@ -185,6 +190,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Losing this region would lose up to 3 entries.
+              runbook: docs/runbooks.md#a-lost-region
 
   - name: a cut-off region that takes writes fires within 3 minutes
     interval: 15s
@@ -198,6 +204,7 @@ tests:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Losing this region would lose up to 12k entries.
+              runbook: docs/runbooks.md#a-lost-region
 
   - name: new or unrepaired damage fires, and old or repaired damage does not
     interval: 1m
@@ -214,12 +221,14 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: Stored data failed its checksum in the last hour. Check the disk.
+              runbook: docs/runbooks.md#a-dead-disk
       - alertname: RecallstoreDamageNotRepaired
         eval_time: 12m
         exp_alerts:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Damaged data has waited for repair for 10 minutes.
+              runbook: docs/runbooks.md#a-dead-disk
 
   - name: damage before the first scrape fires
     interval: 1m
@@ -233,6 +242,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: Stored data failed its checksum in the last hour. Check the disk.
+              runbook: docs/runbooks.md#a-dead-disk
 
   - name: a stalled rebuild fires, and a slow one does not
     interval: 1m
@@ -247,6 +257,7 @@ tests:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
               summary: The index rebuild has stopped with 1MiB of the log left.
+              runbook: docs/runbooks.md#a-full-disk
 
   - name: a finding of the cluster audit fires at once
     interval: 1m

@@ -9,6 +9,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The index backlog is {{ $value | humanizePercentage }}. Writes are refused at 100%.
+          runbook: docs/runbooks.md#an-index-backlog
 
       - alert: RecallstoreDiskFillingUp
         expr: predict_linear(recallstore_disk_free_bytes[6h], 24 * 3600) < recallstore_disk_reserved_bytes
@@ -16,6 +17,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: At the rate of the last 6 hours, the disk is full within a day.
+          runbook: docs/runbooks.md#a-full-disk
 
       # An erasure needs space for a copy of the index, which is up to half the size of the log.
       - alert: RecallstoreDiskSpaceLow
@@ -24,6 +26,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Only {{ $value | humanize1024 }}B of disk space is free.
+          runbook: docs/runbooks.md#a-full-disk
 
       - alert: RecallstoreOneReadyPeerLeft
         expr: |
@@ -55,6 +58,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The replica does not answer scrapes.
+          runbook: docs/runbooks.md#a-dead-disk
 
       - alert: RecallstoreReplicaNotReady
         expr: recallstore_ready == 0
@@ -93,6 +97,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The link to {{ $labels.peer }} is down.
+          runbook: docs/runbooks.md#a-lost-region
 
       - alert: RecallstoreReplicationLagging
         expr: recallstore_replication_lag_entries > clamp_min(delta(recallstore_applied_entries[1m]), 0)
@@ -107,6 +112,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Losing this region would lose up to {{ $value | humanize }} entries.
+          runbook: docs/runbooks.md#a-lost-region
 
   - name: recallstore-integrity
     rules:
@@ -118,6 +124,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Stored data failed its checksum in the last hour. Check the disk.
+          runbook: docs/runbooks.md#a-dead-disk
 
       - alert: RecallstoreDamageNotRepaired
         expr: recallstore_damage_pending > 0
@@ -125,6 +132,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: Damaged data has waited for repair for 10 minutes.
+          runbook: docs/runbooks.md#a-dead-disk
 
       - alert: RecallstoreRebuildStalled
         expr: recallstore_rebuild_remaining_bytes > 0 and changes(recallstore_rebuild_remaining_bytes[5m]) == 0
@@ -132,6 +140,7 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The index rebuild has stopped with {{ $value | humanize1024 }}B of the log left.
+          runbook: docs/runbooks.md#a-full-disk
 
       - alert: RecallstoreReplicasDiffer
         expr: recallstore_cluster_audit_findings > 0

@@ -37,3 +37,10 @@ def test_every_alert_is_tested_and_documented():
     expected = find_alert_names("deploy/prometheus/alerts.yml")
     assert find_alert_names("deploy/prometheus/alerts.test.yml") == expected
     assert find_alert_names("docs/monitoring.md") == expected
+
+
+def test_every_linked_runbook_exists():
+    headings = re.findall(r"^## (.+)", (ROOT / "docs/runbooks.md").read_text(), re.MULTILINE)
+    anchors = re.findall(r"runbooks\.md#(\S+)", (ROOT / "deploy/prometheus/alerts.yml").read_text())
+    assert anchors
+    assert set(anchors) <= {heading.lower().replace(" ", "-") for heading in headings}
