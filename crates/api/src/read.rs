@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use recallstore_model::{Origin, ReplicaName, Sequence};
+use recallstore_model::{Origin, ReplicaName, Sequence, VersionVector};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -126,6 +126,14 @@ impl Watermark {
 impl FromIterator<(Origin, Sequence)> for Watermark {
     fn from_iter<I: IntoIterator<Item = (Origin, Sequence)>>(pairs: I) -> Self {
         Self(pairs.into_iter().collect())
+    }
+}
+
+impl From<&Watermark> for VersionVector {
+    fn from(watermark: &Watermark) -> Self {
+        let mut vector = Self::default();
+        vector.extend(watermark.0.iter().copied());
+        vector
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ClusterId, DateTime, Origin};
+use recallstore_model::{ClusterId, DateTime, Origin, VersionVector};
 use recallstore_replication::{Member, ProtocolSettings};
 
 #[derive(Clone, Debug)]
@@ -14,6 +14,8 @@ pub struct ReplicaConfig {
     pub members: Vec<Member>,
     /// Distinguishes a restored cluster from the one whose log it continues.
     pub restored_at: Option<DateTime>,
+    /// What the restore wrote, deletions included. The replica serves only if it holds all of it.
+    pub restored_watermark: VersionVector,
     pub dimension: usize,
     pub settings: Settings,
 }

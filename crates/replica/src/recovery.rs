@@ -37,6 +37,12 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
         max_timestamp = max_timestamp.max(summary.max_timestamp());
         missing_dependencies.add_all(summary.dependencies());
     });
+    for (origin, sequence) in config.restored_watermark.iter() {
+        if !watermark.contains(origin.incarnation, sequence) {
+            tracing::warn!(%origin, %sequence, "waiting for a peer that has the restored entries");
+            missing_dependencies.add_entry(origin.incarnation, sequence);
+        }
+    }
     missing_dependencies.remove_satisfied(&watermark);
     let (layout, (cluster, keys)) = (Arc::new(layout), Default::default());
     let entries = Arc::new(EntryCache::new(config.settings.cache_bytes / 2, config.dimension));

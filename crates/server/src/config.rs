@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use http::Uri;
 use http::uri::Authority;
+use recallstore_api::Watermark;
 use recallstore_model::limits::{MAX_DIMENSION, check_range};
 use recallstore_model::{ClusterId, DateTime, Member, ReplicaName, TokenKey};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,7 @@ pub struct ServerConfig {
     pub(crate) cluster_id: String,
     /// Set by `restore cluster`, in RFC 3339. Session tokens from before it are ignored.
     pub(crate) restored_at: Option<String>,
+    pub(crate) restored_watermark: Option<Watermark>,
     pub dimension: usize,
     /// BLAKE3 of the admin key, in hexadecimal.
     pub(crate) admin_key_hash: String,

@@ -11,6 +11,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
+use recallstore_api::Watermark;
 use recallstore_model::{ClusterId, DateTime, Member, ReplicaName};
 
 use crate::config::{
@@ -55,16 +56,19 @@ impl ClusterPlan {
     }
 }
 
-/// Fails if an option is invalid or one of the files exists.
+/// Fails if an option is invalid or one of the files exists. `restore` is its time and its entries.
 pub fn plan_cluster(
     options: &ClusterOptions,
     cluster_id: ClusterId,
-    restored_at: Option<DateTime>,
+    restore: Option<(DateTime, Watermark)>,
 ) -> Result<ClusterPlan> {
     let members = build_members(options)?;
     let ((admin_key, admin_key_hash), token_key) = (generate_root_key(), generate_secret());
-    let template =
-        build_config(cluster_id, restored_at, options.dimension, admin_key_hash, members);
+    let (restored_at, restored_watermark) = restore.unzip();
+    let template = ServerConfig {
+        restored_watermark,
+        ..build_config(cluster_id, restored_at, options.dimension, admin_key_hash, members)
+    };
     template.validate_fields().map_err(|error| error.cause)?;
 
     let authority = create_authority(cluster_id)?;
@@ -107,6 +111,8 @@ pub fn init_replica(
         existing.admin_key_hash.clone(),
         members,
     );
+    let template =
+        ServerConfig { restored_watermark: existing.restored_watermark.clone(), ..template };
     template.validate_fields().map_err(|error| error.cause)?;
     let trusted = read_file(&existing.ca_certificate_file)?;
     ensure!(
@@ -134,6 +140,7 @@ fn build_config(
         name: members[0].name,
         cluster_id: cluster_id.to_string(),
         restored_at: restored_at.map(|time| time.to_string()),
+        restored_watermark: None,
         dimension,
         admin_key_hash,
         data_directory: "data".into(),

@@ -120,6 +120,7 @@ fn open_replica(
         cluster_id: config.parse_cluster_id()?,
         origin: Origin { incarnation, replica: config.name },
         restored_at: config.parse_restored_at()?,
+        restored_watermark: config.restored_watermark.as_ref().map(Into::into).unwrap_or_default(),
         members: config.members.clone(),
         dimension: config.dimension,
         settings: resources.build_settings(config),

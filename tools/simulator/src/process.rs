@@ -114,6 +114,7 @@ impl Simulation {
             origin: Origin { incarnation, replica: member.name },
             members: self.nodes[node].configured_members.clone(),
             restored_at: None,
+            restored_watermark: Default::default(),
             dimension: self.parameters.dimension,
             settings: self.parameters.settings.clone(),
         };

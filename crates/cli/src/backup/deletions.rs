@@ -44,6 +44,10 @@ impl DeletionEncoder {
         self.last_sequence.0
     }
 
+    pub fn add_to_watermark(&self, watermark: &mut VersionVector) {
+        watermark.advance_to(self.origin, self.last_sequence);
+    }
+
     /// Each copy keeps its timestamp, so it hides exactly the versions that the original hid.
     pub fn copy_entries<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> Entries {
         let copy_entry = |entry: Entry<'_>| {
@@ -110,8 +114,8 @@ pub async fn export_deletions(arguments: ExportArguments) -> Result<()> {
     let previous = arguments.file.exists().then(|| open_deletions(&arguments.file, &backup));
     let previous = previous.transpose()?;
     let mut writer = ArchiveWriter::create(&arguments.file, previous.is_some())?;
-    let mut exported = VersionVector::default();
-    exported.extend(previous.as_ref().unwrap_or(&backup).header.source.watermark.0.iter().copied());
+    let exported =
+        VersionVector::from(&previous.as_ref().unwrap_or(&backup).header.source.watermark);
 
     let download = Download::open(&arguments.source, exported.iter().collect()).await?;
     let mut source = download.backup.source.clone();

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{ClusterId, Entries, Incarnation, LogPosition, Timestamp};
+use recallstore_model::{ClusterId, Entries, Incarnation, LogPosition, Timestamp, VersionVector};
 use recallstore_server::{ServerConfig, generate_random_bytes, plan_cluster};
 use recallstore_storage::{CachePolicy, Directory, Disk, LogWriter, SystemDisk, Volume};
 use tempfile::TempDir;
@@ -102,11 +102,13 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
     );
     let options = arguments.cluster.with_dimension(source.dimension)?.to_options();
     let now = Timestamp(UNIX_EPOCH.elapsed()?.as_nanos() as u64);
-    let plan = plan_cluster(&options, cluster_id, Some(now.into()))?;
+    let plan_files = |watermark| plan_cluster(&options, cluster_id, Some((now.into(), watermark)));
+    // Reports a wrong option before the long copy.
+    plan_files(source.watermark.clone())?;
 
     // Only the first replica gets the data. The others copy it from there before they serve.
     fs::create_dir_all(&options.directory)?;
-    let mut replica_directory = create_named_directory(&options.directory, "r1-1")?;
+    let replica_directory = create_staging_directory(&options.directory)?;
     let directory = &replica_directory.path().join("data");
     let mut log = StagedLog::create(directory, cluster_id)?;
     let mut encoder = DeletionEncoder::new();
@@ -121,8 +123,11 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
     }
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
     log.publish_log()?;
-    // Last, so that an interrupted restore cannot be started as an empty cluster.
-    replica_directory.disable_cleanup(true);
+    let mut watermark = VersionVector::from(&source.watermark);
+    encoder.add_to_watermark(&mut watermark);
+    let plan = plan_files(watermark.iter().collect())?;
+    fs::rename(replica_directory.path(), options.directory.join("r1-1"))?;
+    File::open(&options.directory)?.sync_all()?;
     plan.write_files()?;
 
     print_summary(&source, &contents, false)?;
@@ -140,8 +145,9 @@ fn parse_cluster_id(backup: &ArchiveReader) -> Result<ClusterId> {
 }
 
 /// Fails if the directory exists. Dropping the result removes it.
-fn create_named_directory(parent: &Path, name: &str) -> Result<TempDir> {
-    Ok(tempfile::Builder::new().prefix(name).rand_bytes(0).tempdir_in(parent)?)
+fn create_staging_directory(parent: &Path) -> Result<TempDir> {
+    (tempfile::Builder::new().prefix(STAGING_NAME).rand_bytes(0).tempdir_in(parent))
+        .context("cannot create the staging directory; remove it if an earlier restore was killed")
 }
 
 /// A log in a subdirectory that replicas ignore, which one rename makes the data directory's log.
@@ -168,7 +174,7 @@ impl StagedLog {
         if abandoned.exists() {
             fs::remove_dir_all(abandoned)?;
         }
-        let staging = create_named_directory(data_directory, STAGING_NAME)?;
+        let staging = create_staging_directory(data_directory)?;
         let volume = Volume { disk: Arc::new(SystemDisk::open(staging.path())?), cluster_id };
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let writer = LogWriter::new(volume, LogPosition(0), incarnation, SEGMENT_BYTES);

@@ -2,7 +2,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use recallstore_testkit::{Cluster, ClusterBuilder, Response};
+use recallstore_testkit::{Cluster, ClusterBuilder, Response, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -18,7 +18,7 @@ fn run_line(cluster: &Cluster, working_directory: &Path, line: &str) -> CommandO
     CommandOutput::capture(command.current_dir(working_directory))
 }
 
-/// Returns a running cluster that `restore cluster` has created with `options`.
+/// Returns a stopped cluster that `restore cluster` has created with `options`.
 pub fn restore_pair(working_directory: &Path, options: &str) -> Cluster {
     // Of this cluster, only the ports and the root key are kept.
     let cluster = build_pair().create_stopped().unwrap();
@@ -32,7 +32,6 @@ pub fn restore_pair(working_directory: &Path, options: &str) -> Cluster {
     for replica in cluster.replicas() {
         replica.edit_config(|config| config["admin_key_hash"] = root_hash.clone());
     }
-    cluster.start_replicas().unwrap();
     cluster
 }
 
@@ -101,6 +100,7 @@ fn a_lost_cluster_returns_with_its_identities_and_without_later_deletions() {
         ("--keys revoke", [200, 200, 404], [401, 401]),
     ] {
         let restored = restore_pair(files.path(), &format!("full {options}"));
+        restored.start_replicas().unwrap();
         let build_get =
             |path| restored["r2-1"].build_request("GET", &format!("/v1/assistants/{path}"));
         let paths = ["ada/memories/deleted", "zoe/memories/erased", "ada/memories/lost"];
@@ -177,14 +177,12 @@ fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
         run_on_cluster("backup verify copy").expect_failure(1, "copy");
         restore_replica("copy").expect_failure(1, "copy");
         run_on_cluster("restore cluster copy --dir new").expect_failure(1, "copy");
-        assert!(!files.path().join("new/r1-1").exists());
+        assert!(!files.path().join("new").read_dir().is_ok_and(|entries| entries.count() > 0));
         assert!(!has_text_in_files(&replica.directory, "xxxxxxxx"));
     }
 
     cluster["r2-1"].restart();
-    recallstore_testkit::wait_until("r2-1 listens", || {
-        run_on_cluster("status").exit_code == Some(0)
-    });
+    wait_until("r2-1 listens", || run_on_cluster("status").exit_code == Some(0));
     run_on_cluster("backup create survivor").expect_failure(3, "catching up");
     let survivor = run_on_cluster("backup create survivor --allow-stale --json").expect_json();
 
@@ -194,6 +192,31 @@ fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
     let audit = replica.build_request("POST", "/v1/audit").send().expect_ok();
     assert_eq!((&audit["digest"], &audit["row_count"]), (&survivor["digest"], &json!(151)));
     assert!(replica.get_status()["counters"]["received_frame_bytes"].as_u64().unwrap() < 10_000);
+}
+
+#[test]
+fn a_restored_cluster_does_not_serve_until_it_has_the_restored_data() {
+    let source = configure_pair().start().unwrap();
+    for line in ["add ada note --id m", "backup create full"] {
+        run_line(&source, source.directory(), line).expect_success();
+    }
+    let restored = restore_pair(source.directory(), "full");
+    let set_data_directory = |name: &str| {
+        restored["r1-1"].edit_config(|config| config["data_directory"] = name.into());
+        restored["r1-1"].restart();
+    };
+    set_data_directory("empty");
+    restored["r2-1"].start();
+    wait_until("r2-1 is in contact with r1-1", || {
+        let status = restored["r2-1"].build_request("GET", "/v1/status").try_send();
+        status.is_ok_and(|status| status.json["peers"][0]["state"] != "unreachable")
+    });
+    // The command retries on both replicas for about a second.
+    run_line(&restored, source.directory(), "get ada m").expect_failure(3, "catching up");
+
+    set_data_directory("data");
+    restored["r2-1"].wait_until_ready();
+    send_request(&restored, "GET", "/v1/assistants/ada/memories/m").expect_ok();
 }
 
 #[test]

@@ -66,5 +66,7 @@ fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
 
 #[test]
 fn the_backup_and_its_deletions_restore_to_the_same_answers() {
-    check_answers(&restore_pair(Path::new(FIXTURE), "backup --deletions deletions --keys keep"));
+    let cluster = restore_pair(Path::new(FIXTURE), "backup --deletions deletions --keys keep");
+    cluster.start_replicas().unwrap();
+    check_answers(&cluster);
 }

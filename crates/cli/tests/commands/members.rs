@@ -194,6 +194,7 @@ fn a_restored_cluster_ignores_the_changes_in_its_backup() {
     let path = files.path().join("full");
     run_command(source.directory(), &["backup", "create", path.to_str().unwrap()]).expect_success();
     let restored = crate::backup::restore_pair(files.path(), "full");
+    restored.start_replicas().unwrap();
     let listing =
         run_command(restored.directory(), &["cluster", "members", "--json"]).expect_json();
     assert_eq!((&listing["members"][1]["name"], &listing["removed"]), (&json!("r2-1"), &json!([])));

@@ -214,6 +214,7 @@ impl Harness {
             origin,
             members,
             restored_at: None,
+            restored_watermark: Default::default(),
             dimension: DIMENSION,
             settings,
         };

@@ -99,11 +99,8 @@ impl Api {
     }
 
     async fn open_backup(&'static self, request: OpenBackupRequest) -> ApiResult {
-        let pin_log = move || {
-            let mut since = VersionVector::default();
-            since.extend(request.since.0);
-            self.replica.pin_log(&since, request.allow_stale)
-        };
+        let pin_log =
+            move || self.replica.pin_log(&VersionVector::from(&request.since), request.allow_stale);
         let PinnedLog { watermark, active_key_ids, pages } =
             self.request_pool.run_job(pin_log).await??;
         let config = self.replica.config();
