@@ -31,7 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add = add_run_parser(commands, "story", summary).add_argument
     add("--partition", type=float, default=5, help="seconds for which the region is cut off")
     summary = "check a history of an operator's routine tasks, then restore its backup"
-    add_run_parser(commands, "drill", summary).set_defaults(disk_gib=0, fault_interval=1.0)
+    add_run_parser(commands, "drill", summary).set_defaults(disk_gib=0, rate=150)
     arguments = parser.parse_args()
     if arguments.command == "story" and min(arguments.regions, arguments.replicas_per_region) < 2:
         parser.error("story needs --regions and --replicas-per-region of at least 2")
@@ -70,7 +70,7 @@ def build_schedule(arguments: argparse.Namespace) -> Schedule:
     if arguments.command == "story":
         return lambda cluster: run_story(cluster, arguments.partition, interval_s)
     if arguments.command == "drill":
-        return lambda cluster: Drill(cluster, arguments.seed).run_steps(interval_s)
+        return lambda cluster: Drill(cluster, arguments.seed, interval_s).run_steps()
     return lambda cluster: FaultInjector(cluster, arguments.seed, interval_s).run_schedule(
         arguments.faults, arguments.duration
     )

@@ -45,7 +45,11 @@ def check_logs(history: ClusterHistory) -> Iterator[str]:
 
 def check_convergence(history: ClusterHistory) -> Iterator[str]:
     finals = history.events["final"]
-    if missing := history.regions.keys() - {final["replica"] for final in finals}:
+    members = history.regions.keys() | {
+        event["replica"] for event in history.events["member_added"]
+    }
+    members -= {event["replica"] for event in history.events["member_removed"]}
+    if missing := members - {final["replica"] for final in finals}:
         yield f"no final state was recorded for {sorted(missing)}"
     states = [(final["watermark"], final["audit"].get("digest")) for final in finals]
     for final, state in zip(finals, states, strict=True):

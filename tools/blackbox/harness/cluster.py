@@ -186,6 +186,18 @@ class Cluster:
         await replica.delete_data(subdirectory)
         await self.restart_replica(replica)
 
+    async def start_added_replica(self, replica: Replica, url: str) -> None:
+        configure_replica(replica, self.network, self.options.tuning)
+        self.transport.endpoints.urls[replica.name] = url
+        self.replicas.append(replica)
+        self.recorder.record_control("member_added", replica=replica.name)
+        await self.activate_replica(replica, replica.start)
+
+    async def stop_removed_replica(self, replica: Replica) -> None:
+        await replica.terminate()
+        self.replicas.remove(replica)
+        self.recorder.record_control("member_removed", replica=replica.name)
+
     async def resume_replica(self, replica: Replica) -> None:
         await self.activate_replica(replica, lambda: replica.send_signal(signal.SIGCONT))
 
@@ -283,6 +295,8 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
                 shutil.move(restored_data, replica.data_directory)
             stack.push_async_callback(replica.kill)
             replica.start()
+        # Also covers the replicas that are added later.
+        stack.push_async_callback(lambda: asyncio.gather(*(each.kill() for each in replicas)))
         cluster = Cluster(options, replicas, network, transport, recorder)
         await cluster.wait_until_replicated()
         yield cluster

@@ -2,24 +2,35 @@
 
 import asyncio
 import contextlib
+import functools
 import shutil
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
 from pathlib import Path
 
 import orjson
 
-from tools.blackbox.harness.cluster import Cluster, ClusterOptions, is_covered, start_cluster
+from tools.blackbox.checks.report import MIN_SUCCESS_COUNT
+from tools.blackbox.harness.cluster import (
+    Cluster,
+    ClusterOptions,
+    find_free_ports,
+    is_covered,
+    start_cluster,
+)
 from tools.blackbox.harness.disk import run_command
 from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.story import wait_for_local_write
 from tools.blackbox.harness.transport import Transport
-from tools.blackbox.harness.workload import Workload, WorkloadOptions
+from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
 from tools.blackbox.recording import Json
 
 BACKUP_NAME = "drill.backup"
-WRITES_PER_KEY = 20
+OLD_KEY_SUCCESS_COUNT = 50
+# Each kind of request must succeed once, also in a short run.
+WEIGHTS = READ_WEIGHTS | WRITE_WEIGHTS | {"trace": 6.0, "get_embedding": 6.0, "erase": 1.2}
 CERTIFICATE_OPTIONS = (
     "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 90 -subj /CN={name}"
     " -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:{name},IP:{host}"
@@ -28,43 +39,69 @@ CERTIFICATE_OPTIONS = (
 
 
 class Drill:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, seed: int, interval_s: float) -> None:
         self._cluster = cluster
         self._seed = seed
+        self._interval_s = interval_s
+        self._key_load = contextlib.AsyncExitStack()
         self._directory = cluster.recorder.directory.parent
         self._root = self._directory / "cluster"
+        self._binary = self._directory / "recallstore"
 
-    async def run_steps(self, interval_s: float) -> None:
-        for step in (
-            self._replace_replica,
-            self._rotate_key,
-            self._rotate_certificate,
-            self._restart_replicas,
-            self._take_backup,
-        ):
-            await asyncio.sleep(interval_s)
-            start_time = time.monotonic()
-            await step()
-            print(f"{step.__name__[1:]}: {time.monotonic() - start_time:.1f} s", flush=True)
+    async def run_steps(self) -> None:
+        await self._run_step(self._replace_replica)
+        async with self._key_load:
+            await self._run_step(self._rotate_key)
+            await self._run_step(self._rotate_certificate)
+            await self._run_step(self._restart_replicas)
+            await self._run_step(self._take_backup)
+
+    async def _run_step(self, step: Callable[[], Awaitable[None]]) -> None:
+        await asyncio.sleep(self._interval_s)
+        await wait_for_local_write(self._cluster, self._cluster.replicas[0])
+        start_time = time.monotonic()
+        await step()
+        print(f"{step.__name__[1:]}: {time.monotonic() - start_time:.1f} s", flush=True)
 
     async def _replace_replica(self) -> None:
-        await self._cluster.restart_without_data(self._cluster.replicas[-1])
-        await self._cluster.wait_until_replicated()
+        cluster, old = self._cluster, self._cluster.replicas[-1]
+        name, port = f"{old.region}-new", find_free_ports(2)
+        await self._run_binary("cluster", "add", name, f"--region={old.region}", f"--port={port}")
+        await self._record_unlisted_entry()
+        new = Replica(self._binary, self._root / name, old.region, cluster.recorder)
+        await cluster.start_added_replica(new, f"http://{LOOPBACK}:{port}")
+        await cluster.wait_until_replicated()
+
+        await self._run_binary("cluster", "remove", old.name)
+        # The last entry of a drained replica is its own removal, which no log page lists.
+        status = await cluster.wait_for_status(old, "status", bool)
+        origin, recorded = status["origin"], cluster.recorded_watermark
+        last_sequence = status["watermark"][origin]
+        await cluster.wait_until(
+            f"log of {origin}", lambda: recorded.get(origin, 0) >= last_sequence - 1
+        )
+        recorded[origin] = last_sequence
+        cluster.recorder.record_control("unlisted_entry", origin=origin)
+        await cluster.stop_removed_replica(old)
+        await self._record_unlisted_entry()
 
     async def _rotate_key(self) -> None:
         old = await self._write_key("old", "POST", "/v1/keys", {"role": "write"})
-        async with contextlib.AsyncExitStack() as old_load:
-            await old_load.enter_async_context(self._run_load(old["key"]))
+        async with self._run_load(old["key"], OLD_KEY_SUCCESS_COUNT):
             new = await self._write_key("new", "POST", "/v1/keys", {"role": "write"})
-            async with self._run_load(new["key"]):
-                await old_load.aclose()
-                await self._write_key("revocation", "DELETE", f"/v1/keys/{old['id']}")
-        headers = {"Authorization": f"Bearer {old['key']}"}
+            await self._key_load.enter_async_context(self._run_load(new["key"], MIN_SUCCESS_COUNT))
+        await self._write_key("revocation", "DELETE", f"/v1/keys/{old['id']}")
         for replica in self._cluster.replicas:
-            status, _ = await self._cluster.transport.send_request(
-                replica.name, "GET", "/v1/assistants", headers=headers
-            )
-            check_equal(f"the status for a revoked key on {replica.name}", status, 401)
+            is_refused = functools.partial(self._is_key_refused, replica, old["key"])
+            await self._cluster.wait_until(f"answer of {replica.name}", is_refused)
+
+    async def _is_key_refused(self, replica: Replica, api_key: str) -> bool:
+        status, _ = await self._cluster.transport.send_request(
+            replica.name, "GET", "/v1/assistants", headers={"Authorization": f"Bearer {api_key}"}
+        )
+        if status == 200:
+            raise AssertionError(f"{replica.name} accepted a revoked key")
+        return status == 401
 
     async def _rotate_certificate(self) -> None:
         """The replica restarts last, so its peers' new connections use the reloaded certificate."""
@@ -93,42 +130,46 @@ class Drill:
     async def _take_backup(self) -> None:
         replica, path = self._cluster.replicas[0], self._directory / BACKUP_NAME
         earlier = (await self._cluster.wait_until_ready(replica))["watermark"]
-        output = await self._run_binary(
-            "backup", "create", path, "--replica", replica.name, "--json"
-        )
+        output = await self._run_binary("backup", "create", path, "--json")
         if not is_covered(earlier, orjson.loads(output)["watermark"]):
             raise AssertionError(f"the backup {output} lacks entries of watermark {earlier}")
 
     async def _run_binary(self, *arguments: str | Path) -> str:
-        binary = self._directory / "recallstore"
-        return await asyncio.to_thread(run_command, binary, *arguments, f"--dir={self._root}")
+        options = f"--dir={self._root}", f"--replica={self._cluster.replicas[0].name}"
+        return await asyncio.to_thread(run_command, self._binary, *arguments, *options)
 
     async def _write_key(self, name: str, method: str, path: str, body: Json | None = None) -> Json:
-        cluster, replica = self._cluster, self._cluster.replicas[0]
-        response = await cluster.send_until_accepted(
-            replica, method, path, body, {"Idempotency-Key": name}
+        response = await self._cluster.send_until_accepted(
+            self._cluster.replicas[0], method, path, body, {"Idempotency-Key": name}
         )
+        await self._record_unlisted_entry()
+        return response
+
+    async def _record_unlisted_entry(self) -> None:
+        cluster, replica = self._cluster, self._cluster.replicas[0]
         origin = (await cluster.wait_until_ready(replica))["origin"]
         cluster.recorder.record_control("unlisted_entry", origin=origin)
         # The history reaches the end of an origin only if its last entry is a listed one.
         await wait_for_local_write(cluster, replica)
         await cluster.wait_until_replicated()
-        return response
 
     @contextlib.asynccontextmanager
-    async def _run_load(self, api_key: str) -> AsyncIterator[None]:
+    async def _run_load(self, api_key: str, success_count: int) -> AsyncIterator[None]:
         """Adds sessions that use `api_key`. The checkers report any 401 that they get."""
         self._seed += 1
-        options = WorkloadOptions(self._seed, session_count=8, operations_per_second=80)
+        options = WorkloadOptions(self._seed, weights=WEIGHTS)
         endpoints = replace(self._cluster.transport.endpoints, api_key=api_key)
         async with (
             contextlib.aclosing(Transport(endpoints)) as transport,
             Workload(transport, self._cluster.recorder, options).run_in_background() as workload,
         ):
             yield
-            target_count = workload.count_results("write", "ok") + WRITES_PER_KEY
             await self._cluster.wait_until(
-                "writes with a key", lambda: workload.count_results("write", "ok") >= target_count
+                f"{success_count} successes with a key",
+                lambda: (
+                    sum(workload.count_results(each, "ok") for each in ("read", "write"))
+                    >= success_count
+                ),
             )
 
 

@@ -92,6 +92,11 @@ def lose_change_of_keys(history):
     history.control.append({"type": "unlisted_entry", "origin": FIRST})
 
 
+@detected_by(cluster.check_convergence)
+def omit_final_state_of_added_member(history):
+    history.control.append({"type": "member_added", "replica": "r3-1"})
+
+
 @detected_by(cluster.check_audits)
 def keep_orphan_that_the_audit_accepts(history):
     history.get_last_control("final")["audit"]["row_count"] += 1
