@@ -28,11 +28,15 @@ class ScriptedModel:
         return json.dumps({"memory": [{"text": "Likes tea"}, {"text": "Lives in Oslo"}]})
 
 
+def install_scripted_models(monkeypatch):
+    monkeypatch.setattr(EmbedderFactory, "create", lambda *arguments: PositiveEmbedder())
+    monkeypatch.setattr(LlmFactory, "create", lambda *arguments: ScriptedModel())
+
+
 @pytest.fixture
 def config(client, assistant, monkeypatch):
     register_provider()
-    monkeypatch.setattr(EmbedderFactory, "create", lambda *arguments: PositiveEmbedder())
-    monkeypatch.setattr(LlmFactory, "create", lambda *arguments: ScriptedModel())
+    install_scripted_models(monkeypatch)
     options = {"client": client, "collection_name": assistant}
     return {
         "vector_store": {"provider": "recallstore", "config": options},
