@@ -38,3 +38,21 @@ The first 12-replica run at 40,000 operations a second ended with four writes re
 clients doubled their windows up to 4 s, a hedge then moved the logical clock by that much, which made other clients' bounds expire
 and double too. The argument above had covered only the initial window. A client now delays an attempt until its `Recall-After` is
 within one initial window of the present, so the clock's lead cannot grow.
+
+## A retried delete by filter deleted a memory outside its filter
+
+The second short black-box run through the Python client failed S1 once, and a script of mine discarded that history. A run with twelve times
+the weight for deletes by filter and more injected faults reproduced it at least five times, each in an attempt with `Recall-Replay-After`. The usual workload
+rarely has two attempts in doubt. The simulator had them, but its checker exempted exactly this case.
+
+Writing the stored attempt again is right for a put or a delete, whose caller names the id. For a delete by filter it repeated
+the old tombstones, and so deleted a memory that another session had since put with content that does not match.
+
+| Option | Verdict |
+|---|---|
+| Repeat only the tombstones of ids that are still deleted | The response would describe no single evaluation, and would miss new matches. |
+| Evaluate the filter again (chosen) | `deleted_count` leaves out the earlier attempt, as it already could. |
+
+The new evaluation usually finds nothing, which exposed two more cases by reading. It must still wait for the stored attempt's second copy
+and put that attempt into the token. And an attempt without matches drew no timestamp, so an abandoned one could delete the next put.
+It now moves the clock and the token past `Recall-After`. The same weighted run then passed, with 520 deletes by filter.
