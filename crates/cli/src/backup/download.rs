@@ -6,8 +6,9 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use recallstore_client::api::{OpenBackupRequest, OpenBackupResponse, Watermark};
-use recallstore_client::{Error, ReplicaClient};
+use recallstore_client::{Error, Failure, ReplicaClient};
 use recallstore_model::Entries;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::archive::{FrameParser, check_format_version};
 use super::create_progress_bar;
@@ -16,7 +17,9 @@ use crate::transfer::TransferArguments;
 
 /// Overlaps the replica's disk, the network and the local disk. It also bounds the memory.
 const CONCURRENT_PAGE_COUNT: usize = 4;
-const RETRY_COUNT: u32 = 10;
+/// Shorter than the timeout of a page, so that a silent replica is soon skipped.
+const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_DURATION: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -40,7 +43,8 @@ impl Download {
         let mut replicas = arguments.transfer.client.create_client()?.list_replicas().into_iter();
         loop {
             let replica = replicas.next().expect("a client has at least one URL");
-            match replica.open_backup(&request).await {
+            let result = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await;
+            match result.unwrap_or(Err(Error::Unavailable(Failure::Timeout(CONTROL_TIMEOUT)))) {
                 Ok(backup) => {
                     check_format_version(backup.source.format_version)?;
                     return Ok(Self { backup, replica });
@@ -57,7 +61,7 @@ impl Download {
     pub async fn read_frames(&self, consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
         let result = self.fetch_pages(consume).await;
         // After a failure the replica closes the idle backup by itself.
-        _ = self.replica.close_backup(self.backup.id).await;
+        _ = timeout(CONTROL_TIMEOUT, self.replica.close_backup(self.backup.id)).await;
         result
     }
 
@@ -82,13 +86,15 @@ impl Download {
 }
 
 async fn fetch_page(replica: ReplicaClient, id: u32, index: usize) -> Result<Bytes, Error> {
-    for _ in 0..RETRY_COUNT {
+    let deadline = Instant::now() + RETRY_DURATION;
+    loop {
         match replica.read_backup_page(id, index).await {
-            Err(error) if is_retryable(&error) => tokio::time::sleep(RETRY_DELAY).await,
+            Err(error) if is_retryable(&error) && Instant::now() < deadline => {
+                sleep(RETRY_DELAY).await
+            }
             result => return result,
         }
     }
-    replica.read_backup_page(id, index).await
 }
 
 fn is_retryable(error: &Error) -> bool {
