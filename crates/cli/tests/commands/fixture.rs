@@ -51,6 +51,8 @@ fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
     cluster.start_replicas().unwrap();
 
     check_answers(&cluster);
+    let members = run_command(cluster.directory(), &["cluster", "members", "--json"]).expect_json();
+    assert_eq!(members["removed"][0], "r3-1");
     let expected = read_json("audit.json");
     for replica in cluster.replicas() {
         let audit = replica.build_request("POST", "/v1/audit").send().expect_ok();
