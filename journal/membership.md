@@ -63,3 +63,15 @@ This is enabled only once a member was removed without a drain.
 
 - A replica that is removed while it runs beyond a partition serves until it reaches a member. If two sides remove each other, they stay two clusters. Requiring a majority would prevent that, but also the recovery from losing two of three regions.
 - If every member that held an addition loses it while the new member is cut off, the others act without that member until it greets them.
+
+## Simulation
+
+Seeds from 8,000,000 on add three faults, so the earlier seeds draw what they drew before. A departing member's disk counts as lost in the fault model, so W1
+is checked in full, and the loss of an acknowledged write is covered by a scripted scenario only. The R4 and E1 checkers now use the members that the replica
+knows, which the M1 checker compares with its log on every tick.
+
+Seeds 8,000,000 to 8,000,559 have no violation. The last 500 of them acknowledged 1,259 additions, 955 drains and 571 removals of dead members, repeats included.
+That is a small sample: the other fault kinds had 100,000 seeds. The planted bugs for M1, M2 and M3 are each caught within the first 24 seeds.
+
+In 118 cases a dead member was still not removed after 20 attempts that followed the heal, and the simulated operator started it on an empty disk and drained it.
+That step exists because restarted survivors can be waiting for the dead member under R4, and only a ready replica can write its removal.
