@@ -54,9 +54,8 @@ The first measurement showed 53 to 64 MB of the log in the page cache after thre
 
 ## Measurements
 
-A debug build on two cores with a load average of about 20. [Performance](../docs/performance.md#backup) has CPU time and memory.
-Wall time for 471 MB was 10.3 to 11.5 s, against 0.4 to 1.0 s for `dd` with direct I/O. The command used 1.7 to 2.0 s of CPU,
-so at that load the wall time is mostly waiting for a core, and whether it reaches disk speed is open. In a profile of a 118 MB backup the largest items
+[Performance](../docs/performance.md#backup) has the figures. A debug build on two cores reaches 260 to 300 MB/s, which is under a third of `dd`, and is limited by CPU.
+At a load average of 20 the same backup took 10.3 to 11.5 s. Whether a release build reaches disk speed is open. In a profile of a 118 MB backup the largest items
 were the kernel's clearing of new pages (22%) and its copy into the page cache (7%); no function of the command exceeded 5%.
 
 ## Not done
