@@ -70,7 +70,7 @@ impl Settings {
             segment_bytes: get_share(8, 8 << 20, 128 << 20),
             tail_bytes: 0,
             rebuild_piece_bytes: get_share(16, 0, 1 << 30),
-            cache_bytes: budget_bytes / 2,
+            cache_bytes: budget_bytes * 2 / 3,
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
             backlog_commit_bytes: 0,
             reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),

@@ -12,9 +12,15 @@ use super::{Api, ApiResult};
 /// JSON of this size takes well under a millisecond to parse or render.
 pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
 /// Each round repeats the work before it, so a request that needs more goes to a thread.
+#[cfg(target_os = "linux")]
 const MAX_READ_ROUND_COUNT: u32 = 6;
 /// How long a request waits for the watermark to cover its token.
 const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// A request holds one of these through all its rounds of reads. Others then wait here, where a
+/// cancellation wastes nothing, and not in the device's queue, where they would delay commits.
+#[cfg(target_os = "linux")]
+static DISK_PERMITS: Semaphore = Semaphore::const_new(12);
 
 /// A bounded number of threads, with a bounded queue.
 pub(super) struct BlockingPool {
@@ -99,7 +105,9 @@ impl Api {
         };
         let mut is_inline = matches!(workload, Workload::Interactive | Workload::KeyedWrite);
         let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
+        let mut disk_permit: Option<SemaphorePermit<'_>> = None;
         loop {
+            disk_permit.take_if(|_| !is_inline);
             // Created before the call, so that an advance during the call is not missed.
             let advanced = self.host.watermark_advanced.notified();
             let result;
@@ -119,14 +127,17 @@ impl Api {
                     if !reads.is_empty() && read_round_count < MAX_READ_ROUND_COUNT =>
                 {
                     read_round_count += 1;
-                    let _permit =
-                        (workload != Workload::KeyedWrite).then(|| pool.admit_job()).transpose()?;
+                    if disk_permit.is_none() {
+                        let is_refusable = workload != Workload::KeyedWrite;
+                        let _admitted = is_refusable.then(|| pool.admit_job()).transpose()?;
+                        disk_permit = DISK_PERMITS.acquire().await.ok();
+                    }
                     reads = crate::disk_ring::perform_reads(reads).await.unwrap_or_default();
                     is_inline = !reads.is_empty();
                 }
                 Err(RequestError::WouldBlock) => is_inline = false,
                 Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {
-                    reads.clear();
+                    (reads, disk_permit) = Default::default();
                     let now = Instant::now();
                     let deadline = *deadline.get_or_insert(now + TOKEN_TIMEOUT);
                     if now >= deadline || timeout_at(deadline, advanced).await.is_err() {
