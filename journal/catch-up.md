@@ -8,7 +8,7 @@ receiver's disk 1.87 KB of log and 0.7 KB of index and rows, so that rate needs 
 ## Method
 
 `recallstore-bench catch-up` on a 32-core machine, with 3 regions of one replica and the main job at 21,000 operations a
-second. The two senders keep their data on tmpfs, so the receiver has the disk alone. `dd` with direct I/O writes that disk at
+second. The two senders keep their data on tmpfs, so the receiver has the disk alone. `dd` with direct I/O writes 4 GB to it at
 1.9 GB/s. The backlog is written in batches. Each figure below is one run with 3 million entries, unless it says otherwise.
 
 ## The cost of the page cache
@@ -65,6 +65,36 @@ Two changes rest on arithmetic, and their own gain was not measured:
 With all changes, 10 million entries took 44.6 s: 224,000 a second, at 7.8 µs of CPU each and 688 MB/s of writes. No local
 write was refused, and 1.01 bytes crossed between regions for each byte of log.
 
-CPU was not the limit: the commit, flush and merge threads used 0.31, 0.21 and 0.22 cores, and 22 cores were idle. The likely
-cause is that this virtual disk sustains less than the 1.9 GB/s of a 4 GB `dd`. That is not confirmed, and waiting for merges
-at the limit on runs is not excluded. A `dd` of 30 GB beside the same run would decide it.
+CPU was not the limit. **The disk was:** `dd` with direct I/O writes its first 13 GB at up to 3 GB/s, and then 440 MB/s. On one
+machine, `dd` took 46.2 s for 31.9 GB, and the catch-up took 45.9 s for its 31.4 GB. So only fewer bytes can help at this size.
+
+Samples of the device showed a fault of ours as well. For 14 s it read and wrote about 170 MB/s each: the replay had reached the
+limit on runs, and waited for one merge, which waited for each of its 256 KiB reads. A second merge needed 20 idle runs beside the 16 busy
+ones, one more than the replay allows. Merges now read ahead, bypass the page cache, and all start at 30 runs. Together with the next
+change, 9.8 million entries take 39.5 s where `dd` takes 43.7 s for as many bytes, now under a RAM limit.
+
+## Within the disk's burst
+
+4.5 million entries, one run each on one machine, where `dd` wrote 12 GB at 1.7 and 2.0 GB/s.
+
+| Build | Entries/s | CPU µs per entry | Written MB/s | Written KB per entry |
+|---|---|---|---|---|
+| Each copy into aligned memory precedes its write | 544,000 | 7.0 | 1,562 | 2.9 |
+| A second thread copies the next 2 MiB meanwhile | 631,000 | 6.3 | 1,827 | 2.9 |
+| Also tails of 1 GiB instead of 256 MiB, so no merge | 597,000 | 6.4 | 1,495 | 2.5 |
+| Also four senders instead of two | 479,000 | 6.9 | 1,202 | 2.5 |
+
+Both changes were kept. Larger tails gain no time here, but they write less, which is what counts after the burst. The guess that two
+streams were too few was wrong. A receiver on tmpfs does not show the limit of the code either: it reached 483,000 a second, presumably
+because its commit thread then allocates and fills each page itself.
+
+| Condition, with both changes | Entries | Entries/s |
+|---|---|---|
+| A round trip of 80 ms | 4.5 million | 615,000; 1.00 bytes between regions per byte of log |
+| The same | 0.46 million | 350,000 (1.3 s); 1.40 bytes, probably from a change of source while the links return |
+| Both senders read one disk, with their logs evicted; the receiver is on tmpfs | 3 million | 466,000; the disk reads 1.4 to 1.9 GB/s |
+
+A sender reads all origins' entries to ship one origin's, so each of the two read the whole backlog. Each replica's disk must
+therefore read 1.4 GB/s during a heal at the target rate.
+
+The full 45 million entries were not run: they need 117 GB for each of three replicas, and the machine has 80 GB of disk and 128 GB of RAM.

@@ -16,7 +16,7 @@ retained for 1 s. Write amplification is the bytes written to the device for eac
 | 20,000 | 2,500 | 2 cores, dev profile | 1.46 | 2.34 | 2.52 | 5.9 |
 | 200,000 | 25,000 | 32 cores | 1.46 | 2.40 | 2.95 | 5.0 |
 
-## Result
+## The first result
 
 The data was overwritten about five times, and after 4 s the samples lay between 2.15 and 2.95. History and tombstones account for
 about 0.2 (computed), so the mean misses the target by about 10%, and the peaks by more.
@@ -26,5 +26,48 @@ The rows were still growing, by about 105 B for each write: the 80 B row of an i
 the history retention is.
 
 Headers, rows and the index make the ratio 1.46 before there is any garbage. A segment is rewritten when a third of it is dead,
-the oldest index run is merged after 40% of growth, and a merge keeps its inputs until its output is complete. Lower thresholds would
-trade write amplification for space. None was tried.
+the oldest index run is merged after 40% of growth, and a merge keeps its inputs until its output is complete.
+
+## Designs
+
+400,000 memories, 10,800 contents stored a second for 70 s, a budget of 128 MiB, on tmpfs of a 32-core machine. One run each; the
+figures cover the second half. Bytes and CPU are those of the flush, merge and compaction threads, plus the log's bytes. In the skewed load, a
+fifth of the memories get all overwrites.
+
+| Design | Load | Mean | Maximum | Write amplification | CPU µs per content |
+|---|---|---|---|---|---|
+| Each segment at a third of garbage (`experiments/disk-use`) | uniform | 2.04 | 2.47 | 5.0 | 34 |
+| The same | skewed | 2.03 | 2.39 | 5.0 | 32 |
+| **One budget of 20% for the log** | uniform, two runs | 2.00, 1.99 | 2.45, 2.29 | 6.0, 6.0 | 18, 21 |
+| The same | skewed | 1.92 | 2.23 | 4.6 | 13 |
+| A budget of 10% | uniform | 1.84 | 2.22 | 9.2 | 38 |
+| A budget of 40% | uniform | 2.30 | 2.57 | 4.2 | 13 |
+
+The budget rewrites the segments with the most garbage until the rest fits, and the whole index is merged after growing by twice
+the percentage. Under uniform overwrites it is no better than a threshold, and writes a fifth more for 2% less space. Under skew it needs
+less space and fewer writes. 20% is the greatest value tried whose mean meets the target; `garbage_percent` sets another.
+
+The rows with a budget include these changes, which were not measured separately:
+
+- **Finding garbage cost more than copying live data**, which was not expected. The profile was led by the search in a segment's map
+  for each dead row, in the random order of the rows. Dead rows are now grouped by segment first, and a pass runs once half the budget is used,
+  not after 5% of growth. The compaction thread fell from 298 to 108 ms of CPU a second; the budget alone had gained 12%.
+- A merge drops the row of an idempotency key once its entry is removed and the retention has passed, since a lookup ignored
+  it by then anyway. Expiring all keys with the retention was rejected: with a short retention, a retry would apply a live write again.
+  Rows fell from 0.18 to 0.16.
+
+On the disk, under a RAM limit of 400 MiB, rewrites and large index merges were run with and without the page cache, side by side.
+Direct I/O took 23 µs per content instead of 31, and the search p99 of that overloaded disk was 73 ms instead of 528. It applies once the
+data exceeds the caches.
+
+With the default budget of a large machine, a tail of up to 1 GiB could exceed a small store, and no pass reaches it. A tail is now flushed
+early when its history has expired and exceeds a quarter of the garbage budget. The mean there is 2.06.
+
+## What remains
+
+On the disk at 25,000 writes a second and 320 B of RAM per memory, the mean is 2.17 with 400,000 memories and 1.98 with 4 million,
+history and tombstones included. **The peaks, 2.63 and 2.41, miss the target.** A merge of the whole index holds a second copy, 0.33 of the live data, so
+no budget tried keeps the peak under 2. Index runs that are divided by assistant and merged one part at a time would. That changes the
+rule that a run's name is its log range, on which recovery rests, and was not built.
+
+A tombstone keeps its 112 B header, its names, a row and an index slot, and splits a skip: 0.4 to 0.7 KB (computed), not the 100 B of the target.

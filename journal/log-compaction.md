@@ -11,7 +11,7 @@ also what replicas ship, by gapless sequence, and what rows and index slots poin
 |---|---|
 | Move live entries to the end of the log | Breaks each origin's sequence order, and rewrites a row and an index slot for every moved entry. |
 | Punch holes | Frees 4 KiB blocks, but entries have 1.85 KB, so random garbage frees almost nothing. |
-| **Rewrite the segment and keep a map from positions to offsets** | Chosen. Rows, index runs and cached views stay valid. It costs 24 bytes of RAM per surviving stretch of entries. |
+| **Rewrite the segment and keep a map from positions to offsets** | Chosen. Rows, index runs and cached views stay valid. It costs 12 bytes of RAM per surviving stretch of entries and per skip. |
 
 ## Finding garbage
 

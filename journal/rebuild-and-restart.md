@@ -22,6 +22,21 @@ Large direct reads reach 89% of the disk's 2.2 GB/s, but searches on the rebuild
 device, and their p99 rose fivefold. With split reads it was back at 23 ms, so they were chosen. That row also differs in size
 and machine, so the cost of splitting in throughput is not isolated.
 
+## Rebuild under a RAM limit
+
+With 320 B per memory the target is missed.
+
+| Entries | Limit, MiB | Merges | Entries/s | Read / written MB/s | Search p99 ms |
+|---|---|---|---|---|---|
+| 1.1 million | 401 | | 363,000 | 1,130 / 458 | 62 |
+| 10.3 million | 3,148 | | 395,000 | 1,511 / 578 | 48 |
+| 10 million, another machine | 3,148 | All threads from 30 runs on, as above | 326,000, 337,000 | 1,315 / 457 | 54 |
+| Alternating with those | 3,148 | Only with 20 idle runs, so wider | 320,000, 383,000 | 1,328 / 430 | 52 |
+
+The disk is saturated, but the log is only 21 GB of its 54 GB of traffic. A piece must fit the RAM, so there are 150 runs to merge, and the
+merges read from the device. Searches of assistants that are not rebuilt yet read each entry separately, about 10 GB (computed as the remainder). The guess
+that narrow merges were the cause was not confirmed, so nothing was changed. At full size a piece has 1 GiB, and 30 million vectors make 56 runs.
+
 ## Restart
 
 | Entries | Unflushed MB | Start to ready, s | First search, ms |
@@ -31,6 +46,10 @@ and machine, so the cost of splitting in throughput is not isolated.
 
 Nothing was changed. The time has a part that grows with the data, since every segment is opened and every run's directory
 and filter are read. Even if all of it grew, 400 million entries would take 25 s (extrapolated).
+
+Those logs were never compacted. A compacted segment has a map in two copies, and a start read both twice, decoded one and
+encoded it again: tens of gigabytes at full size. It now reads one copy, which is stored as it is in memory, and leaves the other to the scrub.
+After 6.5 million writes to 4 million memories, a start took 0.17 s. The earlier code was not timed in that state.
 
 ## Many restarts
 

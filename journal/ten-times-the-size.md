@@ -1,0 +1,39 @@
+# Ten times the size, and what one machine cannot show
+
+## What limits the design
+
+Ten times the target is 4 billion memories, 250,000 writes and 600,000 searches a second. More replicas absorb the searches,
+but each replica stores everything and applies every write. These figures are extrapolated from `docs/sizing.md`, in the order in which
+the limits are reached.
+
+| Limit | Reached at | At ten times |
+|---|---|---|
+| A 30-minute backlog in 60 s, through one disk and one commit thread | The target itself | 7.5 million entries/s: 25 GB/s of writes and 110 Gbit/s |
+| Drive endurance, at 10 KB per overwrite | About the target | 2.5 GB/s, or 220 TB a day |
+| One compaction thread: 11 µs of CPU per overwrite, and it waits for its own reads and writes | 50,000 to 90,000 overwrites/s | Three to five threads' work |
+| A merge of the whole index is one file, one thread and a second copy | Gradually | 2.2 TB each time |
+| One machine | Gradually | 1.3 TB of RAM and 20 TB of disk; a refill takes hours |
+
+## How it would be partitioned
+
+By assistant, into independent clusters of today's design. Batches, conflicts, idempotency keys and erases never span assistants, so no
+write needs two partitions, and every limit above is divided. Parallel commit and compaction threads inside one replica would remove
+only the third limit and a part of the first.
+
+- The key is a hash of the name up to its first `/`, so that a search over one team's prefix stays in one partition. A wider search
+  asks each partition and merges the results. That is still exact, since scores are, but it is no longer one snapshot.
+- A session keeps one token for each partition that it has used. API keys are written to all partitions.
+- Sixty-four or more fixed partitions, several to a machine, avoid splitting. Moving one is adding a member and removing another,
+  which exists. The router does not.
+- One assistant cannot be divided. A million memories take 0.6 GB of index, so that limit is far away.
+
+## Questions for separate machines
+
+One 32-core machine showed the protocol with 12 replicas, and each cost with one replica alone on the disk. Two questions remain.
+
+1. **Do 12 replicas hold the latency limits at the full peak while all of them compact?** Each writes up to 250 MB/s, and the one disk
+   sustains 440 MB/s, so one machine can show this for seconds only. With one replica on the disk at 25,000 overwrites a second, the
+   p99 was 13 ms for searches and 36 ms for writes; but there each replica also took a third of the clients' writes instead of a twelfth.
+   The smallest cluster that answers it has 12 machines of 4 cores with a disk each, and generators. A failure at the peak belongs in the same run.
+2. **Does a catch-up sustain 750,000 entries a second for 60 s?** That needs one faster disk, not more machines. The receiver
+   already writes as fast as `dd` does here (`catch-up.md`), so further machines of this kind would repeat the result.
