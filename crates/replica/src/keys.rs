@@ -105,22 +105,25 @@ impl KeyTable {
         }
     }
 
-    pub fn read_from(snapshot: &Snapshot) -> StorageResult<Self> {
+    /// Continues after a damaged entry, so that the other membership changes are in force.
+    pub fn load_entries(&mut self, snapshot: &Snapshot) -> StorageResult<()> {
         let (flushed, rows) = (snapshot.layout.flushed_range(), snapshot.rows());
         let mut key_rows = rows.list_assistant_rows(KEY_ASSISTANT, flushed)?;
         let assistant_hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
         for row in rows.scan_entry_rows(LogRange { start: flushed.end, end: snapshot.log.end() }) {
             key_rows.extend(Some(row?).filter(|row| row.key.assistant_hash == assistant_hash));
         }
-        let mut table = Self { is_loaded: true, ..Self::default() };
+        let mut result = Ok(());
         key_rows.retain(|row| snapshot.has_entry(row));
         for batch in key_rows.chunks(PREFETCH_COUNT) {
             batch.iter().for_each(|row| snapshot.log.prefetch_entry(row.location()));
             for row in batch {
-                table.apply_entry(snapshot.read_row_entry(row, ReadMode::Blocking)?.as_entry());
+                let entry = snapshot.read_row_entry(row, ReadMode::Blocking);
+                result = result.and(entry.map(|entry| self.apply_entry(entry.as_entry())));
             }
         }
-        Ok(table)
+        self.is_loaded = result.is_ok();
+        result
     }
 
     pub fn list_active_ids(&self) -> Result<Vec<KeyId>, StoreError> {
@@ -140,7 +143,8 @@ impl Replica {
     pub(crate) fn load_keys(&self) -> StorageResult<bool> {
         let snapshot = self.snapshot.load_full();
         if !snapshot.keys.is_loaded {
-            let mut table = KeyTable::read_from(&snapshot)?;
+            let mut table = KeyTable::default();
+            table.load_entries(&snapshot)?;
             // The smaller table is the one that is merged under the lock.
             self.publish_snapshot(|next| {
                 table.merge_table(std::mem::take(&mut next.keys));

@@ -56,8 +56,10 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
         cluster,
         keys,
     };
+    let mut keys = KeyTable::default();
     // After a failure the scrub worker reports the damage, and tries again until its repair.
-    Ok(Snapshot { keys: KeyTable::read_from(&snapshot).unwrap_or_default(), ..snapshot })
+    _ = keys.load_entries(&snapshot);
+    Ok(Snapshot { keys, ..snapshot })
 }
 
 fn recover_layout(

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
-use std::net::TcpStream;
+use std::net::{TcpListener, TcpStream};
 use std::process::Command;
 
 use recallstore_testkit::{ReplicaProcess, Request, Response, wait_until};
@@ -148,11 +148,38 @@ fn a_revocation_survives_erasure_restarts_and_old_or_empty_disks() {
 }
 
 #[test]
-fn a_damaged_revocation_does_not_revive_its_key() {
+fn a_retry_on_a_replica_that_holds_the_first_attempt_gets_its_receipt() {
+    let cluster = start_pair();
+    let build_request = |replica: &ReplicaProcess, route: &str, idempotency_key: &str| {
+        replica.build_route(route).with_header("idempotency-key", idempotency_key)
+    };
+    let replicas = ["r1-1", "r1-1", "r1-2"].map(|name| &cluster[name]);
+    let responses = replicas.map(|replica| {
+        let request = build_request(replica, "POST /v1/keys", "create");
+        request.with_body(json!({"role": "read"})).send().expect_ok()
+    });
+    assert!(responses.iter().all(|response| response["key"] == responses[0]["key"]));
+
+    let route = format!("DELETE /v1/keys/{}", get_string(&responses[0], "id"));
+    for replica in replicas {
+        build_request(replica, &route, "revoke").send().expect_ok();
+    }
+    let route = format!("DELETE /v1/keys/{}", create_key(replicas[0], json!({"role": "read"})).id);
+    let response = build_request(replicas[0], &route, "revoke").send();
+    assert_error(&response, 409, "idempotency_conflict", "Idempotency-Key was already used");
+}
+
+#[test]
+fn a_damaged_revocation_neither_revives_its_key_nor_hides_a_member() {
     let cluster = configure_cluster(2, 2).with_proxies().start().unwrap();
     let (intact, damaged) = (&cluster["r1-1"], &cluster.replicas()[2..]);
     let [kept, revoked] = [(); 2].map(|()| create_key(intact, json!({"role": "read"})));
     revoke_key(intact, &revoked);
+    let silent_member = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = silent_member.local_addr().unwrap();
+    let url = format!("http://{address}");
+    let member = json!({"name": "r3-1", "region": "r3", "url": url, "peer_address": address});
+    intact.send_json("POST /v1/cluster/members", member).expect_ok();
     intact.put_text("m", "note");
     cluster.wait_until_converged();
     // An erasure flushes the rows, so recovery does not read these entries and cut the log.
@@ -173,6 +200,7 @@ fn a_damaged_revocation_does_not_revive_its_key() {
     for replica in damaged {
         replica.wait_until_ready();
         assert_error(&revoked.request_status(replica), 503, "repairing", "API keys");
+        assert_eq!(replica.get_status()["peers"][3]["name"], "r3-1");
     }
     cluster.heal_network();
     for replica in damaged {

@@ -10,8 +10,8 @@ use recallstore_index::ListOrder;
 use recallstore_model::filter::Filter;
 use recallstore_model::limits::MAX_DELETE_MATCHES;
 use recallstore_model::{
-    Entries, ErrorCode, FrameBuilder, LogPosition, OperationKind, Origin, RequestIdentity,
-    RequestKey, Sequence, StoreError, Timestamp, Version, is_erased,
+    Entries, ErrorCode, FrameBuilder, KEY_ASSISTANT, LogPosition, OperationKind, Origin,
+    RequestIdentity, RequestKey, Sequence, StoreError, Timestamp, Version, is_erased,
 };
 use recallstore_storage::{ReadMode, RowKey};
 
@@ -92,7 +92,7 @@ impl Replica {
             .and_then(|()| self.clock.check_bounds(&request.options, self.get_physical_time()));
         let identity = request.options.idempotency_key.as_ref().map(|key| RequestIdentity {
             key: RequestKey::new(&request.assistant, key),
-            fingerprint: compute_fingerprint(&request.action),
+            fingerprint: compute_fingerprint(request),
         });
         let mut matches = None;
         let plan = self.plan_write(request, identity, &mut matches, &snapshot, mode)?;
@@ -316,6 +316,8 @@ fn find_attempt(
     }
     let key =
         String::from_utf8_lossy(request.options.idempotency_key.as_deref().unwrap_or_default());
-    let message = format!("Idempotency-Key {key:?} was already used for a different request");
+    // For the write of an API key, `key` is a secret hash instead of the header's value.
+    let value = if request.assistant == KEY_ASSISTANT { "" } else { &format!(" {key:?}") };
+    let message = format!("Idempotency-Key{value} was already used for a different request");
     Err(StoreError::new(ErrorCode::IdempotencyConflict, message).into())
 }

@@ -5,7 +5,7 @@ use recallstore_model::limits::{
     check_embedding, check_id, check_range,
 };
 use recallstore_model::metadata::validate_metadata;
-use recallstore_model::{DateTime, EmbeddingKind, OperationKind, StoreError};
+use recallstore_model::{DateTime, EmbeddingKind, KEY_ASSISTANT, OperationKind, StoreError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{EmbeddingInput, Operation, Precondition, WriteAction, WriteRequest};
@@ -101,14 +101,16 @@ fn validate_operation(fields: OperationFields<'_>, dimension: usize) -> Result<(
     }
 }
 
-/// Hashes what `action` means, whatever its encoding was. Fingerprints are stored and determine
+/// Hashes what `request` means, whatever its encoding was. Fingerprints are stored and determine
 /// the ids of adds, so this function is part of the format.
-pub(super) fn compute_fingerprint(action: &WriteAction) -> u64 {
+pub(super) fn compute_fingerprint(request: &WriteRequest) -> u64 {
     let mut hash = 0;
     let mut add_field = |field: Option<&[u8]>| {
         hash = xxh3_64_with_seed(field.unwrap_or_default(), hash ^ u64::from(field.is_some()));
     };
-    match action {
+    // The repeat of an API key's write has the stored date, which its first attempt lacked.
+    let has_client_dates = request.assistant != KEY_ASSISTANT;
+    match &request.action {
         WriteAction::Erase => {}
         WriteAction::DeleteMatching(filter) => add_field(Some(filter.as_json().as_bytes())),
         WriteAction::Batch(operations) => {
@@ -118,7 +120,7 @@ pub(super) fn compute_fingerprint(action: &WriteAction) -> u64 {
                     add_field(text.map(str::as_bytes));
                 }
                 for date in [fields.created_at, fields.updated_at] {
-                    add_field(date.as_ref().map(bytemuck::bytes_of));
+                    add_field(date.as_ref().filter(|_| has_client_dates).map(bytemuck::bytes_of));
                 }
                 add_field(fields.embedding.map(|embedding| match embedding {
                     EmbeddingInput::Client(values) => bytemuck::cast_slice(values),
