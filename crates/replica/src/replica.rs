@@ -79,6 +79,7 @@ impl Replica {
         let mut replicator =
             Replicator::new(settings.protocol.clone(), *origin, members, durable, now);
         replicator.set_salvaging(maintenance.has_salvage_files());
+        replicator.finish_origins(&config.restored_watermark);
         let core = Core {
             replicator,
             membership: MembershipState::default(),

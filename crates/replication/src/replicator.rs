@@ -117,6 +117,11 @@ impl Replicator {
         }
     }
 
+    /// Call for the origins of a restored backup, whose replicas may not be members.
+    pub fn finish_origins(&mut self, origins: &VersionVector) {
+        self.finished.extend(origins.iter().map(|(origin, _)| origin.incarnation));
+    }
+
     pub fn poll_action(&mut self) -> Option<Action> {
         self.actions.pop_front()
     }

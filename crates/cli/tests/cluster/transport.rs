@@ -105,8 +105,12 @@ fn peer_that_is_not_a_member_is_refused() {
 }
 
 #[test]
-fn peer_with_another_dimension_or_cluster_id_is_refused() {
-    for (key, value) in [("dimension", 8.into()), ("cluster_id", "1".into())] {
+fn peer_with_another_dimension_cluster_id_or_restore_is_refused() {
+    for (key, value) in [
+        ("dimension", 8.into()),
+        ("cluster_id", "1".into()),
+        ("restored_at", "2026-01-01T00:00:00Z".into()),
+    ] {
         let cluster = configure_cluster(1, 2).create_stopped().unwrap();
         cluster["r1-1"].edit_config(|config| _ = config.insert(key.into(), value));
         assert_link_refused(&cluster, [&format!("r1-2 has {key}"), &format!("r1-1 has {key}")]);

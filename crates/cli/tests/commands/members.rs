@@ -190,6 +190,8 @@ fn a_restored_cluster_ignores_the_changes_in_its_backup() {
         ClusterBuilder::new(BINARY).with_topology(3, 1).start().unwrap(),
         tempfile::tempdir().unwrap(),
     );
+    run_command(source.directory(), &["add", "ada", "note", "--replica", "r3-1"]).expect_success();
+    source.wait_until_converged();
     run_command(source.directory(), &["cluster", "remove", "r2-1"]).expect_success();
     let path = files.path().join("full");
     run_command(source.directory(), &["backup", "create", path.to_str().unwrap()]).expect_success();
@@ -198,4 +200,8 @@ fn a_restored_cluster_ignores_the_changes_in_its_backup() {
     let listing =
         run_command(restored.directory(), &["cluster", "members", "--json"]).expect_json();
     assert_eq!((&listing["members"][1]["name"], &listing["removed"]), (&json!("r2-1"), &json!([])));
+    wait_until("responses omit the origin of the former member r3-1", || {
+        let response = restored["r1-1"].build_request("GET", "/v1/assistants").send().expect_ok();
+        !response["watermark"].to_string().contains("r3-1")
+    });
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{ClusterId, FORMAT_VERSION, Member, ReplicaName, TokenKey};
+use recallstore_model::{ClusterId, DateTime, FORMAT_VERSION, Member, ReplicaName, TokenKey};
 use recallstore_replica::{Channel, Greeting, Replica, ReplicaConfig};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,8 @@ impl Connection {
 #[derive(Serialize, Deserialize)]
 struct Hello {
     cluster_id: ClusterId,
+    /// A restored cluster keeps the id, and may have the names and the CA of the earlier one.
+    restored_at_micros: Option<i64>,
     dimension: usize,
     greeting: Greeting,
     /// Ties the token key to the name. An unknown peer needs it, because the certificate authority
@@ -133,10 +135,20 @@ impl Handshaker {
         link_id: u64,
         is_bulk: bool,
     ) -> Result<()> {
-        let ReplicaConfig { cluster_id, dimension, origin, .. } = *self.replica.config();
+        let ReplicaConfig { cluster_id, restored_at, dimension, origin, .. } =
+            *self.replica.config();
         let (greeting, key_proof) =
             (self.replica.build_greeting(peer), self.compute_key_proof(origin.replica).into());
-        let hello = Hello { cluster_id, dimension, greeting, key_proof, link_id, is_bulk };
+        let restored_at_micros = restored_at.map(|time| time.0);
+        let hello = Hello {
+            cluster_id,
+            restored_at_micros,
+            dimension,
+            greeting,
+            key_proof,
+            link_id,
+            is_bulk,
+        };
         let mut writer = MessageWriter::new(stream);
         writer.append_message(&postcard::to_stdvec(&(FORMAT_VERSION, hello))?, &[]).await?;
         Ok(writer.flush().await?)
@@ -153,6 +165,15 @@ impl Handshaker {
             cluster_id == config.cluster_id,
             "peer {name} has cluster_id {cluster_id}, but this replica has {}",
             config.cluster_id
+        );
+        let restored_at = hello.restored_at_micros.map(DateTime);
+        let format_time =
+            |time: Option<DateTime>| time.map_or("none".to_owned(), |time| time.to_string());
+        ensure!(
+            restored_at == config.restored_at,
+            "peer {name} has restored_at {}, but this replica has {}",
+            format_time(restored_at),
+            format_time(config.restored_at)
         );
         ensure!(
             dimension == config.dimension,
