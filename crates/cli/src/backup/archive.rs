@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use recallstore_client::api::{BackupSource, Watermark};
-use recallstore_model::limits::{MAX_BODY_BYTES, MAX_FRAME_BYTES};
+use recallstore_model::limits::MAX_FRAME_BYTES;
 use recallstore_model::{Entries, EntryError, FORMAT_VERSION};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::create_progress_bar;
 
 const READ_BYTES: u64 = 8 << 20;
+const MAX_KIND_LINE_BYTES: u64 = 64;
 const CHECKSUM_BYTES: usize = size_of::<u128>();
 
 #[derive(Clone, Copy)]
@@ -115,15 +116,15 @@ impl ArchiveReader {
         ensure!(path.metadata()?.is_file(), "it is not a regular file");
         let mut file = BufReader::new(File::open(path)?);
         let mut lines = [Vec::new(), Vec::new()];
-        let mut checksum = Xxh3Default::new();
-        for line in &mut lines {
-            (&mut file).take(MAX_BODY_BYTES as u64).read_until(b'\n', line)?;
-            checksum.update(line);
-        }
+        (&mut file).take(MAX_KIND_LINE_BYTES).read_until(b'\n', &mut lines[0])?;
         let version = (String::from_utf8_lossy(&lines[0]).strip_prefix(kind.as_str()))
             .and_then(|version| version.trim().parse().ok())
             .with_context(|| format!("it does not start with {:?}", kind.as_str()))?;
         check_format_version(version)?;
+        // It lists every active API key, so it has no limit.
+        file.read_until(b'\n', &mut lines[1])?;
+        let mut checksum = Xxh3Default::new();
+        lines.iter().for_each(|line| checksum.update(line));
         let header = serde_json::from_slice(&lines[1]).context("its header is damaged")?;
         let other_bytes = (lines[0].len() + lines[1].len() + CHECKSUM_BYTES) as u64;
         let frame_bytes = file.get_ref().metadata()?.len().checked_sub(other_bytes);
@@ -218,3 +219,31 @@ fn evict_prefix(file: &File, byte_count: u64) {
 
 #[cfg(not(target_os = "linux"))]
 fn evict_prefix(_file: &File, _byte_count: u64) {}
+
+#[cfg(test)]
+mod tests {
+    use recallstore_model::DateTime;
+    use recallstore_model::limits::MAX_BODY_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn a_header_as_large_as_that_of_millions_of_keys_is_readable() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        let source = BackupSource {
+            format_version: FORMAT_VERSION,
+            cluster_id: "1".to_owned(),
+            restored_at: None,
+            dimension: 8,
+            origin: "r1-1.1".parse().unwrap(),
+            created_at: DateTime(0),
+            watermark: Watermark::default(),
+            active_key_ids: vec!["0".repeat(MAX_BODY_BYTES)],
+        };
+        let mut writer = ArchiveWriter::create(&path, false).unwrap();
+        writer.write_header(ArchiveKind::Backup, &Header { source, since: None }).unwrap();
+        writer.publish_file().unwrap();
+        assert_eq!(ArchiveReader::open(&path, ArchiveKind::Backup).unwrap().frame_bytes, 0);
+    }
+}
