@@ -41,9 +41,8 @@ pub(crate) async fn digest_slice(
         _ => Err(StoreError::new(ErrorCode::Overloaded, "the audit was cancelled")),
     };
     let compute_digests = move || {
-        let SliceRequest { hashes, cut: Watermark(sequences), options } = request;
-        let mut cut = VersionVector::default();
-        cut.extend(sequences);
+        let SliceRequest { hashes, cut, options } = request;
+        let cut = VersionVector::from(&cut);
         let deadline = Instant::now() + Duration::from_secs(options.member_timeout_seconds);
         loop {
             let (start, mut read_bytes) = (Instant::now(), 0);

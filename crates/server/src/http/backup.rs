@@ -111,7 +111,7 @@ impl Api {
             source: BackupSource {
                 format_version: FORMAT_VERSION,
                 cluster_id: config.cluster_id.to_string(),
-                restored_at: self.restored_at,
+                restored_at: config.restored_at,
                 dimension: config.dimension,
                 origin: config.origin,
                 created_at: self.replica.get_time().into(),

@@ -33,7 +33,8 @@ pub(super) fn parse_token(headers: &HeaderMap, api: &Api) -> ApiResult<Token> {
 /// signature needs no check, because any caller may send no token.
 fn precedes_restore(text: &str, api: &Api) -> bool {
     let token = Token::decode_unverified(text.trim());
-    token.zip(api.restored_at).is_some_and(|(token, time)| time > token.timestamp.into())
+    let restored_at = api.replica.config().restored_at;
+    token.zip(restored_at).is_some_and(|(token, time)| time > token.timestamp.into())
 }
 
 pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {

@@ -29,7 +29,7 @@ use http::request::Parts;
 use hyper::body::Incoming;
 use recallstore_api::OkResponse;
 use recallstore_model::limits::MAX_BODY_BYTES;
-use recallstore_model::{DateTime, StoreError, TokenKey};
+use recallstore_model::{StoreError, TokenKey};
 use recallstore_replica::Replica;
 use tokio::sync::Semaphore;
 
@@ -63,7 +63,6 @@ pub(crate) struct Api {
     region: String,
     admin_key_hash: blake3::Hash,
     token_key: TokenKey,
-    restored_at: Option<DateTime>,
     backups: OpenBackups,
     tls: CurrentTls,
     connection_timeout: Duration,
@@ -98,7 +97,6 @@ impl Api {
             region: config.get_own_member()?.region.clone(),
             admin_key_hash: config.parse_admin_key_hash()?,
             token_key: config.read_token_key()?,
-            restored_at: config.parse_restored_at()?,
             backups: OpenBackups::default(),
             tls,
             connection_timeout: connection::get_timeout(&config.tuning),
