@@ -1,0 +1,50 @@
+# The Python client
+
+## One implementation for two kinds of I/O
+
+Generating the blocking code from the asynchronous code would commit a second copy, and a hidden event loop in a thread does not survive a `fork`.
+So each operation is a generator that yields "send this attempt" or "sleep", and two short transports run it. The retry rule is then tested
+with a virtual clock. The cost is that attempts cannot overlap: there is no hedging.
+
+httpx resolves dot segments, so deleting the id `..` would have erased the assistant. Its lower layer, httpcore2, sends a path as it is.
+
+## Tokens
+
+The Rust client decodes tokens to drop those that others include. Here they stay opaque. A response replaces the parts that its request
+sent, so the remaining parts come from requests that overlapped, and a semaphore bounds their number. The server's token format changed
+while this client was written, and the client did not have to. The semaphore also makes calls queue before their 250 ms window starts.
+
+## Overhead
+
+The goal was 20% over a bare request. I expected it to be free: the logic takes 34 µs in a loop without I/O. Between real requests on a loaded
+2-core machine it took about 290 µs, probably because each wait leaves the caches cold.
+
+| CPU time of a search on that machine | µs |
+|---|---|
+| Raw request through the library's pool | 733 |
+| The same, and `json.loads` | 829 |
+| The client's request on one connection, without the pool | 637 |
+| The client, with the library's pool | 1,053 |
+
+A list of idle connections replaced the pool, so a part of the [result](../docs/performance.md#the-python-client) is that saving and not cheap logic.
+
+## The black-box check
+
+The driver replaces each recorded response by what the call returned, and delays or loses about one first attempt in six.
+
+The first run had no violation but failed the progress check, with 917 successes. At a load average of 22, its 48 sessions waited up to 3 s for the
+event loop, so 689 attempts expired. The driver now sends blocking attempts from their own thread, and the runs use 12 or 24 sessions.
+
+| Fault planted in the client | Reported by |
+|---|---|
+| No `Recall-After` | `check_abandoned_attempts`; a starved run with 200 entries missed it |
+| No `Recall-Replay-After` | `check_abandoned_attempts` |
+| No token | `check_read_your_writes` |
+| No idempotency key | `check_generated_ids`, `check_idempotency` |
+| Unknown reported as refused | The driver's comparison of the exception with the attempts |
+
+These runs found a [fault in the server](retries-and-clocks.md#a-retried-delete-by-filter-deleted-a-memory-outside-its-filter).
+
+Of four runs with all faults on a 32-core machine (57,742 entries), three passed, and one failed C2 twice. A run weighted toward updates gave one such
+violation and one of `check_preconditions`. Both of those are updates that a replica wrote again for `Recall-Replay-After`. The repeat keeps its generation and
+does not evaluate `If-Match` again, as designed, while the two checkers took it for a new write on that replica.
