@@ -34,11 +34,11 @@ impl Resources {
         let local_member_count = endpoints.filter(|endpoint| endpoint.host == own_host).count();
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
-            // The rest is left to the page cache, which holds rows and recent writes.
+            // The other half is left to the page cache.
             None => {
                 let share =
                     read_memory_limit().unwrap_or(ASSUMED_MEMORY_BYTES) / local_member_count as u64;
-                (share.saturating_sub(FIXED_MEMORY_BYTES) * 3 / 5).max(MIN_BUDGET_BYTES)
+                (share.saturating_sub(FIXED_MEMORY_BYTES) / 2).max(MIN_BUDGET_BYTES)
             }
         };
         #[cfg(target_os = "linux")]
