@@ -3,7 +3,7 @@
 ## Problem
 
 A log entry takes 1.85 KB and the RAM target is 320 B per memory, so most searches read 12 to 17 scattered entries from disk.
-The server first tries an `RWF_NOWAIT` read (the probe). When that fails, it hands the request to a blocking thread, which calls
+The first version tried an `RWF_NOWAIT` read (the probe). When that failed, it handed the request to a blocking thread, which called
 `fadvise(WILLNEED)` for each entry and then `pread`. The CPU target for a whole search of 100 memories is 35 µs.
 
 ## Method
@@ -24,7 +24,7 @@ Microseconds per search. Only the rows that say so include a hand-off.
 | One thread | CPU | Eviction | p50 | p99 |
 |---|---|---|---|---|
 | Sequential `pread` | 517 (593) | 16 | 1,042 | 1,546 (1,806) |
-| **Current: probe, hand-off, `fadvise`, `pread`** | 219 (286) | 18 | 284 | 498 (632) |
+| **First version: probe, hand-off, `fadvise`, `pread`** | 219 (286) | 18 | 284 | 498 (632) |
 | `fadvise`, `pread` | 131 (206) | 17 | 178 | 365 (467) |
 | `mmap` | 844 (1,027) | 15 | 1,567 | 2,546 (3,382) |
 | `mmap` with `madvise(WILLNEED)` | 164 (201) | 22 | 204 | 386 (455) |
@@ -37,7 +37,7 @@ Microseconds per search. Only the rows that say so include a hand-off.
 | Eight threads | CPU | Eviction | p50 | p99 |
 |---|---|---|---|---|
 | Sequential `pread` | 568 (662) | 19 | 2,359 | 3,426 (5,047) |
-| **Current** | 328 (350) | 18 | 987 | 2,002 (2,476) |
+| **First version** | 328 (350) | 18 | 987 | 2,002 (2,476) |
 | `fadvise`, `pread` | 314 (413) | 24 | 1,243 | 2,053 (2,290) |
 | `mmap` | 926 (982) | 18 | 3,516 | 5,038 (5,725) |
 | `mmap` with `madvise(WILLNEED)` | 406 (475) | 21 | 1,142 | 2,053 (2,357) |
@@ -61,17 +61,39 @@ The host may cache the virtual disk: the last row implies 3.5 GB/s. Expect longe
   (132 against 131 µs). The gain comes from bypassing the page cache.
 - The probe and the hand-off were thought to be small. Together they add 88 µs on one thread, whereas a hand-off alone adds 23 µs.
   With eight threads the difference is within the noise.
-- The first direct variant with a hand-off kept the probe. It took 172 µs against the current 177 µs on the 2-core machine.
+- The first direct variant with a hand-off kept the probe. It took 172 µs against the first version's 177 µs on the 2-core machine.
   Direct reads pay off only if the probe goes too.
 - A contiguous read was expected to win in either mode. Through the page cache it costs as much as the scattered reads.
 
-## Recommendation
+## What the microbenchmark recommended
 
 1. Read the misses of an in-process entry cache as one io_uring batch with `O_DIRECT`, without a probe. With the hand-off kept and
    eviction counted, a cold search falls from 237 to 98 µs on one thread, and from 346 to 202 µs on eight.
 2. Only clustering an assistant's entries comes near the target: 46 to 57 µs, plus a hand-off. 250 KB holds a mean assistant, so larger
    ones still need scattered reads. At 5,000 searches a second it needs 1.25 GB/s per replica.
 
-Neither is in the product, because the first is already more than a local change. It needs a batch read in `File`, the log and
-`EntrySource`, a second descriptor per segment, the device's alignment, and a fallback where io_uring or `O_DIRECT` is refused.
-It also slows a replica whose log fits in the page cache but not in the entry cache, so it needs a rule for choosing the mode.
+## In the product
+
+A non-blocking read that misses records itself and fails. The event loop submits all such reads to its io_uring, and repeats the request with
+their results. The replica's code is the same in every mode, so the simulator still runs it. `cachestat` replaces the probe, because it
+starts no I/O: data that is in the page cache is still read from there, and no rule has to choose a mode. Rows stay buffered, since nothing
+else caches them. Threads take over after six rounds or any error, and where io_uring is refused.
+
+Two replicas with 1 million memories and 416 MiB each, 7,000 operations a second, on a steady 32-core AVX2 machine. Two alternating runs:
+
+| Misses are read by | Operations/s per core | Search p99, ms | Disk reads per search |
+|---|---|---|---|
+| Threads, buffered | 3,392, 3,442 | 4.7, 4.2 | 4.5 |
+| The ring, buffered | 3,292, 3,346 | 5.3, 6.2 | 4.5 |
+| **The ring, direct (chosen)** | 3,617, 3,854 | 5.0, 5.3 | 6.0 |
+| The same with a budget of 290 MiB instead of 160 | 3,742, 3,799 | 299, 5.6 | 5.7 |
+
+The gain is 9%, far less than the microbenchmark suggested. Saving the hand-off gained nothing by itself. Direct reads cost a third more
+requests, probably because entries that were loaded together share pages. A disk that is short of IOPS is therefore better served by buffered reads.
+
+**Beyond the disk's limit.** At 14,000 operations a second on a noisier machine, the device's queue stayed full, syncs starved, and cancelled
+requests wasted their reads: 1,943 operations a second succeeded. With at most 12 requests reading at a time, 7,772 did, on another such
+machine. Latency was still seconds, so a cold replica needs a disk with IOPS to spare.
+
+Clustering an assistant's entries was not built. It needs a second copy of each vector or a log that is rewritten by assistant, and
+neither fits the disk target.

@@ -47,10 +47,46 @@ untouched page in from its host, and `init_pages_in_batches` led the profile. A 
 transparent huge pages, and 130 with a shorter purge delay as well. The default budget now subtracts a fixed 96 MiB, and small budgets
 turn huge pages off.
 
-## Open
+## Second round
 
-- At the full peak the one disk takes 1.0 to 1.2 GB/s and the latency limits fail.
-- Each returned memory costs about 4 µs to read and render.
-- A cold search reads each result separately; `cold-reads.md` measures two better ways.
-- Shipping eagerly to one peer of the region, and in batches to the others, would halve the messages. Not built: a read with a token on
-  those others would wait longer.
+Same workload with a limit of 768 MiB, on VMs whose hosts were busy: the hypervisor withheld between 1 and 87 CPU-seconds in a run. Each
+figure is one run, and only those in one row come from the same machine.
+
+| Change | Per core, without | With | Kept |
+|---|---|---|---|
+| A circular entry cache with batched prefetches, and rendering without serde (not measured apart) | 3,569 | 4,167, 4,187 | yes |
+| jemalloc instead of mimalloc | 4,167 | 3,949 | yes, for its memory |
+| Commits up to 8 ms apart instead of 5. Write p50 10 to 14 ms | 3,480, 3,492 | 4,083 | yes |
+| Fat LTO with one codegen unit. The build takes 298 s instead of 75 | 3,159, 3,108 | 3,317 | yes |
+| Local writes go to one peer at once, and to the others in batches (`experiments/main-job-cost/one-eager-peer.patch`) | 4,167 | 3,915 | no |
+| Busy loops wake at most once a millisecond (`coalesced-wake-ups.patch`). Search p50 0.5 to 1.4 ms | 4,083 | 3,952 | no |
+| The same on a machine that lost half its CPU time | 3,317 | 3,470 | no |
+| No transparent huge pages, or a slower return of freed memory | 3,628 | 3,128 to 3,505 | no; the host got busier during these |
+
+The commit interval was measured with a delay of 2 ms per item. The product uses 1.5 ms, so that two concurrent writers wait less.
+
+**Wrong guess: wake-ups dominate a request.** A sequential search costs twice as much on an idle 32-core VM as on a busy small one, so
+batching wake-ups should have saved a third. It saved nothing, and saturated loops that never slept still took 185 µs per operation. What
+remains fits memory latency: a lookup in the old entry cache cost 0.8 µs, and `malloc` led the profile.
+
+**Wrong guess: fewer messages are cheaper.** With one eager peer, groups had fewer items. The likely effect is that commits came sooner.
+Commit and peer threads used 2.9 cores at 15,000 operations a second and 3.2 at 40,000, so their cost follows commits, not entries.
+
+**Memory.** With a budget of 128 MiB, a replica had 210 MiB of anonymous memory under mimalloc and 107 MiB under jemalloc. At 20,000
+operations a second and a limit of 256 MiB, replicas died with mimalloc and with snmalloc. Both keep a heap for each thread, and cached data
+is freed by other threads than allocated it. jemalloc costs 5% of throughput, and a build needs `make`.
+
+## Where the time goes now
+
+One profile at 38,000 operations a second, before the longer commit interval and fat LTO:
+
+| Threads | Cores | Of that in the kernel | µs per operation | Bound |
+|---|---|---|---|---|
+| Requests | 5.85 | 1.87 | 153 | 28 |
+| Peers | 1.79 | 0.67 | 47 | 7 |
+| Commit | 1.43 | 0.80 | 37 | 11 |
+| Flush, merge, compaction, scrub, tick | 0.91 | 0.41 | 24 | 7 |
+
+Three times Redis would be about 78 µs per operation. The kernel alone takes 98 µs here, and `writev` of one response 25 µs, against 11 µs
+for a whole empty request on the machine of the targets. No function of ours has more than 2% of the samples. Closing the gap would take
+fewer system calls than requests (multiplexed clients), and fewer than twelve durable copies of each write.

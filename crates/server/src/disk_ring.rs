@@ -61,6 +61,8 @@ impl Ring {
         let ring =
             IoUring::builder().setup_cqsize(completion_count).build(SUBMISSION_QUEUE_LENGTH)?;
         ring.submitter().register_iowq_max_workers(&mut [MAX_KERNEL_THREAD_COUNT; 2])?;
+        // A policy may refuse only this call.
+        ring.submit()?;
         // SAFETY: the ring owns its descriptor, and is never replaced.
         let ring = unsafe { AsyncFd::register_with_interest(ring, Interest::READABLE) }?;
         let (sender, queue) = mpsc::unbounded_channel();

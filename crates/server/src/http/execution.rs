@@ -127,9 +127,9 @@ impl Api {
                     if !reads.is_empty() && read_round_count < MAX_READ_ROUND_COUNT =>
                 {
                     read_round_count += 1;
-                    if disk_permit.is_none() {
-                        let is_refusable = workload != Workload::KeyedWrite;
-                        let _admitted = is_refusable.then(|| pool.admit_job()).transpose()?;
+                    // A write makes few reads, and would miss its `Recall-Not-After` in the queue.
+                    if disk_permit.is_none() && workload != Workload::KeyedWrite {
+                        let _admitted = pool.admit_job()?;
                         disk_permit = DISK_PERMITS.acquire().await.ok();
                     }
                     reads = crate::disk_ring::perform_reads(reads).await.unwrap_or_default();

@@ -110,7 +110,8 @@ impl Reader {
         let next_cursor = page.next_cursor.map(|ListCursor { assistant, id, updated_at }| {
             cursor_kind.encode_cursor(&(assistant, id, updated_at.0))
         });
-        let byte_count = estimate_bytes(&page.entries, include_embedding);
+        let byte_count =
+            estimate_bytes(&page.entries, include_embedding || include_client_embedding);
         let render_page = move || {
             let entries = page.entries.iter().map(|entry| entry.as_entry());
             let renderer = MemoryRenderer::new(byte_count, include_embedding)
