@@ -181,8 +181,8 @@ impl Cluster {
         request: &Request,
         attempt: Option<Attempt>,
     ) -> Result<Bytes, Failure> {
-        let request = request.to_http_request(&self.authorization, attempt);
-        let (head, body) = pool.send_request(connection, request).await?.into_parts();
+        let http_request = request.to_http_request(&self.authorization, attempt);
+        let (head, body) = pool.send_request(connection, http_request).await?.into_parts();
         let time_header = head.headers.get(headers::TIME);
         if let Some(time) = time_header.and_then(|value| value.to_str().ok()?.parse().ok()) {
             let (server_time, received_at) = (Timestamp(time), self.created_at.elapsed());
@@ -191,7 +191,11 @@ impl Cluster {
         if head.status.is_success() {
             return Ok(body);
         }
-        Err(Failure::Response(parse_body::<ErrorResponse>(head.status, &body)?.error))
+        let ErrorResponse { error, read } = parse_body(head.status, &body)?;
+        if let Some((session_token, read)) = request.session_token.as_ref().zip(read) {
+            session_token.merge_response(request.token.as_ref(), &read.token);
+        }
+        Err(Failure::Response(error))
     }
 }
 

@@ -54,6 +54,8 @@ pub(crate) struct Request {
     body: Bytes,
     pub class: RequestClass,
     pub token: Option<HeaderValue>,
+    /// Receives the token of a 404, which is a read of the memory's tombstone.
+    pub session_token: Option<crate::SessionToken>,
     idempotency_key: Option<HeaderValue>,
     durability: Option<HeaderValue>,
     if_match: Option<HeaderValue>,
@@ -71,6 +73,7 @@ impl Request {
             body: Bytes::new(),
             class: RequestClass::Read,
             token: None,
+            session_token: None,
             idempotency_key: None,
             durability: None,
             if_match: None,

@@ -218,6 +218,7 @@ impl Session {
         mut request: Request,
     ) -> Result<T, Error> {
         request.token = self.token.to_header();
+        request.session_token = Some(self.token.clone());
         let body = dispatch_request(&self.client, &request).await?;
         let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };
         let response: T = parse_body(StatusCode::OK, &body).map_err(wrap_failure)?;

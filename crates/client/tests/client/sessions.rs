@@ -55,3 +55,16 @@ async fn delete_with_an_empty_id_is_not_sent() {
     let result = session.delete_memory("assistant", "", WriteOptions::default()).await;
     assert!(matches!(result, Err(Error::InvalidArgument(_))), "{result:?}");
 }
+
+#[tokio::test]
+async fn a_missing_memory_advances_the_token() {
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let body = serde_json::json!({
+        "error": {"code": "not_found", "message": "", "outcome": "refused", "retryable": false},
+        "replica": "r1-1", "token": "after-delete", "watermark": {},
+    });
+    let respond = async { replica.receive_request().await.send_response(404, body) };
+    let (trace, ()) = tokio::join!(session.trace_memory("ada", "drink"), respond);
+    assert!(trace.unwrap().is_none());
+    assert_eq!(session.token().export(), "after-delete");
+}
