@@ -130,3 +130,10 @@ delete, but an update inherits the generation that its own replica holds. The si
 Two cases needed more. A read can return an unacknowledged entry whose only disk is then lost, so an update must stop waiting once all members
 report that they lack it. And while a member is down nothing becomes "held by all", so the list is capped at the 24 newest origins. Marking a
 capped token, as for omitted writes, was rejected: it would refuse ordinary updates during any long outage of one member.
+
+## A checker fault: repeated updates
+
+One of four runs through the Python client failed C2. An update had two attempts in doubt, and the replica wrote the first again for
+`Recall-Replay-After`, with its original generation, after a later put. That is correct: the update took effect before the put. The checkers
+now apply C2 and `If-Match` to the original attempt, which they had skipped because it has no receipt. `test_repeated_updates.py` shows that
+an original or an ordinary retry that loses is still caught.

@@ -88,6 +88,18 @@ class TenantHistory:
         timestamps = self._commit_timestamps[entry.write_key]
         return [timestamp // 1000 for timestamp in timestamps if timestamp <= entry.timestamp]
 
+    def is_repeated_update(self, attempt: Attempt, entry: Entry) -> bool:
+        """Whether `entry` writes an earlier commit again, as `Recall-Replay-After` demands."""
+        limit = attempt.fields.get("replay_after")
+        if limit is None or entry.op != "update":
+            return False
+        return any(
+            (other.write_key, other.id, other.version[0])
+            == (entry.write_key, entry.id, entry.version[0])
+            for other in self.entries.values()
+            if other.timestamp <= limit
+        )
+
     def get_update_time(self, entry: Entry) -> int:
         """Returns `updated_at_us`, or its least valid value if no response had this version."""
         return self._update_times.get(entry.entry_id) or min(self.list_attempt_times(entry))

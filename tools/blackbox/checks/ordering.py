@@ -95,8 +95,12 @@ def check_causal_order(history: TenantHistory) -> Iterator[str]:
                     if entry.version >= seen.get(key, entry).version:
                         seen[key] = entry
         elif isinstance(request, Attempt) and not request.is_replayed:
-            for entry in get_receipt_entries(history, request):
-                for scope in scopes:
+            # Timestamp bounds identify the commit of an attempt that has no receipt.
+            commit = request.commit if "not_after" in request.fields else []
+            for entry in get_receipt_entries(history, request) or commit:
+                # A repeat keeps its generation, so it is checked on the process of its original.
+                is_repeat = history.is_repeated_update(request, entry)
+                for scope in [request.session] if is_repeat else scopes:
                     previous = seen.get((scope, entry.assistant, entry.id))
                     if previous and entry.op != "add" and entry.version < previous.version:
                         yield f"{request}: {entry} loses to {previous}, which {scope} had seen"

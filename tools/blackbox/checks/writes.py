@@ -124,6 +124,8 @@ def check_preconditions(history: TenantHistory) -> Iterator[str]:
     first_attempts: dict[tuple[str, Entry], Attempt] = {}
     for attempt in history.attempts:
         if attempt.commit and (base := attempt.commit[0].base):
+            if history.is_repeated_update(attempt, attempt.commit[0]):
+                continue  # The original attempt evaluated `If-Match`.
             first = first_attempts.setdefault((attempt.commit[0].entry_id[0], base), attempt)
             if first.fields["key"] != attempt.fields["key"]:
                 yield f"{first} and {attempt} both updated {base}"
