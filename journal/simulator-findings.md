@@ -166,3 +166,21 @@ each process's last rewrite among its ancestors, and a run names the latest rewr
 
 The fifth 100,000 (from 6000000) had no failure. An independent review found the new convergence wait as strict as R3, and noted that it
 does not bound how slowly the request queue drains.
+
+## The first 25,000 seeds with membership changes: 12 failures
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 9102288, 9122637 (M1) | A damaged entry had no other copy, which a repair concludes only in contact with all members. The same damage hid a removal, so it waited for a removed member for ever. Loading past a damaged entry fixed both seeds, but not a damaged removal in the same segment, or damaged rows. | Heartbeats list the removed members. While its own entries are hidden, a replica neither links to those nor waits for them in a repair, and refuses writes. |
+| 9117521 (S3) | Member A added N, and only N received the addition. N confirmed A's writes. A died and was removed with `force`, so the others, who had never heard of N, took those writes for lost. | They cannot tell this from a real loss, so it is a documented limit. But the conclusion outlived its premise: it now ends when a member is added or a peer reports the write. |
+| 9115877 (E1) | The checker was wrong. A new member's configuration omits removed members, and the checker knew only removals in the member's own log. Both peers held the removal. | It also accepts a removed member that the configuration omits, unless the replica listed it before it held the superseder. |
+| Eight seeds (E3) | The checker was wrong. It called a disk current if it held all that it had ever held, which is true of a new member's empty disk. These members became ready under R4 before they had the earlier history, and rightly stopped at a skip. | A disk is also not current while it lacks an entry that a skip depended on before the rewriting replica counted that member. |
+
+The S3 checker had no notion of a lost write. It now checks each range that a replica takes for lost: the replica holds a removal without a drain, and no member
+that it knows holds a part. Only those ranges may be missing from a read. Not counting N as a second copy until two older members hold its addition was rejected,
+because the survivor of a pair could then never replace its peer.
+
+Five of the E3 seeds show a weakness that R4 permits and that wiped disks share: a half-filled disk counts as non-empty after a restart, so it can be, or be part of,
+its region's majority. A durable mark on a filling disk would close that.
+
+Each kind except E1 has a scenario in `membership.rs`.

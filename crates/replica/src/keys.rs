@@ -62,7 +62,7 @@ pub(crate) struct KeyTable {
     /// The other entries of [`KEY_ASSISTANT`].
     pub member_changes: imbl::OrdSet<MemberRecord>,
     /// False while damage hides entries from before this start, any of which may be a revocation.
-    is_loaded: bool,
+    pub is_loaded: bool,
 }
 
 impl KeyTable {

@@ -8,7 +8,9 @@ use recallstore_model::{
     ErrorCode, KEY_ASSISTANT, MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, ReplicaName,
     StoreError,
 };
-use recallstore_replication::{AdmissionError, DrainTarget, Durability, Greeting, RemovalError};
+use recallstore_replication::{
+    AdmissionError, DrainTarget, Durability, Greeting, LostRanges, RemovalError,
+};
 use recallstore_storage::ReadMode;
 
 use crate::replica::Core;
@@ -54,6 +56,10 @@ impl Replica {
 
     pub fn list_removed_members(&self) -> Vec<ReplicaName> {
         self.update_core(|core, _| core.replicator.list_removed_members())
+    }
+
+    pub fn get_lost_ranges(&self) -> LostRanges {
+        self.update_core(|core, _| core.replicator.get_lost_ranges().clone())
     }
 
     /// Whether this replica is removed, or has stopped serving for its removal.
@@ -146,7 +152,9 @@ impl Replica {
 
     /// Runs at the start and on each tick, so that commits do no work for the membership.
     pub(crate) fn apply_member_changes(&self, core: &mut Core) {
-        let changes = &self.snapshot.load().keys.member_changes;
+        let keys = &self.snapshot.load().keys;
+        core.replicator.set_hidden_changes(!keys.is_loaded);
+        let changes = &keys.member_changes;
         if std::mem::replace(&mut core.membership.applied_change_count, changes.len())
             != changes.len()
         {

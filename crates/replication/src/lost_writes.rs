@@ -14,6 +14,8 @@ use crate::{ClusterView, Replicator};
 /// Bounds the memory of a long partition. A refused request reports its write again.
 const MAX_SUSPECT_COUNT: usize = 4096;
 
+/// For each origin, the last sequence that all members hold, and the last that is lost.
+pub type LostRanges = BTreeMap<Incarnation, (Sequence, Sequence)>;
 type WriteId = (Incarnation, Sequence);
 /// The writes that refused requests needed, each with the round that asks the peers for it.
 type Suspects = BTreeMap<WriteId, Option<u64>>;
@@ -22,13 +24,17 @@ type Suspects = BTreeMap<WriteId, Option<u64>>;
 pub(crate) struct LostWrites {
     /// `None` until an operator has removed a member without draining it.
     suspects: Option<Arc<Mutex<Suspects>>>,
-    /// For each origin, the last sequence that all members hold, and the last that is lost.
-    ranges: BTreeMap<Incarnation, (Sequence, Sequence)>,
+    ranges: LostRanges,
 }
 
 impl LostWrites {
     pub fn enable_detection(&mut self) {
         self.suspects.get_or_insert_default();
+    }
+
+    /// A member that was unknown until now may hold any of the writes.
+    pub fn clear_ranges(&mut self) {
+        self.ranges.clear();
     }
 
     /// The session's earlier writes on the same origin may have survived, so those stay.
@@ -58,8 +64,18 @@ impl ClusterView {
 }
 
 impl Replicator {
+    pub fn get_lost_ranges(&self) -> &LostRanges {
+        &self.lost_writes.ranges
+    }
+
     pub(crate) fn detect_lost_writes(&mut self) {
         let Some(suspects) = self.lost_writes.suspects.clone() else { return };
+        // A peer may have received the writes from a member that this replica does not know yet.
+        self.lost_writes.ranges.retain(|&incarnation, &mut (held, _)| {
+            let is_lost = self.peers.iter().all(|peer| peer.durable.get(incarnation) <= held);
+            self.is_view_stale |= !is_lost;
+            is_lost
+        });
         if self.find_agreed_digest().is_none() {
             return;
         }

@@ -14,11 +14,21 @@ pub(crate) struct Membership {
     additions: BTreeMap<ReplicaName, Member>,
     pub removed: BTreeSet<ReplicaName>,
     pub is_leaving: bool,
+    has_hidden_changes: bool,
+    /// The peers that others have reported as removed since damage hid the changes.
+    excluded: BTreeSet<ReplicaName>,
 }
 
 impl Membership {
     pub fn new(own: Member) -> Self {
-        Self { own, additions: BTreeMap::new(), removed: BTreeSet::new(), is_leaving: false }
+        Self {
+            own,
+            additions: BTreeMap::new(),
+            removed: BTreeSet::new(),
+            is_leaving: false,
+            has_hidden_changes: false,
+            excluded: BTreeSet::new(),
+        }
     }
 }
 
@@ -80,7 +90,7 @@ impl Replicator {
         {
             return Err(AdmissionError::UnknownPeer(name));
         }
-        if self.is_removed(name) {
+        if self.is_removed(name) || self.is_excluded(name) {
             tracing::debug!("refusing a removed peer");
             return Err(AdmissionError::PeerRemoved(name));
         }
@@ -115,6 +125,43 @@ impl Replicator {
         self.membership.removed.contains(&name)
     }
 
+    /// Says whether damage hides stored entries, any of which may be a removal.
+    pub fn set_hidden_changes(&mut self, has_hidden_changes: bool) {
+        self.membership.has_hidden_changes = has_hidden_changes;
+        if !has_hidden_changes {
+            self.membership.excluded.clear();
+        }
+    }
+
+    pub fn has_hidden_changes(&self) -> bool {
+        self.membership.has_hidden_changes
+    }
+
+    /// A repair must not wait for a member whose removal the same damage hides.
+    pub fn is_in_contact_with_all_remaining(&self) -> bool {
+        self.peers.iter().all(|peer| peer.is_in_contact() || self.is_excluded(peer.member.name))
+    }
+
+    /// A drained `reporter` lists itself, and stays linked so that it can supply its removal.
+    pub(crate) fn exclude_members(&mut self, reporter: ReplicaName, removed: &[ReplicaName]) {
+        if !self.has_hidden_changes() {
+            return;
+        }
+        for &name in removed.iter().filter(|name| **name != reporter) {
+            let Some(peer) = self.peers.iter().find(|peer| peer.member.name == name) else {
+                continue;
+            };
+            self.membership.excluded.insert(name);
+            if let Some(link) = peer.link() {
+                self.close_link(link);
+            }
+        }
+    }
+
+    fn is_excluded(&self, name: ReplicaName) -> bool {
+        self.membership.excluded.contains(&name)
+    }
+
     /// Whether this replica is removed, or is draining for its removal.
     pub(crate) fn is_leaving(&self) -> bool {
         self.membership.is_leaving
@@ -132,6 +179,7 @@ impl Replicator {
         let found = self.peers.binary_search_by_key(&member.name, |peer| peer.member.name);
         let index = found.unwrap_or_else(|index| {
             tracing::info!(member = %member.name, "added a member");
+            self.lost_writes.clear_ranges();
             self.peers.insert(index, Peer::new(member, &self.membership.own));
             index
         });

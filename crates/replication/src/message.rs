@@ -51,6 +51,8 @@ pub struct Heartbeat {
     pub echoed_round: u64,
     /// The peers that the sender is in contact with.
     pub contacts: Vec<ReplicaName>,
+    /// The members that the sender has removed, for a receiver whose own record is damaged.
+    pub removed: Vec<ReplicaName>,
     /// The sender's durable vector: whole in a link's first heartbeat, then only the changes.
     pub durable: Vec<(Origin, Sequence)>,
     /// Only in a link's first heartbeat: the origins that are known to have ended.

@@ -272,6 +272,7 @@ impl Replicator {
             round: self.round,
             echoed_round: connection.report.as_ref().map_or(0, |report| report.round),
             contacts,
+            removed: self.membership.removed.iter().copied().collect(),
             durable,
             finished,
         };
@@ -309,5 +310,6 @@ impl Replicator {
             self.activate_origin(origin);
         }
         self.activate_origin(Origin { incarnation, replica: link.peer });
+        self.exclude_members(link.peer, &heartbeat.removed);
     }
 }

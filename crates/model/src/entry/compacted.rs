@@ -39,6 +39,10 @@ impl Dependencies {
         self.0.retain(|origin, sequence| !held.contains(*origin, *sequence));
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (Incarnation, Sequence)> {
+        self.0.iter().map(|(origin, sequence)| (*origin, *sequence))
+    }
+
     pub fn origin_count(&self) -> usize {
         self.0.len()
     }

@@ -199,7 +199,7 @@ impl Replica {
                     let may_be_deadlocked = damaged.request_count > 2 * member_count
                         && damaged_rows.iter().any(|run| run.overlaps(repair.range));
                     if (may_be_deadlocked || holders.is_empty())
-                        && core.replicator.is_in_contact_with_all()
+                        && core.replicator.is_in_contact_with_all_remaining()
                     {
                         return Some(damaged.row.position);
                     }

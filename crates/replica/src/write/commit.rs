@@ -251,6 +251,11 @@ fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), Store
 }
 
 pub(crate) fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {
+    if core.replicator.has_hidden_changes() {
+        // The peer that would hold the second copy may be a removed one.
+        let message = "the stored membership is damaged and being repaired; try another replica";
+        return Err(StoreError::new(ErrorCode::Repairing, message));
+    }
     if core.replicator.has_second_copy(durability) {
         return Ok(());
     }

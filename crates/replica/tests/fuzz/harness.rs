@@ -107,6 +107,7 @@ impl Harness {
             ),
             round: 0,
             echoed_round: 0,
+            removed: Vec::new(),
             contacts: PEERS.map(|peer| get_origin(peer).replica).to_vec(),
             durable: self.replica.get_status().watermark.iter().collect(),
             finished: vec![get_origin(3).incarnation],

@@ -1,9 +1,9 @@
 //! E1: compaction removes only what is dead, replicated and old enough.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use recallstore_model::{Entry, Skip, Timestamp};
+use recallstore_model::{Entry, Skip, Timestamp, VersionVector};
 
 use crate::Simulation;
 use crate::host::compute_wall_time;
@@ -14,11 +14,19 @@ use crate::model::{EntryId, Record, get_entry_id, holds_entry, list_entry_ids};
 pub struct CompactedEntries {
     pub bare: BTreeSet<EntryId>,
     pub removed: BTreeSet<EntryId>,
+    /// For each dependency of a skip, the members that the first such rewrite had to wait for.
+    awaited_members: BTreeMap<EntryId, Vec<usize>>,
 }
 
 impl CompactedEntries {
     pub fn contains(&self, entry: Entry<'_>) -> bool {
         self.bare.contains(&get_entry_id(entry)) || self.is_removed(entry)
+    }
+
+    /// Whether `held` lacks an entry that a skip depended on before `node` counted as a member.
+    pub fn lacks_earlier_dependency(&self, node: usize, held: &VersionVector) -> bool {
+        (self.awaited_members.iter())
+            .any(|(id, awaited)| !awaited.contains(&node) && !held.contains(id.0, id.1))
     }
 
     pub fn is_removed(&self, entry: Entry<'_>) -> bool {
@@ -62,6 +70,21 @@ pub fn check_rewritten_entry(simulation: &mut Simulation, node: usize, entry: En
         }
     }
     require!("E1", is_known_form(simulation, entry), "node {node} rewrote {entry:?} wrongly");
+    if let Some(skip) = Skip::from_entry(entry) {
+        record_awaited_members(simulation, node, &skip);
+    }
+}
+
+fn record_awaited_members(simulation: &mut Simulation, node: usize, skip: &Skip) {
+    for id in skip.dependencies.iter() {
+        if !simulation.observations.compacted.awaited_members.contains_key(&id) {
+            let record = get_record(simulation, id);
+            let awaited = (0..simulation.nodes.len())
+                .filter(|&other| !may_ignore_member(simulation, node, other, record))
+                .collect();
+            simulation.observations.compacted.awaited_members.insert(id, awaited);
+        }
+    }
 }
 
 /// While a skipped entry is a winner, the version that it replaced would come back to life.
@@ -103,8 +126,12 @@ fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
 /// Whether `node` holds the removal of `other`, or held `record` before it learned of `other`.
 fn may_ignore_member(simulation: &Simulation, node: usize, other: usize, record: &Record) -> bool {
     let process = simulation.get_process(node);
+    // A new member's configuration omits those whose removal its coordinator held.
+    let may_be_unknown = simulation.nodes[other].was_added
+        || !simulation.nodes[node].configured_members.contains(&simulation.nodes[other].member)
+            && super::holds_removal(simulation, &simulation.observations.written, other);
     super::holds_removal(simulation, &process.logged, other)
-        || simulation.nodes[other].was_added
+        || may_be_unknown
             && (process.watermarks_at_addition.get(&other))
                 .is_none_or(|held| holds_entry(held, record.entry.as_entry()))
 }

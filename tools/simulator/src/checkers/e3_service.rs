@@ -10,9 +10,12 @@ pub fn check_service(simulation: &Simulation, node: usize, is_serving: bool) {
     let should_serve = may_serve(simulation, node) && !process.replica.is_leaving();
     if !is_serving && should_serve && !process.has_paused_since_ready {
         tracing::debug!("compaction: a skip stopped a replica with an old disk");
+        // A new member's disk is an empty one, although it has lost nothing.
+        let is_filling =
+            simulation.observations.compacted.lacks_earlier_dependency(node, &process.watermark);
         require!(
             "E3",
-            !holds_all(&process.watermark, &simulation.nodes[node].ever_held),
+            is_filling || !holds_all(&process.watermark, &simulation.nodes[node].ever_held),
             "node {node} has a current disk, but stopped serving at {:?}",
             process.watermark
         );

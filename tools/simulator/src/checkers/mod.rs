@@ -65,6 +65,8 @@ pub struct Observations {
     compacted: e1_retention::CompactedEntries,
     /// The processes that started with an empty disk and have not been ready since.
     empty_processes: BTreeSet<Incarnation>,
+    /// Checked ranges of writes that a replica found on none of the members that it knew.
+    lost_ranges: BTreeSet<(Incarnation, (Sequence, Sequence))>,
     member_changes: Vec<(MemberChange, OwnedEntry)>,
 }
 
@@ -109,6 +111,7 @@ pub fn observe_tick(simulation: &mut Simulation, node: usize) {
     e2_erasure::check_finished_request(simulation, node);
     if simulation.operator.has_sent_request {
         m1_agreement::check_known_members(simulation, node);
+        s3_read_your_writes::check_lost_ranges(simulation, node);
     }
     if r4_catch_up::check_readiness_change(simulation, node) {
         w1_durability::record_ready_copy(simulation, node);
@@ -242,7 +245,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
 pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadResponse<Answer>) {
     let (answer, watermark) = (&response.value, &response.context.watermark);
     s2_monotonic_watermark::check_watermark(read.node, &read.watermark_at_arrival, watermark);
-    s3_read_your_writes::check_watermark(read, watermark);
+    s3_read_your_writes::check_watermark(simulation, read, watermark);
     for entry in &answer.entries {
         s6_damage::check_served_entry(simulation, entry.as_entry());
         s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());

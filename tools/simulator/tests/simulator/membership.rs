@@ -1,12 +1,13 @@
 //! M1 to M3: additions and removals while members are cut off, down or out of date.
 
 use recallstore_model::ErrorCode::{
-    self, BehindToken, CatchingUp, NotFound, PreconditionFailed, ReplicationTimeout,
+    self, BehindToken, CatchingUp, NotFound, PreconditionFailed, Repairing, ReplicationTimeout,
 };
-use recallstore_replica::Worker;
+use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::MemberRequest::{self, Add, Drain, Force, RemoveUnreachable};
-use recallstore_simulator::{Crash, Simulation};
+use recallstore_simulator::{Crash, Simulation, get_count};
 
+use crate::compaction::start_without_history;
 use crate::{SECOND, UNTIL_HEALED, put_memories};
 
 fn execute_request(
@@ -162,4 +163,113 @@ fn a_session_continues_without_the_writes_that_were_lost_with_a_region() {
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.put_memory(3, "drink", "tea"), Err(CatchingUp));
     assert_eq!(cluster.get_text(0, "lost"), Err(NotFound));
+}
+
+/// A replica kept taking a write for lost after it had found a member that held it.
+#[test]
+fn a_write_is_no_longer_lost_once_an_unknown_holder_connects() {
+    let mut cluster = Simulation::start_cluster(&[2, 1]);
+    let unknown = cluster.create_node(2, "b");
+    cluster.partition_nodes(&[2, unknown], UNTIL_HEALED);
+    cluster.start_process(unknown);
+    _ = execute_request(&mut cluster, Add, unknown, 2);
+    cluster.run_for(3 * SECOND);
+    let sessions = [(); 2].map(|()| cluster.create_session());
+    sessions.iter().for_each(|session| put_in_session(&mut cluster, *session, 2, "drink"));
+    cluster.retire_node(2);
+    execute_request(&mut cluster, Force, 2, 0).unwrap();
+    for expected in [BehindToken, NotFound] {
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_text_in_session(sessions[1], 0, "drink"), Err(expected));
+    }
+
+    cluster.starve_worker(0, Worker::Commit, 5 * SECOND);
+    cluster.heal_network();
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text_in_session(sessions[0], 0, "drink"), Err(BehindToken));
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text_in_session(sessions[0], 0, "drink").unwrap(), "tea");
+}
+
+/// Node 0 has restarted and is cut off. Its first segment has the damaged removal of node 2, and then
+/// entries that no peer holds.
+fn start_with_damaged_removal(other_offsets: &[isize]) -> Simulation {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.retire_node(2);
+    cluster.run_for(3 * SECOND);
+    let removal_offset = cluster.get_replica(0).get_status().counters.log_bytes as isize;
+    execute_request(&mut cluster, RemoveUnreachable, 2, 0).unwrap();
+    cluster.partition_nodes(&[1], UNTIL_HEALED);
+    for index in 0..100 {
+        let write = cluster.begin_put(&format!("m{index}"), &"x".repeat(400));
+        let attempt = cluster.create_attempt(write, 0);
+        cluster.deliver_attempt(attempt, 0);
+        cluster.run_for(SECOND / 100);
+    }
+    for &offset in [removal_offset + 200].iter().chain(other_offsets) {
+        cluster.flip_bit(0, Directory::Log, 0, offset);
+    }
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.start_process(0);
+    assert_eq!(cluster.get_replica(0).list_members().len(), 3);
+    cluster
+}
+
+/// The repair of an entry without a copy waited for the member whose removal the damage hid.
+#[test]
+fn a_repair_does_not_wait_for_a_member_whose_removal_is_damaged() {
+    start_with_damaged_removal(&[-1]).check_recovery();
+}
+
+#[test]
+fn a_member_whose_removal_is_damaged_is_no_second_copy() {
+    let mut cluster = start_with_damaged_removal(&[]);
+    cluster.block_traffic(1, 2, UNTIL_HEALED);
+    cluster.start_retired_node(2);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.put_memory(0, "drink", "coffee"), Err(Repairing));
+
+    // Node 1 reports the removal before it supplies the entry.
+    cluster.starve_worker(1, Worker::Ship, 10 * SECOND);
+    cluster.heal_network();
+    cluster.block_traffic(1, 2, UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    let peers = cluster.get_replica(0).get_status().peers;
+    assert_eq!(Vec::from_iter(peers.iter().map(|peer| peer.state.is_some())), [true, false]);
+    cluster.retire_node(2);
+    cluster.check_recovery();
+}
+
+/// The E3 checker took the disk of a new member for a current one.
+#[test]
+fn a_new_member_that_copied_an_old_disk_stops_serving_at_a_skip() {
+    let mut cluster = start_without_history(&[2, 1]);
+    cluster.put_memory(2, "food", "rice").unwrap();
+    let old_disk = cluster.copy_disk(2);
+    for (node, id) in [(0, "drink"), (1, "snack")] {
+        cluster.put_memory(node, id, "old").unwrap();
+        put_memories(&mut cluster, node, 60);
+    }
+    for (node, id) in [(1, "drink"), (0, "snack")] {
+        cluster.put_memory(node, id, "new").unwrap();
+    }
+    cluster.run_for(SECOND);
+    cluster.compact_nodes(0..3);
+    cluster.crash_process(2, Crash::Kill);
+    cluster.restore_directories(2, &old_disk, &Directory::ALL);
+    let added = cluster.create_node(0, "c");
+    cluster.partition_nodes(&[2, added], UNTIL_HEALED);
+    [2, added].into_iter().for_each(|node| cluster.start_process(node));
+    cluster.run_for(3 * SECOND);
+    _ = execute_request(&mut cluster, Add, added, 2);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_text(added, "food").unwrap(), "rice");
+    cluster.crash_process(2, Crash::Kill);
+    cluster.heal_network();
+    cluster.run_for(5 * SECOND);
+    assert!(get_count("compaction: a skip stopped a replica with an old disk") > 0);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(added, "drink").unwrap(), "new");
 }
