@@ -153,7 +153,8 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     let added = json!({"name": "r9-1", "region": "r9", "url": format!("http://{address}"), "peer_address": address});
     replica.send_json("POST /v1/cluster/members", added).expect_ok();
     let mut tags = ASSISTANTS.map(|assistant| put_private_memory(replica, assistant));
-    let backup_id = replica.send_empty("POST /v1/backups").expect_ok()["id"].to_string();
+    let open_backup = || replica.send_empty("POST /v1/backups").expect_ok()["id"].to_string();
+    let mut backup_id = open_backup();
     for (index, assistant) in ASSISTANTS.into_iter().enumerate() {
         for caller in &callers {
             for &(route, body, permitted) in ROUTES {
@@ -179,6 +180,11 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                     caller.get_expected_status(permitted, index),
                     "{context}"
                 );
+                if route == "POST /v1/compact" && response.status < 300 {
+                    // An erasure closes the backups that were opened before its end.
+                    crate::keys::run_erasure(replica);
+                    backup_id = open_backup();
+                }
                 for foreign in &ASSISTANTS[count..] {
                     assert!(!text.contains(&format!("<{foreign}>")), "{context}");
                     let is_requested =

@@ -56,7 +56,7 @@ fn wait_until_listening(replica: &ReplicaProcess) {
     wait_until("the replica listens", || replica.build_route("GET /healthz").try_send().is_ok());
 }
 
-fn run_erasure(replica: &ReplicaProcess) {
+pub fn run_erasure(replica: &ReplicaProcess) {
     replica.send_empty("POST /v1/compact").expect_ok();
     wait_until("the erasure ends", || replica.get_status()["compaction"].is_null());
 }

@@ -220,22 +220,31 @@ fn a_restored_cluster_does_not_serve_until_it_has_the_restored_data() {
 }
 
 #[test]
-fn an_open_backup_is_unchanged_by_writes_and_compaction() {
+fn an_open_backup_is_unchanged_by_writes_and_closed_by_an_erasure() {
     let cluster = configure_pair().start().unwrap();
-    let run_on_cluster = |line| run_line(&cluster, cluster.directory(), line).expect_success();
+    let run_on_cluster =
+        |line: &str| run_line(&cluster, cluster.directory(), line).expect_success();
     run_on_cluster("add ada confidential --replica r2-1");
-    let id = &send_request(&cluster, "POST", "/v1/backups").expect_ok()["id"];
-    let read_page = || send_request(&cluster, "GET", &format!("/v1/backups/{id}/pages/0"));
-    let page = read_page().text;
+    let open_backup = || send_request(&cluster, "POST", "/v1/backups").expect_ok()["id"].clone();
+    let read_page =
+        |id: &Value| send_request(&cluster, "GET", &format!("/v1/backups/{id}/pages/0"));
+    let id = open_backup();
+    // An erasure that replaces no segment leaves the backup open.
+    run_on_cluster("compact --wait");
+    let page = read_page(&id).text;
     assert!(page.contains("confidential"));
 
     run_on_cluster("delete ada --all");
+    assert_eq!(read_page(&id).text, page);
     run_on_cluster("compact --wait");
     assert!(!has_text_in_files(cluster.directory(), "confidential"));
-    assert_eq!(read_page().text, page);
+    let response = read_page(&id);
+    assert_eq!(response.status, 404);
+    assert!(response.text.contains("an erasure removed content"), "{}", response.text);
 
+    let id = open_backup();
     let statuses = [(); 8].map(|()| send_request(&cluster, "POST", "/v1/backups").status);
     assert_eq!(statuses[6..], [200, 429]);
     send_request(&cluster, "DELETE", &format!("/v1/backups/{id}")).expect_ok();
-    assert_eq!(read_page().status, 404);
+    assert_eq!(read_page(&id).status, 404);
 }

@@ -1,6 +1,7 @@
 //! Schedules passes over the log. A normal pass frees space where that is cheap. An erasure pass
 //! removes the content of every dead version from the log and from the index.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -37,6 +38,8 @@ struct CompactionState {
     /// The growth of the log after which its garbage may exceed the budget.
     spare_bytes: u64,
     last_erasure_time: Timestamp,
+    /// The log generation when the last erasure pass of this process finished.
+    erased_generation: u64,
     /// The end of the log at a moment up to one retention period ago.
     checkpoint: (Duration, LogPosition),
 }
@@ -56,6 +59,7 @@ struct Pass {
 }
 
 struct Erasure {
+    is_requested: bool,
     started_at: Timestamp,
     /// Whatever these entries superseded is erased.
     watermark: VersionVector,
@@ -169,6 +173,7 @@ impl Replica {
             is_requested || erasure_age >= settings.erasure_deadline / ERASURES_PER_DEADLINE;
         let has_grown = grown_bytes >= settings.segment_bytes.max(state.spare_bytes);
         let (end, erasure) = if is_erasure {
+            self.maintenance.min_pinned_generation.store(state.erased_generation, Ordering::SeqCst);
             self.request_seal(log.end());
             let watermark = snapshot.watermark.clone();
             // The deadline takes precedence over a longer history retention.
@@ -177,6 +182,7 @@ impl Replica {
             (
                 log.end(),
                 Some(Erasure {
+                    is_requested,
                     started_at,
                     watermark,
                     content_cutoff: Timestamp(cutoff),
@@ -259,6 +265,13 @@ impl Replica {
             }
             ERASURE_MARKER.write_values(&self.volume, [erasure.started_at.0])?;
             state.last_erasure_time = erasure.started_at;
+            state.erased_generation = self.maintenance.log_generation.load(Ordering::SeqCst);
+            // After a periodic pass, the deadline lets open backups continue until the next one.
+            if erasure.is_requested {
+                self.maintenance
+                    .min_pinned_generation
+                    .store(state.erased_generation, Ordering::SeqCst);
+            }
             tracing::info!("finished an erasure pass");
         }
         state.pass = None;

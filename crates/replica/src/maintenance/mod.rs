@@ -38,6 +38,10 @@ pub(crate) struct Maintenance {
     compaction: compaction::Compaction,
     /// The log position up to which the commit worker is asked to close segments and tails.
     seal_target: AtomicU64,
+    /// Counts the segment replacements of this process.
+    pub log_generation: AtomicU64,
+    /// A log that was pinned at an earlier generation may have erased content.
+    pub min_pinned_generation: AtomicU64,
     scrub: Mutex<scrub::ScrubState>,
     salvage: Mutex<salvage::SalvageState>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
@@ -58,6 +62,8 @@ impl Maintenance {
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
             repairs: Mutex::default(),
+            log_generation: AtomicU64::default(),
+            min_pinned_generation: AtomicU64::default(),
             seal_target: AtomicU64::default(),
             compaction: compaction::Compaction::open(volume)?,
         })

@@ -67,6 +67,7 @@ impl Replica {
             self.maintenance.retired_logs.lock().push(next.log.clone());
             next.log.replace_segments(&segment);
         });
+        self.maintenance.log_generation.fetch_add(1, Ordering::SeqCst);
         self.update_core(|core, _| core.replicator.discard_recent_frames());
         segment.remove_replaced_files(&self.volume)?;
         self.host.wake_worker(Worker::Scrub);

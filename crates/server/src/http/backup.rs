@@ -25,12 +25,13 @@ const MAX_OPEN_COUNT: usize = 8;
 pub(super) struct OpenBackups(Mutex<HashMap<u32, OpenBackup>>);
 
 struct OpenBackup {
+    generation: u64,
     pages: Vec<StoredPage>,
     expires_at: Instant,
 }
 
 impl OpenBackups {
-    fn insert_backup(&'static self, pages: Vec<StoredPage>) -> ApiResult<u32> {
+    fn insert_backup(&'static self, generation: u64, pages: Vec<StoredPage>) -> ApiResult<u32> {
         let mut backups = self.0.lock();
         if backups.len() == MAX_OPEN_COUNT {
             let message = format!("the replica already has {MAX_OPEN_COUNT} open backups");
@@ -38,21 +39,26 @@ impl OpenBackups {
         }
         // Random, so that an id from before a restart names no other backup.
         let id = u32::from_le_bytes(generate_random_bytes()) >> 1;
-        backups.insert(id, OpenBackup { pages, expires_at: Instant::now() + IDLE_TIMEOUT });
+        backups.insert(
+            id,
+            OpenBackup { generation, pages, expires_at: Instant::now() + IDLE_TIMEOUT },
+        );
         tokio::spawn(self.close_when_idle(id));
         Ok(id)
     }
 
-    fn get_page(&self, id: u32, index: usize) -> ApiResult<StoredPage> {
+    /// Also returns the generation of the pinned log.
+    fn get_page(&self, id: u32, index: usize) -> ApiResult<(StoredPage, u64)> {
         let build_error = |message| StoreError::new(ErrorCode::NotFound, message);
         let mut backups = self.0.lock();
         let backup = backups.get_mut(&id).ok_or_else(|| {
             build_error(format!(
-                "backup {id} is not open; a restart or {IDLE_TIMEOUT:?} without a request closes it"
+                "backup {id} is not open; a restart, an erasure or {IDLE_TIMEOUT:?} without a \
+                 request closes it"
             ))
         })?;
         backup.expires_at = Instant::now() + IDLE_TIMEOUT;
-        let page = backup.pages.get(index).cloned();
+        let page = backup.pages.get(index).map(|page| (page.clone(), backup.generation));
         page.ok_or_else(|| build_error(format!("backup {id} has no page {index}")))
     }
 
@@ -81,8 +87,17 @@ impl Api {
         match route {
             BackupRoute::Open => self.open_backup(body.parse_json().await?).await,
             BackupRoute::ReadPage { id, index } => {
-                let page = self.backups.get_page(id, index)?;
+                let (page, generation) = self.backups.get_page(id, index)?;
                 let result = self.request_pool.run_job(move || page.read_unverified()).await?;
+                // After the read, during which an erasure may have been confirmed.
+                if self.replica.is_generation_erased(generation) {
+                    self.backups.close_backup(id);
+                    let message = format!(
+                        "backup {id} was closed because an erasure removed content that it includes; \
+                         start the backup again"
+                    );
+                    return Err(StoreError::new(ErrorCode::NotFound, message));
+                }
                 let bytes = result.map_err(|error| {
                     StoreError::new(ErrorCode::Repairing, format!("{error}; try another replica"))
                 })?;
@@ -101,13 +116,13 @@ impl Api {
     async fn open_backup(&'static self, request: OpenBackupRequest) -> ApiResult {
         let pin_log =
             move || self.replica.pin_log(&VersionVector::from(&request.since), request.allow_stale);
-        let PinnedLog { watermark, active_key_ids, pages } =
+        let PinnedLog { generation, watermark, active_key_ids, pages } =
             self.request_pool.run_job(pin_log).await??;
         let config = self.replica.config();
         Ok(render_small_json(&OpenBackupResponse {
             page_count: pages.len(),
             byte_count: pages.iter().map(|page| page.byte_count as u64).sum(),
-            id: self.backups.insert_backup(pages)?,
+            id: self.backups.insert_backup(generation, pages)?,
             source: BackupSource {
                 format_version: FORMAT_VERSION,
                 cluster_id: config.cluster_id.to_string(),
