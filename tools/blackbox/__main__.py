@@ -9,10 +9,11 @@ import tempfile
 from pathlib import Path
 
 from tools.blackbox.checks.report import check_history
-from tools.blackbox.harness.cluster import DEFAULT_BINARY, ClusterOptions
+from tools.blackbox.harness.cluster import DEFAULT_BINARY, Cluster, ClusterOptions
 from tools.blackbox.harness.disk import probe_loop_mounts
 from tools.blackbox.harness.drill import Drill, check_restore
 from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.keys import KeyWorkload
 from tools.blackbox.harness.loaded_run import RunOptions, Schedule, record_run
 from tools.blackbox.harness.story import run_story
 from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
@@ -20,6 +21,7 @@ from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workloa
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m tools.blackbox", description=__doc__)
+    parser.set_defaults(keys=False)
     commands = parser.add_subparsers(dest="command", required=True)
     check = commands.add_parser("check", help="check the history of an earlier run")
     check.add_argument("output", type=Path, help="the output directory of that run")
@@ -27,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add = add_run_parser(commands, "run", "check a history of random faults").add_argument
     add("--duration", type=float, default=0, help="seconds of faults; each runs at least once")
     add("--faults", nargs="+", metavar="NAME", help="the faults to inject; otherwise all")
+    add("--keys", action="store_true", help="also create, use and revoke API keys")
     summary = "check a history in which a region is cut off, then an index and a disk are lost"
     add = add_run_parser(commands, "story", summary).add_argument
     add("--partition", type=float, default=5, help="seconds for which the region is cut off")
@@ -71,9 +74,15 @@ def build_schedule(arguments: argparse.Namespace) -> Schedule:
         return lambda cluster: run_story(cluster, arguments.partition, interval_s)
     if arguments.command == "drill":
         return lambda cluster: Drill(cluster, arguments.seed, interval_s).run_steps()
-    return lambda cluster: FaultInjector(cluster, arguments.seed, interval_s).run_schedule(
-        arguments.faults, arguments.duration
-    )
+
+    async def run_faults(cluster: Cluster) -> None:
+        injector = FaultInjector(cluster, arguments.seed, interval_s)
+        schedule = injector.run_schedule(arguments.faults, arguments.duration)
+        if arguments.keys:
+            schedule = KeyWorkload(cluster, arguments.seed).run_during(schedule)
+        await schedule
+
+    return run_faults
 
 
 def load_workload_type(arguments: argparse.Namespace) -> type[Workload]:
@@ -131,6 +140,8 @@ def main() -> int:
             asyncio.run(check_restore(directory, options.cluster))
     report = check_history(directory / "history")
     report.require_progress(READ_WEIGHTS | WRITE_WEIGHTS)
+    if arguments.keys:
+        report.require_key_progress()
     print(report.format_text())
     if report.violations:
         return 1

@@ -1,7 +1,8 @@
 """The history on disk: `DIRECTORY/STREAM/WRITER.jsonl.gz`, one JSON event per line.
 
 Each tenant has its own stream. No request or session spans tenants, so tenants are checked in
-parallel. The `control` stream has faults and cluster state, and `log` has log fingerprints.
+parallel. The `control` stream has faults and cluster state, `log` has log fingerprints, and `keys`
+has the requests that change, list or use API keys.
 """
 
 import enum
@@ -18,6 +19,8 @@ Watermark = dict[str, int]
 
 CONTROL_STREAM = "control"
 LOG_STREAM = "log"
+KEY_STREAM = "keys"
+ROLES = ("read", "write", "admin")
 STATUS_NOT_SENT = -1
 STATUS_NO_RESPONSE = 0
 
@@ -47,6 +50,10 @@ def get_tenant(assistant: str) -> str:
 
 def get_replica_name(origin: str) -> str:
     return origin.rpartition(".")[0]
+
+
+def is_covered(target: Watermark, watermark: Watermark) -> bool:
+    return all(watermark.get(origin, 0) >= sequence for origin, sequence in target.items())
 
 
 class Recorder:
@@ -96,4 +103,5 @@ def read_events(directory: Path, stream: str) -> Iterator[Json]:
 
 
 def list_tenants(directory: Path) -> list[str]:
-    return sorted({path.name for path in directory.iterdir()} - {CONTROL_STREAM, LOG_STREAM})
+    shared_streams = {CONTROL_STREAM, LOG_STREAM, KEY_STREAM}
+    return sorted({path.name for path in directory.iterdir()} - shared_streams)

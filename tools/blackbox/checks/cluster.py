@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from tools.blackbox.checks.history import ClusterHistory
+from tools.blackbox.recording import get_replica_name
 
 CONVERGENCE_LIMIT_S = 60
 UNSEEN = -1
@@ -15,7 +16,6 @@ def check_logs(history: ClusterHistory) -> Iterator[str]:
     """Each sequence names one operation everywhere, appears once in a log, and leaves no gap.
 
     Compaction may remove an entry from a final log, so gaps are sought in the union of all pages.
-    No page lists a change of keys or members, so each must account for exactly one gap.
     """
     fingerprints: dict[str, array[int]] = defaultdict(lambda: array("q"))
     final_positions: dict[tuple[str, str], int] = defaultdict(int)
@@ -32,14 +32,30 @@ def check_logs(history: ClusterHistory) -> Iterator[str]:
             known[sequence - 1], previous = fingerprint, sequence
         if page["is_final"]:
             final_positions[key] = previous
-    unlisted_counts = Counter(event["origin"] for event in history.events["unlisted_entry"])
+    gap_counts: Counter[str] = Counter()
     for origin, last_sequence in history.events["recorded"][0]["watermark"].items():
         known = fingerprints[origin]
-        missing_count = known.count(UNSEEN) + max(0, last_sequence - len(known))
-        if missing_count != unlisted_counts[origin]:
+        gap_counts[origin] = known.count(UNSEEN) + max(0, last_sequence - len(known))
+    yield from verify_gaps(history, gap_counts)
+
+
+def verify_gaps(history: ClusterHistory, gap_counts: Counter[str]) -> Iterator[str]:
+    """No page lists a change of keys or members.
+
+    Each change of the drill accounts for exactly one gap of its origin. Each attempt of the key
+    workload that was not refused accounts for at most one gap of its replica.
+    """
+    unlisted_counts = Counter(event["origin"] for event in history.events["unlisted_entry"])
+    attempt_counts = Counter(each["replica"] for each in history.list_unrefused_key_changes())
+    for origin in sorted(gap_counts | unlisted_counts):
+        replica, minimum = get_replica_name(origin), unlisted_counts[origin]
+        maximum = minimum + attempt_counts[replica]
+        if minimum <= gap_counts[origin] <= maximum:
+            attempt_counts[replica] = maximum - gap_counts[origin]
+        else:
             yield (
-                f"{missing_count} sequences of {origin} up to {last_sequence} are in no log, "
-                f"expected {unlisted_counts[origin]}"
+                f"{gap_counts[origin]} sequences of {origin} are in no log, "
+                f"expected {minimum} to {maximum}"
             )
 
 

@@ -14,7 +14,7 @@ from tools.blackbox.checks.events import (
     Read,
     parse_entry_id,
 )
-from tools.blackbox.recording import Json, get_result_code
+from tools.blackbox.recording import Json, Outcome, classify_outcome, get_result_code
 
 DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding")
 # How far a replica's clock may differ from the machine's, as it can follow its peers' median.
@@ -24,11 +24,17 @@ RequestFields = tuple[str, str, str, float | None, float, float, int]
 
 
 class ClusterHistory:
-    def __init__(self, events: Iterable[Json], log_pages: Iterable[Json] = ()) -> None:
+    def __init__(
+        self,
+        events: Iterable[Json],
+        log_pages: Iterable[Json] = (),
+        key_requests: Iterable[Json] = (),
+    ) -> None:
         self.events: dict[str, list[Json]] = defaultdict(list)
         for event in events:
             self.events[event["type"]].append(event)
         self.log_pages = log_pages
+        self.key_requests = list(key_requests)
         self.expected_row_count = 0
         """The final number of live memories in the models of all tenants."""
         self.regions: dict[str, str] = self.events["cluster"][0]["regions"]
@@ -42,6 +48,14 @@ class ClusterHistory:
         times = self._start_times[replica]
         index = bisect.bisect(times, start)
         return times[index - 1] if index == bisect.bisect(times, end) else None
+
+    def list_unrefused_key_changes(self) -> list[Json]:
+        return [
+            request
+            for request in self.key_requests
+            if request["kind"] in ("create_key", "revoke_key")
+            and classify_outcome(request["status"], request["response"]) is not Outcome.REFUSED
+        ]
 
     def is_past_retention(self, entry: Entry, time: float) -> bool:
         """Whether a replica may have dropped the key of `entry`, or all of it if it is dead."""

@@ -1,4 +1,4 @@
-"""The promises of docs/guarantees.md, each with the checkers that test it on a history.
+"""The promises of docs/guarantees.md and docs/security.md, each with its checkers.
 
 The scenarios test E1 to E4, and the progress that W4, W5, S4 and S6 promise.
 """
@@ -6,7 +6,7 @@ The scenarios test E1 to E4, and the progress that W4, W5, S4 and S6 promise.
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
-from tools.blackbox.checks import cluster, ordering, reads, writes
+from tools.blackbox.checks import cluster, keys, ordering, reads, writes
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 
 
@@ -75,6 +75,30 @@ PROMISES = [
         "API",
         "If-Match is atomic on a replica, and times and errors are as documented",
         [writes.check_preconditions, reads.check_memory_times, writes.check_error_responses],
+    ),
+    Promise(
+        "keys",
+        "A process that holds a revocation never accepts the key again",
+        [],
+        [keys.check_revoked_keys],
+    ),
+    Promise(
+        "keys",
+        "A change is in force on each member that is not pending",
+        [],
+        [keys.check_active_keys, keys.check_key_listings],
+    ),
+    Promise(
+        "keys",
+        "A key has exactly its role and scope, and errors are as documented",
+        [],
+        [keys.check_key_permissions, keys.check_key_errors],
+    ),
+    Promise(
+        "keys",
+        "All replicas end with each acknowledged change, once, and with no refused one",
+        [],
+        [keys.check_final_keys, keys.check_key_sources, keys.check_repeated_creations],
     ),
     Promise(
         "run",

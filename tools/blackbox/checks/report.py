@@ -13,7 +13,14 @@ from pathlib import Path
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import count_final_rows
 from tools.blackbox.checks.promises import PROMISES
-from tools.blackbox.recording import CONTROL_STREAM, LOG_STREAM, list_tenants, read_events
+from tools.blackbox.recording import (
+    CONTROL_STREAM,
+    KEY_STREAM,
+    LOG_STREAM,
+    get_result_code,
+    list_tenants,
+    read_events,
+)
 
 VIOLATION_LIMIT = 5
 MESSAGE_LENGTH_LIMIT = 700
@@ -21,6 +28,11 @@ PARALLEL_THRESHOLD_BYTES = 16 << 20
 MIN_SUCCESS_COUNT = 1000
 MIN_SUCCESS_RATIO = 0.25
 MAX_UNVERIFIABLE_RATIO = 0.02
+REQUIRED_KEY_RESULTS = [
+    *((kind, "ok") for kind in ("create_key", "revoke_key", "list_keys", "use_key")),
+    ("use_key", "unauthorized"),
+    ("use_key", "forbidden"),
+]
 
 
 @dataclass
@@ -36,6 +48,9 @@ class Report:
 
     def require_progress(self, kinds: Iterable[str]) -> None:
         self.add_violations(check_progress.__name__, check_progress(self.counts, set(kinds)))
+
+    def require_key_progress(self) -> None:
+        self.add_violations(check_key_progress.__name__, check_key_progress(self.counts))
 
     def format_text(self) -> str:
         lines = []
@@ -63,6 +78,12 @@ def check_progress(counts: Counter[tuple[str, str]], kinds: set[str]) -> Iterato
         yield f"{unverifiable_count} reads reflect entries that are in no recorded log"
 
 
+def check_key_progress(counts: Counter[tuple[str, str]]) -> Iterator[str]:
+    for kind, code in REQUIRED_KEY_RESULTS:
+        if not counts[kind, code]:
+            yield f"no {kind} had the result {code}"
+
+
 def check_tenant(directory: Path, tenant: str) -> Report:
     cluster = ClusterHistory(read_events(directory, CONTROL_STREAM))
     history = TenantHistory(cluster, read_events(directory, tenant))
@@ -86,7 +107,9 @@ def check_tenants(directory: Path) -> Iterable[Report]:
 
 def check_history(directory: Path) -> Report:
     cluster = ClusterHistory(
-        read_events(directory, CONTROL_STREAM), read_events(directory, LOG_STREAM)
+        read_events(directory, CONTROL_STREAM),
+        read_events(directory, LOG_STREAM),
+        read_events(directory, KEY_STREAM),
     )
     if not cluster.events["final"]:
         raise ValueError(f"the history in {directory} has no final state; its run did not finish")
@@ -96,6 +119,8 @@ def check_history(directory: Path) -> Report:
         for name, messages in tenant_report.violations.items():
             report.add_violations(name, messages)
     report.counts.update(("faults", event["name"]) for event in cluster.events["fault"])
+    for request in cluster.key_requests:
+        report.counts[request["kind"], get_result_code(request["status"], request["response"])] += 1
     cluster.expected_row_count = report.counts["total", "live_memories"]
     for promise in PROMISES:
         for checker in promise.cluster_checkers:

@@ -8,7 +8,7 @@ import numpy as np
 from tools.blackbox.checks.attribution import matches_request
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
-from tools.blackbox.recording import Outcome
+from tools.blackbox.recording import Json, Outcome
 
 # The workload sends only valid requests, so any other error is the product's.
 EXPECTED_ERRORS = {
@@ -150,12 +150,16 @@ def check_abandoned_attempts(history: TenantHistory) -> Iterator[str]:
                 yield f"abandoned {attempt.commit[0]} is later than acknowledged {final[0]}"
 
 
+def is_documented_error(event: Json, expected_codes: dict[int, set[str]]) -> bool:
+    status, error = event["status"], event["response"].get("error", {})
+    return bool(
+        error.get("code") in expected_codes.get(status, ())
+        and error.get("outcome") == ("unknown" if status == 504 else "refused")
+        and error.get("retryable") == (status >= 429)
+    )
+
+
 def check_error_responses(history: TenantHistory) -> Iterator[str]:
     for event in history.errors.values():
-        status, error = event["status"], event["response"].get("error", {})
-        if (
-            error.get("code") not in EXPECTED_ERRORS.get(status, ())
-            or error.get("outcome") != ("unknown" if status == 504 else "refused")
-            or error.get("retryable") != (status >= 429)
-        ):
-            yield f"{event['kind']} on {event['replica']} got {status}: {event['response']}"
+        if not is_documented_error(event, EXPECTED_ERRORS):
+            yield "{kind} on {replica} got {status}: {response}".format(**event)

@@ -18,7 +18,7 @@ from tools.blackbox.harness.disk import LoopDisk, run_command
 from tools.blackbox.harness.network import LOOPBACK, Link, Network
 from tools.blackbox.harness.replica import DATA_DIRECTORY, Replica
 from tools.blackbox.harness.transport import Endpoints, Transport
-from tools.blackbox.recording import Json, Recorder, Watermark
+from tools.blackbox.recording import Json, Recorder, Watermark, is_covered
 
 DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
 DEFAULT_RETENTION_S = 3600
@@ -47,6 +47,8 @@ class Cluster:
     recorder: Recorder
     recorded_watermark: Watermark = field(default_factory=dict)
     """The log entries that the history has."""
+    has_key_workload: bool = False
+    """Whether an origin can end with changes of keys, which no log page lists."""
 
     async def wait_until(
         self, description: str, condition: Callable[[], object | Awaitable[object]]
@@ -214,10 +216,6 @@ def combine_watermarks(
 ) -> Watermark:
     origins = set().union(*watermarks)
     return {origin: select(each.get(origin, 0) for each in watermarks) for origin in origins}
-
-
-def is_covered(target: Watermark, watermark: Watermark) -> bool:
-    return all(watermark.get(origin, 0) >= sequence for origin, sequence in target.items())
 
 
 def find_free_ports(port_count: int) -> int:

@@ -16,7 +16,6 @@ from tools.blackbox.harness.cluster import (
     Cluster,
     ClusterOptions,
     find_free_ports,
-    is_covered,
     start_cluster,
 )
 from tools.blackbox.harness.disk import run_command
@@ -25,7 +24,7 @@ from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.story import wait_for_local_write
 from tools.blackbox.harness.transport import Transport
 from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
-from tools.blackbox.recording import Json
+from tools.blackbox.recording import Json, is_covered
 
 BACKUP_NAME = "drill.backup"
 OLD_KEY_SUCCESS_COUNT = 50

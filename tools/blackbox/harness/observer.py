@@ -12,15 +12,16 @@ from pathlib import Path
 import orjson
 
 from tools.blackbox.embeddings import BUILTIN_TEXTS
-from tools.blackbox.harness.cluster import Cluster, ClusterOptions, is_covered, start_cluster
+from tools.blackbox.harness.cluster import Cluster, ClusterOptions, start_cluster
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.session import Session, Write
-from tools.blackbox.recording import LOG_STREAM, Json, get_tenant
+from tools.blackbox.recording import LOG_STREAM, Json, get_tenant, is_covered
 
 # Compaction may strip a body, so a fingerprint covers only these fields.
 HEADER_FIELDS = ("op", "generation", "revision", "timestamp", "assistant", "id")
 LOG_POLL_INTERVAL_S = 0.2
 LOG_PAGE_SIZE = 1000
+KEY_LIST_PATH = "/v1/keys?limit=10000&full_watermark=true"
 FINAL_QUERIES: list[Json] = [
     {"embedding": 0, "k": 1000},
     {"embedding": 1, "k": 10, "filter": {"kind": "fact"}},
@@ -42,10 +43,21 @@ class LogFollower:
             for origin, sequence in status.get("watermark", {}).items():
                 while (cursor := self.cursors.get(origin, 0)) < sequence:
                     page = await fetch_log_page(self._cluster, replica, origin, cursor + 1)
-                    if not page or not page["entries"]:
+                    if not page:
+                        break
+                    if not page["entries"]:
+                        await self._skip_key_entries(replica, status, origin)
                         break
                     self._record_entries(origin, page["entries"])
             await asyncio.sleep(LOG_POLL_INTERVAL_S)
+
+    async def _skip_key_entries(self, replica: Replica, status: Json, origin: str) -> None:
+        """Call after an empty page. `check_logs` accounts for the skipped sequences."""
+        if not self._cluster.has_key_workload:
+            return
+        # A process that started after `status` may have served the page from an older disk.
+        if (await self._cluster.fetch_status(replica)).get("origin") == status["origin"]:
+            self.cursors[origin] = max(self.cursors.get(origin, 0), status["watermark"][origin])
 
     def _record_entries(self, origin: str, entries: list[Json]) -> None:
         for entry in entries:
@@ -130,7 +142,10 @@ async def record_final_state(cluster: Cluster, replica: Replica, assistants: lis
     _, audit = await cluster.transport.send_request(
         replica.name, "POST", "/v1/audit", timeout_s=10 * cluster.options.timeout_s
     )
-    cluster.recorder.record_control("final", replica=replica.name, watermark=watermark, audit=audit)
+    keys = (await cluster.send_until_accepted(replica, "GET", KEY_LIST_PATH))["keys"]
+    cluster.recorder.record_control(
+        "final", replica=replica.name, watermark=watermark, audit=audit, keys=keys
+    )
 
 
 @contextlib.asynccontextmanager

@@ -8,15 +8,22 @@ import numpy as np
 
 from tools.blackbox.checks.report import check_history
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.recording import CONTROL_STREAM, LOG_STREAM, Recorder, get_replica_name
+from tools.blackbox.recording import (
+    CONTROL_STREAM,
+    KEY_STREAM,
+    LOG_STREAM,
+    Recorder,
+    get_replica_name,
+)
 
 FIRST, SECOND = "r1-1.a", "r2-1.b"
 ASSISTANT = "t-ada"
 DIMENSION = 8
+KEY_SCOPES = {"active": {"assistant": ASSISTANT}, "revoked": {"prefix": "t-"}}
 
 
-def create_error(code, outcome="refused"):
-    return {"error": {"code": code, "outcome": outcome, "retryable": True}}
+def create_error(code, outcome="refused", is_retryable=True):
+    return {"error": {"code": code, "outcome": outcome, "retryable": is_retryable}}
 
 
 def create_operation(op, memory_id, seed):
@@ -29,6 +36,13 @@ def create_operation(op, memory_id, seed):
     }
 
 
+def create_key_list():
+    return [
+        {"id": name, "name": name, "role": "read", "revoked_at": name == "revoked", **scope}
+        for name, scope in KEY_SCOPES.items()
+    ]
+
+
 def compute_cosine(*seeds):
     left, right = (generate_embedding(seed, DIMENSION).astype(np.float64) for seed in seeds)
     return float(left @ right / np.linalg.norm(left) / np.linalg.norm(right))
@@ -39,18 +53,19 @@ class SampleHistory:
         self.requests, self.commits, self.control = {}, {}, []
         self._clock = itertools.count()
         self._watermark = {FIRST: 0, SECOND: 0}
-        self._add_control(
+        self.add_control(
             "cluster",
             regions={"r1-1": "r1", "r2-1": "r2"},
             dimension=DIMENSION,
             wall_clock_offset=0,
             retention_s=3600,
         )
-        self._add_control("start", replica="r1-1")
-        self._add_control("start", replica="r2-1")
+        self.add_control("start", replica="r1-1")
+        self.add_control("start", replica="r2-1")
         self._add_writes()
-        self._add_control("replicated", watermark=dict(self._watermark))
+        self.add_control("replicated", watermark=dict(self._watermark))
         self._add_reads()
+        self._add_key_requests()
         self._add_final_state()
 
     def _add_writes(self):
@@ -97,17 +112,51 @@ class SampleHistory:
         self.add_write("filter", "delete_by_filter", [{"op": "delete", "id": "e"}], filter={"n": 5})
         self.requests["filter"].update(operations=[], response=response)
 
+    def _add_key_requests(self):
+        """No response shows that r2-1 holds the revocation."""
+        self.key_requests = []
+        for key in create_key_list():
+            receipt = {"id": key["id"], "key": f"rs_{key['id']}", "pending_replicas": []}
+            self.add_key_request("create_key", "r1-1", receipt, name=key["name"], body=key)
+            self.use_key(key["id"], "r2-1")
+            self.use_key(key["id"], "r2-1", 403, assistants=["other"])
+        receipt = {"id": "revoked", "pending_replicas": ["r2-1"]}
+        self.revocation = self.add_key_request("revoke_key", "r1-1", receipt, id="revoked")
+        self.use_key("revoked", "r1-1", 401)
+        self.use_key("revoked", "r2-1", prefix="t-a")
+        self.use_key(None, "r1-1", 401)
+
+    def add_key_request(self, kind, replica, response, **fields):
+        request = {"kind": kind, "replica": replica, "path": "/", "response": response}
+        request |= {"start": next(self._clock), "end": next(self._clock), "status": 200, **fields}
+        self.key_requests.append(request)
+        return request
+
+    def use_key(self, key_id, replica, status=200, **access):
+        code = {401: "unauthorized", 403: "forbidden"}.get(status)
+        response = create_error(code, is_retryable=False) if code else {}
+        fields = {"id": key_id, "status": status, "access": {"role": "read"} | access}
+        return self.add_key_request("use_key", replica, response, **fields)
+
+    def list_keys(self, replica):
+        response = {"keys": create_key_list(), "watermark": dict(self._watermark)}
+        return self.add_key_request("list_keys", replica, response)["response"]
+
     def _add_final_state(self):
-        self._add_control("plan", faults=["kill"])
-        self._add_control("fault", name="kill", has_fired=True)
-        self._add_control("exit", replica="r1-1", exit_code=-9)
-        self._add_control("converged", duration_s=1)
-        self._add_control("recorded", watermark=self._watermark)
+        self.add_control("plan", faults=["kill"])
+        self.add_control("fault", name="kill", has_fired=True)
+        self.add_control("exit", replica="r1-1", exit_code=-9)
+        self.add_control("converged", duration_s=1)
+        self.add_control("recorded", watermark=self._watermark)
         self.log_pages = []
         for replica in ("r1-1", "r2-1"):
             audit = {"ok": True, "violations": [], "row_count": 4, "digest": "d"}
-            self._add_control(
-                "final", replica=replica, watermark=dict(self._watermark), audit=audit
+            self.add_control(
+                "final",
+                replica=replica,
+                watermark=dict(self._watermark),
+                audit=audit,
+                keys=create_key_list(),
             )
             for origin, count in self._watermark.items():
                 columns = {
@@ -154,6 +203,7 @@ class SampleHistory:
         streams = {
             CONTROL_STREAM: self.control,
             LOG_STREAM: self.log_pages,
+            KEY_STREAM: self.key_requests,
             "t": itertools.chain(self.requests.values(), *self.commits.values()),
         }
         with contextlib.closing(Recorder(directory, "test")) as recorder:
@@ -162,7 +212,7 @@ class SampleHistory:
                     recorder.record_event(stream, event)
         return check_history(directory).violations
 
-    def _add_control(self, event_type, **fields):
+    def add_control(self, event_type, **fields):
         self.control.append({"type": event_type, "time": next(self._clock), **fields})
 
     def _add_read(self, name, kind, query, response, replica="r1-1"):

@@ -5,9 +5,9 @@ import random
 
 import pytest
 
-from tools.blackbox.harness.cluster import is_covered
 from tools.blackbox.harness.disk import LoopDisk
 from tools.blackbox.harness.faults import cut_power, partition_links
+from tools.blackbox.recording import is_covered
 from tools.blackbox.tests.scenario import (
     KIB,
     MIB,

@@ -6,9 +6,9 @@ import hashlib
 import pytest
 
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.harness.cluster import is_covered
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.harness.observer import fetch_log_page
+from tools.blackbox.recording import is_covered
 from tools.blackbox.tests.scenario import (
     ASSISTANT,
     KIB,
