@@ -146,7 +146,9 @@ fn a_lost_cluster_returns_with_its_identities_and_without_later_deletions() {
 
 #[test]
 fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
-    let (cluster, files) = (configure_pair().start().unwrap(), tempfile::tempdir().unwrap());
+    // A replica that is alone in its region would become ready without its peer.
+    let cluster = configure_pair().with_topology(1, 2).start().unwrap();
+    let files = tempfile::tempdir().unwrap();
     let run_on_cluster = |line: &str| run_line(&cluster, files.path(), line);
     let replica = &cluster["r1-1"];
     // This frame spans several pages.
@@ -181,8 +183,8 @@ fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
         assert!(!has_text_in_files(&replica.directory, "xxxxxxxx"));
     }
 
-    cluster["r2-1"].restart();
-    wait_until("r2-1 listens", || run_on_cluster("status").exit_code == Some(0));
+    cluster["r1-2"].restart();
+    wait_until("r1-2 listens", || run_on_cluster("status").exit_code == Some(0));
     run_on_cluster("backup create survivor").expect_failure(3, "catching up");
     let survivor = run_on_cluster("backup create survivor --allow-stale --json").expect_json();
 
