@@ -101,9 +101,12 @@ class PythonSession(Session):
         call_method = build_read_call(
             kind, assistants[0], query, self.transport.endpoints.dimension
         )
-        results, _ = await self._run_call(call, replica, call_method)
+        results, outcome = await self._run_call(call, replica, call_method)
         successes = [event for event in call.events if event["status"] == 200]
         if kind == "list":
+            # Each recorded page would pass the checkers even if the client ignored its cursor.
+            if outcome is Outcome.ACKNOWLEDGED and successes[-1]["response"]["next_cursor"]:
+                assert len(results) == query["limit"], f"the client ended a listing early: {call}"
             replace_pages(successes, results, page_size)
         else:
             for event, result in zip(successes, filter(None, results), strict=True):
