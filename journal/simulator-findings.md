@@ -184,3 +184,13 @@ Five of the E3 seeds show a weakness that R4 permits and that wiped disks share:
 its region's majority. A durable mark on a filling disk would close that.
 
 Each kind except E1 has a scenario in `membership.rs`.
+
+## The next 20,000 seeds with membership changes: one failure
+
+In 9305727 (M1), member B wrote the removal of A, which was never acknowledged or copied, because it followed a damaged entry. B's greeting told A that it was removed.
+B's recovery then discarded the damaged entry and the later ones of that origin, the removal among them. All members listed A again, but A kept its removal in memory.
+It served nothing and refused a drain, and the other modes refuse a member that is in contact. Only stopping A would have ended that.
+
+A removal that a replica knows only from greetings now ends once each reporter has greeted it without the removal or was removed itself, and all members are in contact.
+No holder of the removal accepts a link, so this asks for more than a restart does. A removal in the replica's own log stays final. Ending it at the reporter's next greeting
+was rejected, because one wiped disk would then let a removed replica serve. `membership.rs` has a scenario for each of the two cases.

@@ -13,7 +13,9 @@ pub(crate) struct Membership {
     pub own: Member,
     additions: BTreeMap<ReplicaName, Member>,
     pub removed: BTreeSet<ReplicaName>,
-    pub is_leaving: bool,
+    pub is_draining: bool,
+    /// Set while only greetings have removed this replica: the peers whose last greeting did so.
+    removal_reporters: Option<BTreeSet<ReplicaName>>,
     has_hidden_changes: bool,
     /// The peers that others have reported as removed since damage hid the changes.
     excluded: BTreeSet<ReplicaName>,
@@ -25,7 +27,8 @@ impl Membership {
             own,
             additions: BTreeMap::new(),
             removed: BTreeSet::new(),
-            is_leaving: false,
+            is_draining: false,
+            removal_reporters: None,
             has_hidden_changes: false,
             excluded: BTreeSet::new(),
         }
@@ -95,8 +98,11 @@ impl Replicator {
             return Err(AdmissionError::PeerRemoved(name));
         }
         if greeting.is_receiver_removed {
-            self.remove_member(self.origin.replica);
+            self.record_removal_report(name);
             return Err(AdmissionError::RemovedByPeer(name));
+        }
+        if let Some(reporters) = &mut self.membership.removal_reporters {
+            reporters.remove(&name);
         }
         if !is_known {
             tracing::debug!("admitting a peer whose addition has not arrived");
@@ -164,7 +170,33 @@ impl Replicator {
 
     /// Whether this replica is removed, or is draining for its removal.
     pub(crate) fn is_leaving(&self) -> bool {
-        self.membership.is_leaving
+        self.membership.is_draining || self.is_removed(self.origin.replica)
+    }
+
+    fn record_removal_report(&mut self, reporter: ReplicaName) {
+        if !self.is_removed(self.origin.replica) {
+            self.remove_member(self.origin.replica);
+            self.membership.removal_reporters = Some(BTreeSet::new());
+        }
+        if let Some(reporters) = &mut self.membership.removal_reporters {
+            reporters.insert(reporter);
+        }
+    }
+
+    /// A reported removal may be unacknowledged, and then be lost with its only copy. No holder of
+    /// the removal links to this replica, so contact with all members shows that none has applied it.
+    pub(crate) fn revoke_lost_removal(&mut self) {
+        let Some(reporters) = &self.membership.removal_reporters else { return };
+        if reporters.iter().all(|reporter| self.is_removed(*reporter))
+            && !self.has_hidden_changes()
+            && !self.peers.is_empty()
+            && self.is_in_contact_with_all()
+        {
+            tracing::warn!("no member holds the removal of this replica, so it remains a member");
+            self.membership.removal_reporters = None;
+            self.membership.removed.remove(&self.origin.replica);
+            self.is_view_stale = true;
+        }
     }
 
     /// A leaving replica serves nothing and is no second copy.
@@ -188,13 +220,15 @@ impl Replicator {
     }
 
     fn remove_member(&mut self, name: ReplicaName) {
+        if name == self.origin.replica {
+            self.membership.removal_reporters = None;
+        }
         if !self.membership.removed.insert(name) {
             return;
         }
         if name == self.origin.replica {
             // Its links stay open until each peer has the removal, so it still supplies entries.
             tracing::warn!("this replica was removed from the cluster, and serves no requests");
-            self.membership.is_leaving = true;
         } else if let Some(index) = self.peers.iter().position(|peer| peer.member.name == name) {
             tracing::info!(member = %name, "removed a member");
             if let Some(link) = self.peers[index].link() {

@@ -44,7 +44,7 @@ impl Replicator {
     /// Stops serving and confirming writes. Of replicas that do so concurrently, the last sees that
     /// the others are not ready, so two members always remain.
     pub fn start_drain(&mut self) -> DrainTarget {
-        self.membership.is_leaving = true;
+        self.membership.is_draining = true;
         self.round += 1;
         self.publish_view();
         // Before any further `Progress`, which a peer would take for a ready replica's copy.
@@ -53,7 +53,7 @@ impl Replicator {
     }
 
     pub fn cancel_drain(&mut self) {
-        self.membership.is_leaving = self.is_removed(self.origin.replica);
+        self.membership.is_draining = false;
         self.is_view_stale = true;
     }
 

@@ -211,6 +211,7 @@ impl Replicator {
             tracing::warn!(peer = %link.peer, "closing a silent link");
             self.close_link(link);
         }
+        self.revoke_lost_removal();
         self.update_readiness(now);
         self.update_pruning_target();
         self.detect_lost_writes();

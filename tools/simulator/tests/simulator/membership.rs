@@ -242,6 +242,50 @@ fn a_member_whose_removal_is_damaged_is_no_second_copy() {
     cluster.check_recovery();
 }
 
+/// Node 0 has removed node 2, reported that to it, and then lost its disk. Node 1 is cut off, and
+/// holds the removal only if `is_acknowledged`.
+fn start_with_reported_removal(is_acknowledged: bool) -> Simulation {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    if !is_acknowledged {
+        cluster.block_traffic(0, 1, UNTIL_HEALED);
+    }
+    let expected = if is_acknowledged { Ok(()) } else { Err(ReplicationTimeout) };
+    assert_eq!(execute_request(&mut cluster, RemoveUnreachable, 2, 0), expected);
+    cluster.run_for(3 * SECOND);
+    cluster.heal_network();
+    cluster.partition_nodes(&[1], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_replica(2).is_leaving());
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.wipe_disk(0);
+    cluster.start_process(0);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_replica(2).is_leaving());
+    cluster
+}
+
+/// The replica stayed removed until its restart, while all others listed it as a member.
+#[test]
+fn a_replica_serves_again_once_its_unacknowledged_removal_is_lost() {
+    let mut cluster = start_with_reported_removal(false);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "tea");
+    drain_node(&mut cluster, 2, 1);
+}
+
+#[test]
+fn an_acknowledged_removal_stays_in_force_after_its_reporter_lost_it() {
+    let mut cluster = start_with_reported_removal(true);
+    cluster.heal_network();
+    assert!(!cluster.run_until(10 * SECOND, |cluster| !cluster.get_replica(2).is_leaving()));
+    cluster.retire_node(2);
+    cluster.check_recovery();
+}
+
 /// The E3 checker took the disk of a new member for a current one.
 #[test]
 fn a_new_member_that_copied_an_old_disk_stops_serving_at_a_skip() {
