@@ -137,3 +137,7 @@ One of four runs through the Python client failed C2. An update had two attempts
 `Recall-Replay-After`, with its original generation, after a later put. That is correct: the update took effect before the put. The checkers
 now apply C2 and `If-Match` to the original attempt, which they had skipped because it has no receipt. `test_repeated_updates.py` shows that
 an original or an ordinary retry that loses is still caught.
+
+## Runs after both fixes
+
+Seed 13 passed with 185,828 verified reads. So did seed 21 with `--keys` (183,357), and the story with seed 22 (130,509), each on 3 x 4 replicas.

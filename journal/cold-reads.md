@@ -97,3 +97,7 @@ machine. Latency was still seconds, so a cold replica needs a disk with IOPS to 
 
 Clustering an assistant's entries was not built. It needs a second copy of each vector or a log that is rewritten by assistant, and
 neither fits the disk target.
+
+**Ten million memories.** Two such replicas on one disk, directly after loading, read 126 KB per search and fell behind at 7,000 operations a second
+(p99 5 s). With one on the disk, the first 15 s read twice as much as later periods, and had a p99 of 365 ms against 10 to 12 ms. Empty caches and
+merges after the load are both candidates; they were not separated.

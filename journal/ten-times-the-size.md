@@ -37,3 +37,20 @@ One 32-core machine showed the protocol with 12 replicas, and each cost with one
    The smallest cluster that answers it has 12 machines of 4 cores with a disk each, and generators. A failure at the peak belongs in the same run.
 2. **Does a catch-up sustain 750,000 entries a second for 60 s?** That needs one faster disk, not more machines. The receiver
    already writes as fast as `dd` does here (`catch-up.md`), so further machines of this kind would repeat the result.
+
+### The run on separate machines
+
+**The answer to the first question is no.** Twelve 4-core machines each ran one replica with TLS, a history retention of 5 s and no RAM limit.
+Four 8-core generators loaded 200,000 memories. The network was a tunnel with a round trip of 3 ms, and each machine used about one core
+outside the replica's process. The build had thin LTO. One run of 20 s for each row, in this order:
+
+| Offered operations/s | Completed | Search p50 / p99 |
+|---|---|---|
+| 40,000 | 39,600 | 5 to 16 ms / 1.8 to 3.4 s |
+| 85,000 | 28,200 | Over 10 s |
+| 85,000 | 22,200 | Over 10 s |
+
+No verified answer was wrong. Disks were not the limit: none wrote more than 74 MB/s. At each moment a few machines were saturated, with
+2.0 to 2.5 cores in the replica, while others used 0.4 to 1.1, and the saturated ones changed every ten seconds. That suggests that clients
+fail over together and pay for a TLS handshake with each abandoned attempt. It is not confirmed, since no profile was taken. The server
+bounds its queues for threads, disk reads and commits, but not the work that waits for an event loop.
