@@ -194,3 +194,10 @@ It served nothing and refused a drain, and the other modes refuse a member that 
 A removal that a replica knows only from greetings now ends once each reporter has greeted it without the removal or was removed itself, and all members are in contact.
 No holder of the removal accepts a link, so this asks for more than a restart does. A removal in the replica's own log stays final. Ending it at the reporter's next greeting
 was rejected, because one wiped disk would then let a removed replica serve. `membership.rs` has a scenario for each of the two cases.
+
+## Open: all older members forget an addition
+
+Seeds 9408081 and 9424290, of 30,000, violate S3. In each, a member is added to two others, and both of those then restart with an empty or
+old disk. Neither knows of the addition, so each has "heard from all members" and serves a token whose write only the new member holds.
+Only the log records an addition. A fix has to keep the members where a lost data directory cannot take them, or put a trace of the
+membership into tokens. Neither is built.
