@@ -101,3 +101,7 @@ neither fits the disk target.
 **Ten million memories.** Two such replicas on one disk, directly after loading, read 126 KB per search and fell behind at 7,000 operations a second
 (p99 5 s). With one on the disk, the first 15 s read twice as much as later periods, and had a p99 of 365 ms against 10 to 12 ms. Empty caches and
 merges after the load are both candidates; they were not separated.
+
+**Speculative candidates.** A search's first batch takes k candidates, plus up to 16 whose bound exceeds the estimated k-th score, so that
+one round of reads usually suffices. The first version read 26 entries instead of 10 among identical vectors, so a batch now ends at an equal
+bound. The gain was not measured by itself, nor was that of raising the caches from half of the budget to two thirds.

@@ -44,3 +44,6 @@ An open question for a quiet machine is whether the window shrinks too far when 
 
 The export fetches one page at a time, because each cursor comes from the previous page. The server's 10 to 20 µs per memory accounts for most of its
 time. Fetching ranges of assistants in parallel is the next step, and was not tried.
+
+On a quiet host, with 300,000 lines, grouped arrays gave 52,697 memories a second in the machine's first run and 122,972 in its second.
+Server CPU fell from 98 to 42 µs per memory, which suggests the cost of touching fresh memory. Interleaved base64 gave 108,757.

@@ -73,7 +73,7 @@ remains fits memory latency: a lookup in the old entry cache cost 0.8 µs, and `
 Commit and peer threads used 2.9 cores at 15,000 operations a second and 3.2 at 40,000, so their cost follows commits, not entries.
 
 **Memory.** With a budget of 128 MiB, a replica had 210 MiB of anonymous memory under mimalloc and 107 MiB under jemalloc. At 20,000
-operations a second and a limit of 256 MiB, replicas died with mimalloc and with snmalloc. Both keep a heap for each thread, and cached data
+operations a second and a limit of 256 MiB, which is less than the default leaves for that budget, replicas died with mimalloc and with snmalloc. Both keep a heap for each thread, and cached data
 is freed by other threads than allocated it. jemalloc costs 5% of throughput, and a build needs `make`.
 
 ## Where the time goes now
@@ -90,3 +90,9 @@ One profile at 38,000 operations a second, before the longer commit interval and
 Three times Redis would be about 78 µs per operation. The kernel alone takes 98 µs here, and `writev` of one response 25 µs, against 11 µs
 for a whole empty request on the machine of the targets. No function of ours has more than 2% of the samples. Closing the gap would take
 fewer system calls than requests (multiplexed clients), and fewer than twelve durable copies of each write.
+
+## The second round as a whole
+
+Alternating with the baseline on a busy AVX2 host gave 4,764, 4,700 and 4,585 per core, against 3,228, 3,288 and 3,357. That ratio of 1.43 is
+**below** the 1.55 that the first round had on another host (4,638 against 2,989). So the gains above, each measured under a memory limit, do not
+show in this comparison without one. Keys, metrics and new compaction policies arrived in between. The two rounds' builds were not timed against each other.

@@ -68,3 +68,9 @@ NEON passes the same tests and golden values under `qemu-aarch64`, built with Ru
   Hangul now gets unigrams and bigrams, as Han and kana do.
 - Unicode case folding took 7 µs for a Russian sentence, against 0.6 µs for an English one. With a table of folded letters both take
   0.7 to 1.0 µs. The embedder does not normalize Unicode, so composed and decomposed accents differ.
+
+## The built-in embedder: four hashes per feature
+
+For "which seat", the text "Note 0" scores 0.509 and "Prefers a window seat" 0.354, probably through a collision of word hashes. Adding each
+feature to four components was tried. It trades rare large errors for constant noise: the margin of the Arabic test pair fell to 0.04, below
+the required 0.1. The change was reverted, and its effect on the first example was not measured.
