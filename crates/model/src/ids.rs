@@ -31,7 +31,7 @@ define_u64_newtype!(
     ClusterId, "{:016x}"
 );
 define_u64_newtype!(
-    /// Random number drawn at every start of a replica. It alone identifies an [`Origin`].
+    /// Drawn at random at every start of a replica. It alone identifies an [`Origin`].
     Incarnation, "{:016x}"
 );
 define_u64_newtype!(
@@ -46,6 +46,19 @@ define_u64_newtype!(
     /// Byte offset in one replica's log. It has no meaning on another replica.
     LogPosition, "{:016x}"
 );
+
+impl Incarnation {
+    /// The lowest 16 bits are a hash of `replica`, because a token has no room for names.
+    pub fn for_replica(replica: ReplicaName, random_bits: u64) -> Self {
+        let name_hash = crc32fast::hash(replica.as_str().as_bytes()) as u16;
+        Self(random_bits & !u64::from(u16::MAX) | u64::from(name_hash))
+    }
+
+    /// True for the incarnations of `replica`, and for those of one other name in 65,536.
+    pub fn may_belong_to(self, replica: ReplicaName) -> bool {
+        self == Self::for_replica(replica, self.0)
+    }
+}
 
 impl Sequence {
     pub fn next(self) -> Self {

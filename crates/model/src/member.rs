@@ -27,16 +27,19 @@ pub enum MemberChange {
     Add(Member),
     /// Written first by the member itself, after two others hold all its entries.
     Remove(ReplicaName),
-    /// Written without the member, whose disk may hold the last copy of an entry.
+    /// Written without the member, whose disk may hold the last copy of an unacknowledged entry.
     RemoveUnreachable(ReplicaName),
+    /// The operator also accepts that acknowledged writes of the member's origins are lost.
+    RemoveWithForce(ReplicaName),
 }
 
 impl MemberChange {
     pub fn name(&self) -> ReplicaName {
         match self {
-            Self::Add(Member { name, .. }) | Self::Remove(name) | Self::RemoveUnreachable(name) => {
-                *name
-            }
+            Self::Add(Member { name, .. })
+            | Self::Remove(name)
+            | Self::RemoveUnreachable(name)
+            | Self::RemoveWithForce(name) => *name,
         }
     }
 }

@@ -4,7 +4,9 @@ use base64_simd::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{ErrorCode, Incarnation, Sequence, StoreError, Timestamp, Version, VersionVector};
+use crate::{
+    Entry, ErrorCode, Incarnation, Sequence, StoreError, Timestamp, Version, VersionVector,
+};
 
 const SIGNATURE_BYTES: usize = 16;
 /// Reads accumulate only while a member is unreachable. This bounds them to about 700 characters.
@@ -26,12 +28,19 @@ impl TokenKey {
 pub struct Token {
     /// The session's next write is stamped later than this.
     pub timestamp: Timestamp,
-    /// The session's last acknowledged write on each origin, oldest first.
+    /// The session's last acknowledged write on each origin, oldest first. It omits the writes that
+    /// a listed one depends on, directly or not, because no replica serves that one without them.
     writes: SmallVec<[(Incarnation, Sequence); 4]>,
-    /// Whether `writes` omits older writes that every member held.
-    is_pruned: bool,
+    /// Writes that have left `writes`, while the entry that depends on them can still be lost.
+    omitted: Vec<OmittedWrite>,
     /// The newest version that the session read from each origin, while some member may lack it.
     reads: Vec<ReadPosition>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct OmittedWrite {
+    write: (Incarnation, Sequence),
+    dependent: (Incarnation, Sequence),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,13 +68,27 @@ impl Token {
     }
 
     /// Lowers the session's write on `incarnation` to `held`, unless it is later than `lost`.
-    pub fn lower_write(&mut self, incarnation: Incarnation, lost: Sequence, held: Sequence) {
-        self.writes.retain(|write| {
-            if write.0 == incarnation && write.1 <= lost {
-                write.1 = write.1.min(held);
-            }
-            write.1 > Sequence(0)
-        });
+    /// Returns whether it did. The writes that only a lost entry depended on are listed again.
+    pub fn lower_write(
+        &mut self,
+        incarnation: Incarnation,
+        lost: Sequence,
+        held: Sequence,
+    ) -> bool {
+        let is_lost = |write: (Incarnation, Sequence)| {
+            write.0 == incarnation && held < write.1 && write.1 <= lost
+        };
+        let Some(write) = self.writes.iter_mut().find(|write| is_lost(**write)) else {
+            return false;
+        };
+        write.1 = held;
+        self.writes.retain(|write| write.1 > Sequence(0));
+        let restored: Vec<_> =
+            self.omitted.extract_if(.., |omitted| is_lost(omitted.dependent)).collect();
+        for OmittedWrite { write, .. } in restored {
+            self.record_write(write.0, write.1);
+        }
+        true
     }
 
     pub fn record_read(&mut self, read: ReadPosition) {
@@ -93,7 +116,7 @@ impl Token {
 
     pub fn merge_token(&mut self, other: &Self) {
         self.timestamp = self.timestamp.max(other.timestamp);
-        self.is_pruned |= other.is_pruned;
+        other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
         for &(incarnation, sequence) in &other.writes {
             self.record_write(incarnation, sequence);
         }
@@ -106,7 +129,7 @@ impl Token {
             self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
         };
         self.timestamp >= other.timestamp
-            && self.is_pruned >= other.is_pruned
+            && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
             && other.writes.iter().all(includes_write)
             && other.reads.iter().all(|read| self.includes_read(read))
     }
@@ -116,22 +139,43 @@ impl Token {
         self.writes.iter().copied().find(|write| !watermark.contains(write.0, write.1))
     }
 
-    pub fn is_pruned(&self) -> bool {
-        self.is_pruned
+    /// Returns the writes other than the newest `retained_count`, oldest first.
+    pub fn list_older_writes(&self, retained_count: usize) -> &[(Incarnation, Sequence)] {
+        &self.writes[..self.writes.len().saturating_sub(retained_count)]
     }
 
-    /// Drops the writes that every member holds, except for the newest `retained_count`.
-    pub fn prune_writes(&mut self, held_by_all: &VersionVector, retained_count: usize) {
-        for index in (0..self.writes.len().saturating_sub(retained_count)).rev() {
-            if held_by_all.contains(self.writes[index].0, self.writes[index].1) {
+    /// Records `entry` as a write, and omits the writes that it depends on.
+    pub fn record_entry(&mut self, entry: Entry<'_>) {
+        let dependent = (entry.incarnation(), entry.sequence());
+        self.record_write(dependent.0, dependent.1);
+        for write in entry.iter_dependencies() {
+            if let Some(index) = self.writes.iter().position(|own| *own == write) {
                 self.writes.remove(index);
-                self.is_pruned = true;
+                self.record_omitted_write(OmittedWrite { write, dependent });
             }
         }
     }
 
+    /// Forgets the omitted writes whose dependent entry every member holds.
+    pub fn prune_omitted_writes(&mut self, held_by_all: &VersionVector) {
+        self.omitted
+            .retain(|omitted| !held_by_all.contains(omitted.dependent.0, omitted.dependent.1));
+    }
+
+    /// Concurrent requests omit the same write, so one record per dependent origin bounds the size.
+    fn record_omitted_write(&mut self, omitted: OmittedWrite) {
+        if !self.includes_omitted_write(&omitted) {
+            self.omitted.push(omitted);
+        }
+    }
+
+    fn includes_omitted_write(&self, other: &OmittedWrite) -> bool {
+        (self.omitted.iter())
+            .any(|own| own.write == other.write && own.dependent.0 == other.dependent.0)
+    }
+
     pub fn encode(&self, key: &TokenKey) -> String {
-        let content = (self.timestamp, self.writes.as_slice(), self.is_pruned, &self.reads);
+        let content = (self.timestamp, self.writes.as_slice(), &self.omitted, &self.reads);
         let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
         bytes.extend(key.sign_payload(&bytes));
@@ -167,8 +211,8 @@ impl Token {
     }
 
     fn decode_payload(payload: &[u8]) -> Option<Self> {
-        let (timestamp, writes, is_pruned, reads): (_, Vec<_>, _, _) =
+        let (timestamp, writes, omitted, reads): (_, Vec<_>, _, _) =
             postcard::from_bytes(payload).ok()?;
-        Some(Self { timestamp, writes: writes.into(), is_pruned, reads })
+        Some(Self { timestamp, writes: writes.into(), omitted, reads })
     }
 }

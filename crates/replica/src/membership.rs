@@ -99,6 +99,7 @@ impl Replica {
     pub fn prepare_repeated_removal(
         &self,
         name: ReplicaName,
+        accepts_loss: bool,
     ) -> Result<Option<PreparedWrite>, StoreError> {
         let snapshot = self.load_ready_snapshot()?;
         let (is_member, is_removed) = self.update_core(|core, _| {
@@ -111,10 +112,10 @@ impl Replica {
         }
         let drained = MemberChange::Remove(name);
         let was_drained = snapshot.keys.member_changes.contains(&self.build_record(&drained));
-        self.prepare_removal(&if was_drained {
+        self.prepare_removal(&if was_drained && !accepts_loss {
             drained
         } else {
-            MemberChange::RemoveUnreachable(name)
+            build_undrained_removal(name, accepts_loss)
         })
         .map(Some)
     }
@@ -128,7 +129,7 @@ impl Replica {
         self.check_ready()?;
         (self.update_core(|core, _| core.replicator.check_unreachable_removal(name, accepts_loss)))
             .map_err(|cause| build_removal_error(name, &cause))?;
-        self.prepare_removal(&MemberChange::RemoveUnreachable(name))
+        self.prepare_removal(&build_undrained_removal(name, accepts_loss))
     }
 
     /// Waits until two other members hold this replica's entries, and then writes its removal.
@@ -237,6 +238,14 @@ pub(crate) fn is_member_change(request: &WriteRequest) -> bool {
     let WriteAction::Batch(operations) = &request.action else { return false };
     request.assistant == KEY_ASSISTANT
         && matches!(&operations[..], [Operation::Put { id, .. }] if id.starts_with(MEMBER_ID_PREFIX))
+}
+
+fn build_undrained_removal(name: ReplicaName, accepts_loss: bool) -> MemberChange {
+    if accepts_loss {
+        MemberChange::RemoveWithForce(name)
+    } else {
+        MemberChange::RemoveUnreachable(name)
+    }
 }
 
 fn build_removal_error(name: ReplicaName, cause: &RemovalError) -> StoreError {

@@ -26,7 +26,7 @@ pub(crate) struct Snapshot {
     pub layout: Arc<Layout>,
     pub watermark: VersionVector,
     pub max_timestamp: Timestamp,
-    /// What superseded removed entries and is not in the log yet. Until then nothing is served.
+    /// What stored entries depend on and is not in the log yet. Until then nothing is served.
     pub missing_dependencies: Dependencies,
     pub cluster: Arc<ClusterView>,
     pub keys: KeyTable,

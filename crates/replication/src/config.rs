@@ -31,8 +31,7 @@ pub struct ProtocolSettings {
     pub replay_window_bytes: u64,
     /// Bytes of recently committed frames that are shipped without reading the log.
     pub recent_frame_bytes: u64,
-    /// A token keeps its writes on this many origins. Only a replica that can rule out an old disk
-    /// serves a token that omits any, so a larger count trades token size for availability.
+    /// A token with writes on this many origins, at least 1, omits the older finished ones.
     pub token_origin_count: usize,
 }
 

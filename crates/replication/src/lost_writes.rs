@@ -1,13 +1,14 @@
-//! Releases the sessions whose acknowledged writes were lost with removed members.
+//! Releases the sessions whose acknowledged writes were lost with a forcibly removed member.
 //!
 //! A write is acknowledged before its token exists. So if every member reports, after a request
-//! with that token was refused, that it lacks the write, then no member will ever hold it.
+//! with that token was refused, that it lacks the write, then no known member will ever hold it.
+//! One whose addition all others have lost still can, so the operator must have accepted the loss.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use recallstore_model::{Incarnation, Sequence, Token, VersionVector};
+use recallstore_model::{Incarnation, ReplicaName, Sequence, Token, VersionVector};
 
 use crate::{ClusterView, Replicator};
 
@@ -22,14 +23,15 @@ type Suspects = BTreeMap<WriteId, Option<u64>>;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct LostWrites {
-    /// `None` until an operator has removed a member without draining it.
-    suspects: Option<Arc<Mutex<Suspects>>>,
+    /// The members that were removed with force. Only their own writes can count as lost.
+    forced_members: BTreeSet<ReplicaName>,
+    suspects: Arc<Mutex<Suspects>>,
     ranges: LostRanges,
 }
 
 impl LostWrites {
-    pub fn enable_detection(&mut self) {
-        self.suspects.get_or_insert_default();
+    pub fn accept_loss(&mut self, name: ReplicaName) {
+        self.forced_members.insert(name);
     }
 
     /// A member that was unknown until now may hold any of the writes.
@@ -39,9 +41,12 @@ impl LostWrites {
 
     /// The session's earlier writes on the same origin may have survived, so those stay.
     pub fn remove_from_token(&self, token: &mut Token) {
-        for (&incarnation, &(held, lost)) in &self.ranges {
-            token.lower_write(incarnation, lost, held);
-        }
+        // Lowering a write can list an omitted one again.
+        while self
+            .ranges
+            .iter()
+            .any(|(&origin, &(held, lost))| token.lower_write(origin, lost, held))
+        {}
     }
 }
 
@@ -49,11 +54,16 @@ impl ClusterView {
     /// Returns a write of `token` that `watermark` lacks and that is not known to be lost.
     pub fn find_missing_write(&self, token: &Token, watermark: &VersionVector) -> Option<WriteId> {
         let missing = token.find_missing_write(watermark)?;
-        let Some(suspects) = &self.lost_writes.suspects else { return Some(missing) };
+        let LostWrites { forced_members, suspects, .. } = &self.lost_writes;
+        if forced_members.is_empty() {
+            return Some(missing);
+        }
         let mut token = token.clone();
         self.lost_writes.remove_from_token(&mut token);
         let missing = token.find_missing_write(watermark)?;
-        if !self.active_origins.iter().any(|origin| origin.incarnation == missing.0) {
+        if forced_members.iter().any(|name| missing.0.may_belong_to(*name))
+            && !self.is_active(missing.0)
+        {
             let mut suspects = suspects.lock();
             if suspects.len() < MAX_SUSPECT_COUNT {
                 suspects.entry(missing).or_default();
@@ -69,7 +79,9 @@ impl Replicator {
     }
 
     pub(crate) fn detect_lost_writes(&mut self) {
-        let Some(suspects) = self.lost_writes.suspects.clone() else { return };
+        if self.lost_writes.forced_members.is_empty() {
+            return;
+        }
         // A peer may have received the writes from a member that this replica does not know yet.
         self.lost_writes.ranges.retain(|&incarnation, &mut (held, _)| {
             let is_lost = self.peers.iter().all(|peer| peer.durable.get(incarnation) <= held);
@@ -79,7 +91,7 @@ impl Replicator {
         if self.find_agreed_digest().is_none() {
             return;
         }
-        suspects.lock().retain(|&(incarnation, sequence), round| {
+        self.lost_writes.suspects.lock().retain(|&(incarnation, sequence), round| {
             let round = *round.get_or_insert_with(|| {
                 self.round += 1;
                 self.round

@@ -67,9 +67,12 @@ impl Replicator {
                     self.apply_member_change(&MemberChange::RemoveUnreachable(member.name));
                 }
             }
-            MemberChange::Remove(name) => self.remove_member(*name),
-            MemberChange::RemoveUnreachable(name) => {
-                self.lost_writes.enable_detection();
+            MemberChange::Remove(name) | MemberChange::RemoveUnreachable(name) => {
+                self.remove_member(*name);
+            }
+            MemberChange::RemoveWithForce(name) => {
+                self.lost_writes.accept_loss(*name);
+                self.is_view_stale = true;
                 self.remove_member(*name);
             }
         }
@@ -209,13 +212,11 @@ impl Replicator {
             return;
         }
         let found = self.peers.binary_search_by_key(&member.name, |peer| peer.member.name);
-        let index = found.unwrap_or_else(|index| {
+        if let Err(index) = found {
             tracing::info!(member = %member.name, "added a member");
             self.lost_writes.clear_ranges();
             self.peers.insert(index, Peer::new(member, &self.membership.own));
-            index
-        });
-        self.peers[index].was_added = true;
+        }
         self.is_view_stale = true;
     }
 

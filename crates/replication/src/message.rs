@@ -41,8 +41,6 @@ pub struct Heartbeat {
     pub wall_time: Timestamp,
     /// Whether the sender started with an empty disk and has not been ready since.
     pub is_filling: bool,
-    /// Whether the sender is certain to hold every write that any token omits.
-    pub holds_pruned_writes: bool,
     /// Identifies the process of every member, if the sender is in contact with all.
     pub membership_digest: Option<u64>,
     /// The sender raises it when it needs reports that are later than some event.

@@ -11,10 +11,6 @@ use crate::{Durability, Link, Member, ReplicaState};
 pub(crate) struct Peer {
     pub member: Member,
     pub is_same_region: bool,
-    /// Whether it joined a running cluster, so that some members may not know of it.
-    pub was_added: bool,
-    /// Whether all members have been in contact with it since this process started.
-    pub is_known_to_all: bool,
     /// The last reported durable vector. Each link starts it afresh, since a disk may be replaced.
     pub durable: VersionVector,
     /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
@@ -40,7 +36,6 @@ pub(crate) struct Report {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
     pub is_filling: bool,
-    pub holds_pruned_writes: bool,
     pub membership_digest: Option<u64>,
     pub round: u64,
     pub echoed_round: u64,
@@ -66,8 +61,6 @@ impl Peer {
         Self {
             member: member.clone(),
             is_same_region: own.region == member.region,
-            was_added: false,
-            is_known_to_all: false,
             durable: VersionVector::default(),
             clock_offset: None,
             connection: None,

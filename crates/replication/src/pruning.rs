@@ -1,8 +1,8 @@
-//! Decides which writes a session token may omit, and whether this replica can serve such a token.
+//! Finds the entries that every member has held, on which tokens and compaction may rely.
 //!
-//! A write may be omitted once one process of every member has reported it, while all of them were
-//! in contact with exactly those processes. A later process may have an old disk. It holds all
-//! omitted writes once it has caught up with a peer that does, or with all members at once.
+//! An entry qualifies once one process of every member has reported it, while all of them were
+//! in contact with exactly those processes. A later process may have an old disk, so whatever
+//! relies on such an entry also names it as a dependency.
 
 use recallstore_model::{Origin, Sequence, VersionVector};
 
@@ -12,19 +12,9 @@ use crate::peer::Peer;
 #[derive(Default)]
 pub(crate) struct Pruning {
     pub held_by_all: VersionVector,
-    pub holds_pruned_writes: bool,
-    /// Covers the omitted writes. It is fixed, so that continuing writes cannot postpone the goal.
-    target: Option<VersionVector>,
     /// The membership under which `held_by_all` was last updated.
     agreed_digest: Option<u64>,
     pub is_salvaging: bool,
-}
-
-impl Pruning {
-    /// A lost peer may have held the only copy of an unacknowledged entry in the target.
-    pub fn forget_target(&mut self) {
-        self.target = None;
-    }
 }
 
 impl Replicator {
@@ -46,40 +36,11 @@ impl Replicator {
             previous if previous == digest => self.active_origins.iter().copied().collect(),
             _ => self.durable.iter().map(|(origin, _)| origin).collect(),
         };
-        self.peers.iter_mut().for_each(|peer| peer.is_known_to_all = true);
         for origin in origins {
             let held = self.peers.iter().map(|peer| peer.durable.get(origin.incarnation));
             let sequence = held.fold(self.durable.get(origin.incarnation), Sequence::min);
             self.pruning.held_by_all.advance_to(origin, sequence);
         }
-    }
-
-    pub(crate) fn update_pruning_target(&mut self) {
-        if self.pruning.holds_pruned_writes {
-            return;
-        }
-        let Some(target) = self.pruning.target.take().or_else(|| self.choose_pruning_target())
-        else {
-            return;
-        };
-        if target.iter().all(|(origin, last)| self.durable.contains(origin.incarnation, last)) {
-            self.pruning.holds_pruned_writes = true;
-            self.is_view_stale = true;
-        } else {
-            self.pruning.target = Some(target);
-        }
-    }
-
-    fn choose_pruning_target(&self) -> Option<VersionVector> {
-        let is_holder =
-            |peer: &&Peer| peer.report().is_some_and(|report| report.holds_pruned_writes);
-        if let Some(holder) = self.peers.iter().find(is_holder) {
-            return Some(holder.durable.clone());
-        }
-        self.find_agreed_digest()?;
-        let mut union = VersionVector::default();
-        union.extend(self.peers.iter().flat_map(|peer| peer.durable.iter()));
-        Some(union)
     }
 
     pub(crate) fn find_agreed_digest(&self) -> Option<u64> {

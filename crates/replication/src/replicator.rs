@@ -143,7 +143,6 @@ impl Replicator {
         if let Some(peer) = find_peer(&mut self.peers, link) {
             peer.connection = None;
             self.inbound.values_mut().for_each(|inbound| inbound.forget_link(link));
-            self.pruning.forget_target();
             self.is_view_stale = true;
         }
     }
@@ -213,7 +212,6 @@ impl Replicator {
         }
         self.revoke_lost_removal();
         self.update_readiness(now);
-        self.update_pruning_target();
         self.detect_lost_writes();
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
@@ -251,14 +249,7 @@ impl Replicator {
             self.iter_contacts().map(|peer| peer.member.name).collect();
         let (state, membership_digest) =
             (self.get_announced_state(), self.compute_membership_digest());
-        let Some(Peer { was_added, is_known_to_all, connection: Some(connection), .. }) =
-            find_peer(&mut self.peers, link)
-        else {
-            return;
-        };
-        // Members that do not know of the peer would go on to prune writes that it lacks.
-        let holds_pruned_writes =
-            self.pruning.holds_pruned_writes && (!*was_added || *is_known_to_all);
+        let Some(connection) = find_connection(&mut self.peers, link) else { return };
         let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
             Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
             None => (self.durable.iter().collect(), self.finished.iter().copied().collect()),
@@ -268,7 +259,6 @@ impl Replicator {
             state,
             wall_time,
             is_filling: self.is_filling,
-            holds_pruned_writes,
             membership_digest,
             round: self.round,
             echoed_round: connection.report.as_ref().map_or(0, |report| report.round),
@@ -291,7 +281,6 @@ impl Replicator {
             incarnation,
             state,
             is_filling: heartbeat.is_filling,
-            holds_pruned_writes: heartbeat.holds_pruned_writes,
             membership_digest: heartbeat.membership_digest,
             round: heartbeat.round,
             echoed_round: heartbeat.echoed_round,

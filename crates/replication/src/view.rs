@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use recallstore_model::{
-    Incarnation, Origin, ReadPosition, ReplicaName, Sequence, Timestamp, Token, VersionVector,
+    Dependencies, FrameBuilder, Incarnation, Origin, ReadPosition, ReplicaName, Sequence,
+    Timestamp, Token, VersionVector,
 };
 use serde::{Deserialize, Serialize};
 
@@ -40,25 +41,38 @@ pub struct ClusterView {
     token_origin_count: usize,
     /// Every member has reported the earlier entries that it holds. Zero while one is unreachable.
     reported_before: Timestamp,
-    /// Whether this replica is certain to hold every write that any token omits.
-    pub holds_pruned_writes: bool,
     pub clocks: PeerClocks,
 }
 
 impl ClusterView {
+    /// Selects the writes that the session's next entry depends on, so that its token can omit them.
+    /// Every member has held them, so that entry stops no replica with a current disk. Their origins
+    /// are finished, so a cluster without restarts stores no dependency.
+    pub fn select_omitted_writes(&self, token: &Token) -> Dependencies {
+        let older = token.list_older_writes(self.token_origin_count - 1).iter().copied();
+        let omitted = older.filter(|&(origin, sequence)| {
+            !self.is_active(origin) && self.held_by_all.contains(origin, sequence)
+        });
+        let mut dependencies = Dependencies::default();
+        dependencies.extend(omitted.take(FrameBuilder::MAX_DEPENDENCY_COUNT));
+        dependencies
+    }
+
     pub fn prune_token(&self, token: &mut Token) {
         self.lost_writes.remove_from_token(token);
-        token.prune_writes(&self.held_by_all, self.token_origin_count);
+        token.prune_omitted_writes(&self.held_by_all);
         token.retain_reads(|read| self.is_replicating(read));
     }
 
     /// False if every member holds the entry, or none does: a read can return an unacknowledged
     /// entry, which a session must not wait for after its only disk is lost.
     pub fn is_replicating(&self, read: &ReadPosition) -> bool {
-        let is_own_origin = |origin: &Origin| origin.incarnation == read.incarnation;
         !self.held_by_all.contains(read.incarnation, read.sequence)
-            && (read.timestamp >= self.reported_before
-                || self.active_origins.iter().any(is_own_origin))
+            && (read.timestamp >= self.reported_before || self.is_active(read.incarnation))
+    }
+
+    pub(crate) fn is_active(&self, incarnation: Incarnation) -> bool {
+        self.active_origins.iter().any(|origin| origin.incarnation == incarnation)
     }
 }
 
@@ -213,7 +227,6 @@ impl Replicator {
             active_origins: self.active_origins.iter().copied().collect(),
             held_by_all: self.pruning.held_by_all.clone(),
             token_origin_count: self.settings.token_origin_count,
-            holds_pruned_writes: self.pruning.holds_pruned_writes,
             reported_before: Timestamp(reported_before),
             clocks,
         };

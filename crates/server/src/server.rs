@@ -115,7 +115,8 @@ fn open_replica(
         Some(rate) => Arc::new(ThrottledDisk::new(disk, rate)),
         None => Arc::new(disk),
     };
-    let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+    let incarnation =
+        Incarnation::for_replica(config.name, u64::from_le_bytes(generate_random_bytes()));
     let replica_config = ReplicaConfig {
         cluster_id: config.parse_cluster_id()?,
         origin: Origin { incarnation, replica: config.name },

@@ -76,10 +76,11 @@ impl Simulation {
             if request == MemberRequest::Add {
                 return replica.prepare_member_addition(member).map(Some);
             }
-            match replica.prepare_repeated_removal(member.name)? {
-                None if request != MemberRequest::Drain => replica
-                    .prepare_unreachable_removal(member.name, request == MemberRequest::Force)
-                    .map(Some),
+            let accepts_loss = request == MemberRequest::Force;
+            match replica.prepare_repeated_removal(member.name, accepts_loss)? {
+                None if request != MemberRequest::Drain => {
+                    replica.prepare_unreachable_removal(member.name, accepts_loss).map(Some)
+                }
                 repeat => Ok(repeat),
             }
         });

@@ -108,7 +108,7 @@ impl Simulation {
         let Node { member, disk, process: None, is_retired: false, .. } = &self.nodes[node] else {
             return;
         };
-        let incarnation = Incarnation(self.rng.u64(..));
+        let incarnation = Incarnation::for_replica(member.name, self.rng.u64(..));
         let config = ReplicaConfig {
             cluster_id: CLUSTER_ID,
             origin: Origin { incarnation, replica: member.name },

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::ErrorCode;
+use recallstore_model::{ErrorCode, Token};
 use recallstore_replica::{
     Directory, Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction,
     WriteResponse,
@@ -100,6 +100,10 @@ impl Simulation {
     /// Returns the file names in ascending order.
     pub fn list_files(&self, node: usize, directory: Directory) -> Vec<String> {
         self.nodes[node].disk.lock().image.get_names(directory).keys().cloned().collect()
+    }
+
+    pub fn get_token(&self, session: usize) -> &Token {
+        &self.clients.sessions[session].token
     }
 
     pub fn get_text(&mut self, node: usize, id: &str) -> Result<String, ErrorCode> {

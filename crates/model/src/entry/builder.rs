@@ -2,11 +2,11 @@
 
 use bytemuck::Zeroable;
 
-use super::Entries;
 use super::header::{
-    EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, HEADER_BYTES, Header, OperationKind,
-    write_checksum,
+    DEPENDENCY_COUNT_SHIFT, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, HEADER_BYTES, Header,
+    OperationKind, write_checksum,
 };
+use super::{Dependencies, Entries};
 use crate::{ClusterId, DateTime, Origin, RequestKey, Sequence, Timestamp};
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
@@ -67,11 +67,14 @@ pub struct FrameBuilder {
     request: Option<RequestIdentity>,
     flags: u8,
     bytes: Vec<u8>,
+    last_entry_offset: usize,
 }
 
 impl FrameBuilder {
+    pub const MAX_DEPENDENCY_COUNT: usize = (u8::MAX >> DEPENDENCY_COUNT_SHIFT) as usize;
+
     pub fn new(origin: Origin, request: Option<RequestIdentity>) -> Self {
-        Self { origin, request, flags: 0, bytes: Vec::new() }
+        Self { origin, request, flags: 0, bytes: Vec::new(), last_entry_offset: 0 }
     }
 
     pub fn set_has_more_matches(&mut self, has_more: bool) {
@@ -108,11 +111,25 @@ impl FrameBuilder {
             request_fingerprint: self.request.map_or(0, |request| request.fingerprint),
             ..Header::zeroed()
         };
+        self.last_entry_offset = self.bytes.len();
         self.bytes.reserve(header.entry_byte_count());
         self.bytes.extend_from_slice(bytemuck::bytes_of(&header));
         self.bytes.extend_from_slice(content.embedding_bytes);
         for field in [replica, assistant, id, content.text, content.metadata] {
             self.bytes.extend_from_slice(field.as_bytes());
+        }
+    }
+
+    /// Call at most once, after the last `push_entry`. It does nothing to an empty frame.
+    pub fn push_dependencies(&mut self, dependencies: &Dependencies) {
+        let count = dependencies.origin_count();
+        assert!(count <= Self::MAX_DEPENDENCY_COUNT, "{count} dependencies do not fit an entry");
+        if count > 0
+            && let Some(header) = self.bytes[self.last_entry_offset..].get_mut(..HEADER_BYTES)
+        {
+            let header: &mut Header = bytemuck::from_bytes_mut(header);
+            header.flags = (count as u8) << DEPENDENCY_COUNT_SHIFT;
+            self.bytes.extend(dependencies.encode());
         }
     }
 
@@ -127,7 +144,7 @@ impl FrameBuilder {
             let header: &mut Header = bytemuck::from_bytes_mut(&mut remaining[..HEADER_BYTES]);
             let byte_count = header.entry_byte_count();
             let is_last = byte_count == remaining_bytes;
-            header.flags = self.flags | if is_last { FLAG_ENDS_FRAME } else { 0 };
+            header.flags |= self.flags | if is_last { FLAG_ENDS_FRAME } else { 0 };
             header.cluster_id = stamp.cluster_id;
             header.sequence = sequence;
             header.timestamp = stamp.timestamp;

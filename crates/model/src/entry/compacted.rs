@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 use bytemuck::Zeroable;
 use serde::{Deserialize, Serialize};
 
-use super::header::{FLAG_BARE, FLAG_ENDS_FRAME, Field, Header, write_checksum};
+use super::header::{DEPENDENCY_BYTES, FLAG_BARE, FLAG_ENDS_FRAME, Field, Header, write_checksum};
 use super::{EmbeddingKind, Entry, OperationKind, OwnedEntry};
 use crate::{ClusterId, Incarnation, Origin, Sequence, Timestamp, VersionVector};
 
-/// Entries that superseded removed ones. A replica that lacks one of them could show a version
-/// that a removed entry had replaced, so it must not answer.
+/// Entries that superseded removed ones, or that a session token omits. A replica that lacks one of
+/// them could show a replaced version or miss a session's write, so it must not answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Dependencies(BTreeMap<Incarnation, Sequence>);
 
@@ -46,6 +46,17 @@ impl Dependencies {
     pub fn origin_count(&self) -> usize {
         self.0.len()
     }
+
+    pub(super) fn encode(&self) -> Vec<u8> {
+        let numbers = self.iter().flat_map(|(origin, sequence)| [origin.0, sequence.0]);
+        numbers.flat_map(u64::to_le_bytes).collect()
+    }
+}
+
+impl Extend<(Incarnation, Sequence)> for Dependencies {
+    fn extend<I: IntoIterator<Item = (Incarnation, Sequence)>>(&mut self, entries: I) {
+        entries.into_iter().for_each(|(origin, sequence)| self.add_entry(origin, sequence));
+    }
 }
 
 impl<'a> FromIterator<&'a Self> for Dependencies {
@@ -70,16 +81,12 @@ pub struct Skip {
 impl Skip {
     #[inline]
     pub fn from_entry(entry: Entry<'_>) -> Option<Self> {
-        entry.is_skip().then(|| {
-            let pairs = entry.embedding_bytes().as_chunks::<16>().0.iter().map(|pair| {
-                let [incarnation, sequence]: [u64; 2] = bytemuck::cast(*pair);
-                (Incarnation(incarnation), Sequence(sequence))
-            });
-            Self::replace_entry(entry, Dependencies(pairs.collect()))
-        })
+        entry.is_skip().then(|| Self::replace_entry(entry, Dependencies::default()))
     }
 
-    pub fn replace_entry(entry: Entry<'_>, dependencies: Dependencies) -> Self {
+    /// The skip also inherits the dependencies of `entry`.
+    pub fn replace_entry(entry: Entry<'_>, mut dependencies: Dependencies) -> Self {
+        dependencies.extend(entry.iter_dependencies());
         Self {
             cluster_id: entry.cluster_id(),
             origin: entry.origin(),
@@ -92,9 +99,7 @@ impl Skip {
 
     /// `first` is stored in the generation field, and the dependencies in the embedding field.
     pub fn encode(&self) -> OwnedEntry {
-        let pairs: Vec<_> =
-            self.dependencies.0.iter().map(|(origin, sequence)| [origin.0, sequence.0]).collect();
-        let (pair_bytes, replica) = (bytemuck::cast_slice(&pairs), self.origin.replica.as_str());
+        let (pair_bytes, replica) = (self.dependencies.encode(), self.origin.replica.as_str());
         let header = Header {
             cluster_id: self.cluster_id,
             operation: OperationKind::Skip as u8,
@@ -106,11 +111,22 @@ impl Skip {
             generation: Timestamp(self.first.0),
             ..Header::zeroed()
         };
-        encode_entry(header, [pair_bytes, replica.as_bytes()])
+        encode_entry(header, [&pair_bytes, replica.as_bytes()])
     }
 }
 
 impl Entry<'_> {
+    /// Yields what a replica that holds this entry must also hold before it answers.
+    #[inline]
+    pub fn iter_dependencies(self) -> impl Iterator<Item = (Incarnation, Sequence)> {
+        let field = if self.is_skip() { Field::Embedding } else { Field::Dependencies };
+        let bytes = &self.as_bytes()[self.header().locate_field(field)];
+        bytes.as_chunks::<DEPENDENCY_BYTES>().0.iter().map(|pair| {
+            let [incarnation, sequence]: [u64; 2] = bytemuck::cast(*pair);
+            (Incarnation(incarnation), Sequence(sequence))
+        })
+    }
+
     /// Returns an add, put or update without its text, metadata and embedding.
     pub fn to_bare_entry(self) -> OwnedEntry {
         let whole = self.header();
@@ -123,12 +139,13 @@ impl Entry<'_> {
             metadata_bytes: 0,
             ..*whole
         };
-        encode_entry(header, [&[], &self.as_bytes()[names]])
+        let dependencies = whole.locate_field(Field::Dependencies);
+        encode_entry(header, [&self.as_bytes()[names], &self.as_bytes()[dependencies]])
     }
 }
 
-fn encode_entry(header: Header, [embedding, names]: [&[u8]; 2]) -> OwnedEntry {
-    let mut bytes = [bytemuck::bytes_of(&header), embedding, names].concat();
+fn encode_entry(header: Header, [first, second]: [&[u8]; 2]) -> OwnedEntry {
+    let mut bytes = [bytemuck::bytes_of(&header), first, second].concat();
     write_checksum(&mut bytes);
     OwnedEntry(bytes.into())
 }

@@ -13,6 +13,10 @@ pub(super) const FLAG_ENDS_FRAME: u8 = 1;
 pub(super) const FLAG_HAS_MORE: u8 = 2;
 /// Set on an add, put or update whose content compaction has removed.
 pub(super) const FLAG_BARE: u8 = 4;
+/// The upper bits of the flags count the dependencies that follow the metadata.
+pub(super) const DEPENDENCY_COUNT_SHIFT: u32 = 4;
+/// An incarnation and a sequence.
+pub(super) const DEPENDENCY_BYTES: usize = 16;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -52,6 +56,7 @@ pub(super) enum Field {
     Id,
     Text,
     Metadata,
+    Dependencies,
 }
 
 impl Header {
@@ -64,6 +69,7 @@ impl Header {
             self.id_bytes as usize,
             self.text_bytes as usize,
             self.metadata_bytes as usize,
+            (self.flags >> DEPENDENCY_COUNT_SHIFT) as usize * DEPENDENCY_BYTES,
         ];
         let start = HEADER_BYTES + lengths[..field as usize].iter().sum::<usize>();
         start..start + lengths[field as usize]
@@ -71,7 +77,7 @@ impl Header {
 
     #[inline]
     pub fn entry_byte_count(&self) -> usize {
-        self.locate_field(Field::Metadata).end
+        self.locate_field(Field::Dependencies).end
     }
 }
 

@@ -58,12 +58,15 @@ impl Replica {
     ) -> StorageResult<Option<Replacement>> {
         let entry = copy.as_entry();
         tracing::trace!(?entry, is_bare = entry.is_bare(), position = %row.position, "checking a repair copy");
-        if let Some(Skip { dependencies, .. }) = Skip::from_entry(entry) {
+        if let Some(Skip { mut dependencies, .. }) = Skip::from_entry(entry) {
             let mut missing = dependencies.clone();
             missing.remove_satisfied(&snapshot.watermark);
             return Ok((dependencies.origin_count() > 0 && missing.origin_count() == 0).then(
                 || {
                     tracing::debug!("replacing a damaged entry by a skip");
+                    // The damaged entry's own dependencies are among these.
+                    let range = snapshot.log.get_segment_range(row.position);
+                    dependencies.add_all(&snapshot.collect_skip_dependencies(range));
                     self.build_skip(snapshot, row, row.version.sequence, dependencies)
                 },
             ));

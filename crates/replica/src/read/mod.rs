@@ -57,12 +57,6 @@ impl Replica {
 }
 
 pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
-    if token.is_pruned() && !snapshot.cluster.holds_pruned_writes {
-        tracing::debug!("refusing a pruned token");
-        let message = "Recall-Token omits older writes, and since its start this replica has not \
-                       reached the peers that can confirm that it holds them";
-        return Err(StoreError::new(ErrorCode::BehindToken, message));
-    }
     let missing = snapshot.cluster.find_missing_write(token, &snapshot.watermark);
     missing.map_or(Ok(()), |(origin, sequence)| Err(build_behind_error(snapshot, origin, sequence)))
 }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, ErrorCode, LogPosition, Skip, Stamp, StoreError, Timestamp,
-    VersionVector,
+    Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, Timestamp, VersionVector,
 };
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, StorageError, StorageResult};
@@ -236,9 +235,7 @@ fn apply_group(
         for entry in span.frames().iter() {
             new_keys.apply_entry(entry);
             max_timestamp = max_timestamp.max(entry.timestamp());
-            if let Some(skip) = Skip::from_entry(entry) {
-                missing.add_all(&skip.dependencies);
-            }
+            missing.extend(entry.iter_dependencies());
         }
     }
     missing.remove_satisfied(&watermark);

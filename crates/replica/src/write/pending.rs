@@ -37,8 +37,11 @@ impl PendingWrite {
             matches.as_ref().and_then(|matches| matches.earlier_attempt),
             last.map(|last| (last.origin(), last.sequence())),
         ];
-        for (origin, sequence) in last_entries.into_iter().flatten() {
+        if let Some((origin, sequence)) = last_entries[0] {
             token.record_write(origin.incarnation, sequence);
+        }
+        if let Some(last) = last {
+            token.record_entry(last);
         }
         cluster.prune_token(&mut token);
         let receipts = frame.iter().map(|entry| Receipt {

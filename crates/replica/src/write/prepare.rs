@@ -44,6 +44,14 @@ pub(super) enum Plan {
     Replay(Entries),
 }
 
+impl Plan {
+    fn from_draft(mut draft: FrameDraft, request: &WriteRequest, snapshot: &Snapshot) -> Self {
+        let dependencies = snapshot.cluster.select_omitted_writes(&request.options.token);
+        draft.builder.push_dependencies(&dependencies);
+        Self::Commit(draft)
+    }
+}
+
 /// The memories that a delete by filter found.
 pub(super) struct FilterMatches {
     versions: Vec<(String, Version)>,
@@ -177,7 +185,7 @@ impl Replica {
             Some(frame) => {
                 tracing::debug!("repeating a stored attempt with a later timestamp");
                 draft.push_stored_frame(&frame);
-                return Ok(Plan::Commit(draft));
+                return Ok(Plan::from_draft(draft, request, snapshot));
             }
             None => {}
         }
@@ -216,7 +224,7 @@ impl Replica {
                 draft.read_keys.push(RowKey::for_erase(assistant));
             }
         }
-        Ok(Plan::Commit(draft))
+        Ok(Plan::from_draft(draft, request, snapshot))
     }
 
     /// Damage may hide a stored attempt, so the outcome is unknown instead of refused.

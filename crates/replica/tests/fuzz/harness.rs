@@ -101,7 +101,6 @@ impl Harness {
             state: ReplicaState::Ready,
             wall_time: self.host.get_wall_time(),
             is_filling: false,
-            holds_pruned_writes: true,
             membership_digest: Some(
                 PEERS.iter().fold(own, |digest, peer| digest ^ get_origin(*peer).incarnation.0),
             ),

@@ -69,16 +69,17 @@ impl Api {
         name: ReplicaName,
         mode: RemovalMode,
     ) -> ApiResult<PreparedWrite> {
-        if let Some(write) = self.replica.prepare_repeated_removal(name)? {
+        let accepts_loss = mode == RemovalMode::Force;
+        if let Some(write) = self.replica.prepare_repeated_removal(name, accepts_loss)? {
             return Ok(write);
         }
         if mode != RemovalMode::Drain {
-            return self.replica.prepare_unreachable_removal(name, mode == RemovalMode::Force);
+            return self.replica.prepare_unreachable_removal(name, accepts_loss);
         }
         self.drain_member(name).await?;
         let deadline = Instant::now() + ARRIVAL_TIMEOUT;
         while Instant::now() < deadline {
-            if let Ok(Some(write)) = self.replica.prepare_repeated_removal(name) {
+            if let Ok(Some(write)) = self.replica.prepare_repeated_removal(name, false) {
                 return Ok(write);
             }
             sleep(ARRIVAL_POLL_INTERVAL).await;

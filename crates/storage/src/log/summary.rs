@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use recallstore_model::{
-    Dependencies, Entries, Incarnation, LogPosition, Origin, Sequence, Skip, Timestamp,
+    Dependencies, Entries, Incarnation, LogPosition, Origin, Sequence, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +25,7 @@ struct Extent {
 pub struct LogSummary {
     origins: BTreeMap<Incarnation, (Origin, Vec<Extent>)>,
     max_timestamp: Timestamp,
-    /// Of the skips that were in the range when it was summarized.
+    /// Of the entries that were in the range when it was summarized.
     dependencies: Dependencies,
 }
 
@@ -60,9 +60,7 @@ impl LogSummary {
     pub(crate) fn record_frames(&mut self, frames: &Entries, position: LogPosition) {
         let mut frame_start = None;
         for (range, entry) in frames.iter_with_ranges() {
-            if let Some(skip) = Skip::from_entry(entry) {
-                self.dependencies.add_all(&skip.dependencies);
-            }
+            self.dependencies.extend(entry.iter_dependencies());
             let (start, end) =
                 (frame_start.take().unwrap_or(position + range.start), position + range.end);
             if !entry.ends_frame() {

@@ -14,7 +14,7 @@ use crate::model::{EntryId, Record, get_entry_id, holds_entry, list_entry_ids};
 pub struct CompactedEntries {
     pub bare: BTreeSet<EntryId>,
     pub removed: BTreeSet<EntryId>,
-    /// For each dependency of a skip, the members that the first such rewrite had to wait for.
+    /// For each dependency, the members that the first replica to name it had to wait for.
     awaited_members: BTreeMap<EntryId, Vec<usize>>,
 }
 
@@ -23,7 +23,7 @@ impl CompactedEntries {
         self.bare.contains(&get_entry_id(entry)) || self.is_removed(entry)
     }
 
-    /// Whether `held` lacks an entry that a skip depended on before `node` counted as a member.
+    /// Whether `held` lacks an entry that another depended on before `node` counted as a member.
     pub fn lacks_earlier_dependency(&self, node: usize, held: &VersionVector) -> bool {
         (self.awaited_members.iter())
             .any(|(id, awaited)| !awaited.contains(&node) && !held.contains(id.0, id.1))
@@ -39,8 +39,12 @@ pub fn is_known_form(simulation: &Simulation, entry: Entry<'_>) -> bool {
     let (compacted, id) = (&simulation.observations.compacted, get_entry_id(entry));
     let Some(written) = simulation.model.find_entry(id) else { return false };
     if let Some(skip) = Skip::from_entry(entry) {
-        let is_covered =
-            |id| compacted.removed.contains(&id) && depends_on_superseder(simulation, &skip, id);
+        let is_covered = |id| {
+            let mut inherited = get_record(simulation, id).entry.as_entry().iter_dependencies();
+            compacted.removed.contains(&id)
+                && depends_on_superseder(simulation, &skip, id)
+                && inherited.all(|(origin, sequence)| skip.dependencies.contains(origin, sequence))
+        };
         entry.ends_frame() == written.ends_frame() && list_entry_ids(entry).all(is_covered)
     } else if entry.is_bare() {
         compacted.bare.contains(&id) && entry == written.to_bare_entry().as_entry()
@@ -70,13 +74,11 @@ pub fn check_rewritten_entry(simulation: &mut Simulation, node: usize, entry: En
         }
     }
     require!("E1", is_known_form(simulation, entry), "node {node} rewrote {entry:?} wrongly");
-    if let Some(skip) = Skip::from_entry(entry) {
-        record_awaited_members(simulation, node, &skip);
-    }
+    record_awaited_members(simulation, node, entry);
 }
 
-fn record_awaited_members(simulation: &mut Simulation, node: usize, skip: &Skip) {
-    for id in skip.dependencies.iter() {
+pub fn record_awaited_members(simulation: &mut Simulation, node: usize, entry: Entry<'_>) {
+    for id in entry.iter_dependencies() {
         if !simulation.observations.compacted.awaited_members.contains_key(&id) {
             let record = get_record(simulation, id);
             let awaited = (0..simulation.nodes.len())

@@ -156,6 +156,10 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         simulation.model.insert_record(Record::new(last, None));
     } else {
         observe_client_frame(simulation, node, frame);
+        if last.iter_dependencies().next().is_some() {
+            tracing::debug!("token: an entry depends on omitted writes");
+            e1_retention::record_awaited_members(simulation, node, last);
+        }
     }
     let Simulation { model, observations, .. } = simulation;
     model.insert_frame(frame);

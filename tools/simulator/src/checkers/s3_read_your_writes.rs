@@ -22,19 +22,20 @@ pub fn check_watermark(simulation: &Simulation, read: &Read, watermark: &Version
     );
 }
 
-/// Call after each tick. A replica may take a write for lost only after a removal without a drain,
-/// and only if no member that it knows holds the write.
+/// Call after each tick. A replica may take a write for lost only after the forced removal of its
+/// origin's replica, and only if no member that it knows holds the write.
 pub fn check_lost_ranges(simulation: &mut Simulation, node: usize) {
     for range @ (incarnation, (held, _)) in simulation.get_replica(node).get_lost_ranges() {
         if !simulation.observations.lost_ranges.insert(range) {
             continue;
         }
         let watermark = &simulation.get_process(node).watermark;
+        let origin = simulation.observations.written.find_origin(incarnation);
+        let removal = origin.map(|origin| MemberChange::RemoveWithForce(origin.replica));
         let has_cause = simulation.observations.member_changes.iter().any(|(change, entry)| {
-            matches!(change, MemberChange::RemoveUnreachable(_))
-                && holds_entry(watermark, entry.as_entry())
+            Some(change) == removal.as_ref() && holds_entry(watermark, entry.as_entry())
         });
-        require!("S3", has_cause, "node {node} takes {range:?} for lost without a removal");
+        require!("S3", has_cause, "node {node} takes {range:?} for lost without {removal:?}");
         let known = simulation.get_replica(node).list_members();
         let is_unknown_holder = |&other: &usize| {
             !known.contains(&simulation.nodes[other].member)

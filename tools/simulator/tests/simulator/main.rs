@@ -9,6 +9,7 @@ mod membership;
 mod readiness;
 mod retries;
 mod seeds;
+mod tokens;
 
 use std::time::Duration;
 

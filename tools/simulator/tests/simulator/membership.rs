@@ -10,7 +10,7 @@ use recallstore_simulator::{Crash, Simulation, get_count};
 use crate::compaction::start_without_history;
 use crate::{SECOND, UNTIL_HEALED, put_memories};
 
-fn execute_request(
+pub fn execute_request(
     cluster: &mut Simulation,
     request: MemberRequest,
     node: usize,
@@ -21,7 +21,7 @@ fn execute_request(
     result.lock().unwrap()
 }
 
-fn add_node(cluster: &mut Simulation, coordinator: usize, region: &str) -> usize {
+pub fn add_node(cluster: &mut Simulation, coordinator: usize, region: &str) -> usize {
     let node = cluster.create_node(coordinator, region);
     execute_request(cluster, Add, node, coordinator).unwrap();
     cluster.start_process(node);
@@ -36,7 +36,7 @@ fn drain_node(cluster: &mut Simulation, node: usize, coordinator: usize) {
     cluster.retire_node(node);
 }
 
-fn put_in_session(cluster: &mut Simulation, session: usize, node: usize, id: &str) {
+pub fn put_in_session(cluster: &mut Simulation, session: usize, node: usize, id: &str) {
     let write = cluster.begin_put_in_session(session, id, "tea");
     cluster.complete_write(write, node).unwrap();
 }

@@ -1,6 +1,6 @@
 //! R4: whom a starting replica must hear from, and what it must fetch, before it serves.
 
-use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NoPeer};
+use recallstore_model::ErrorCode::{CatchingUp, NoPeer};
 use recallstore_replica::Directory;
 use recallstore_simulator::{Crash, Parameters, Simulation};
 
@@ -71,28 +71,4 @@ fn a_replica_that_resumes_from_a_long_pause_is_no_second_copy() {
         cluster.pause_process(0, 3 * SECOND - SECOND / 10);
         cluster.wait_for_convergence();
     }
-}
-
-/// A token dropped a write that all members held. A cut-off replica then lost that write, kept
-/// the session's newest one, and served the session.
-#[test]
-fn a_replica_that_may_have_lost_a_pruned_write_refuses_the_token() {
-    let mut cluster = Simulation::start_cluster(&[1, 2]);
-    let session = cluster.create_session();
-    for (node, id) in [(0, "first"), (1, "second"), (2, "third")] {
-        let write = cluster.begin_put_in_session(session, id, "tea");
-        cluster.complete_write(write, node).unwrap();
-        cluster.wait_for_convergence();
-    }
-    let second_entry_offset = 230;
-    cluster.flip_bit(0, Directory::Log, 0, second_entry_offset);
-    cluster.crash_process(0, Crash::PowerLoss);
-    cluster.partition_nodes(&[0], UNTIL_HEALED);
-    cluster.start_process(0);
-    cluster.run_for(2 * SECOND);
-    assert_eq!(cluster.get_text(0, "third").unwrap(), "tea");
-    assert_eq!(cluster.get_text_in_session(session, 0, "second"), Err(BehindToken));
-
-    cluster.check_recovery();
-    assert_eq!(cluster.get_text_in_session(session, 0, "second").unwrap(), "tea");
 }

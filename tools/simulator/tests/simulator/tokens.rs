@@ -1,0 +1,184 @@
+//! S3: a token omits older writes, and is released from lost ones, without a wrong answer.
+
+use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NotFound};
+use recallstore_model::TokenKey;
+use recallstore_replica::Directory;
+use recallstore_simulator::MemberRequest::{Add, Force, RemoveUnreachable};
+use recallstore_simulator::{Crash, Simulation, get_count};
+
+use crate::compaction::start_without_history;
+use crate::membership::{add_node, execute_request, put_in_session};
+use crate::{SECOND, UNTIL_HEALED};
+
+fn restart_node(cluster: &mut Simulation, node: usize) {
+    cluster.crash_process(node, Crash::Kill);
+    cluster.start_process(node);
+    cluster.wait_for_convergence();
+    cluster.run_for(SECOND);
+}
+
+/// Returns a session that wrote "first" on a finished origin, so that its next write omits that.
+fn start_session(cluster: &mut Simulation) -> usize {
+    let session = cluster.create_session();
+    put_in_session(cluster, session, 1, "first");
+    restart_node(cluster, 1);
+    session
+}
+
+/// Restarts `nodes`, cut off from the others, with every entry except the first of their logs.
+fn restart_without_first_entry(cluster: &mut Simulation, nodes: &[usize]) {
+    let first_entry_offset = 100;
+    cluster.partition_nodes(nodes, UNTIL_HEALED);
+    for &node in nodes {
+        cluster.flip_bit(node, Directory::Log, 0, first_entry_offset);
+        cluster.crash_process(node, Crash::PowerLoss);
+    }
+    nodes.iter().for_each(|node| cluster.start_process(*node));
+    cluster.run_for(3 * SECOND);
+}
+
+#[test]
+fn a_token_does_not_grow_with_restarts_and_is_served_by_a_cut_off_replica() {
+    let mut cluster = Simulation::start_cluster(&[1, 2]);
+    let session = start_session(&mut cluster);
+    let count_bytes =
+        |cluster: &Simulation| cluster.get_token(session).encode(&TokenKey([0; 32])).len();
+    let expected_bytes = count_bytes(&cluster);
+    for _ in 0..5 {
+        put_in_session(&mut cluster, session, 1, "later");
+        restart_node(&mut cluster, 1);
+    }
+    assert_eq!(cluster.get_text_in_session(session, 2, "first").unwrap(), "tea");
+    assert_eq!(count_bytes(&cluster), expected_bytes);
+
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.start_process(0);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text_in_session(session, 0, "first").unwrap(), "tea");
+}
+
+/// A cut-off replica lost a write that the token omitted, kept the newest one, and served the session.
+#[test]
+fn a_replica_that_lost_an_omitted_write_does_not_serve_the_session() {
+    let mut cluster = Simulation::start_cluster(&[1, 2]);
+    let session = start_session(&mut cluster);
+    put_in_session(&mut cluster, session, 2, "second");
+    cluster.wait_for_convergence();
+    restart_without_first_entry(&mut cluster, &[0]);
+    assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(CatchingUp));
+
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text_in_session(session, 0, "first").unwrap(), "tea");
+}
+
+/// The older members had heard from all members that they knew, and so trusted any token.
+/// This token is older than the addition, so no trace of the membership in it could tell.
+#[test]
+fn members_that_forgot_an_addition_do_not_serve_without_an_omitted_write() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let session = start_session(&mut cluster);
+    put_in_session(&mut cluster, session, 0, "second");
+    let old_disks = [0, 1].map(|node| cluster.copy_disk(node));
+    add_node(&mut cluster, 0, "b");
+    cluster.wait_for_convergence();
+    for (node, old_disk) in old_disks.iter().enumerate() {
+        cluster.crash_process(node, Crash::Kill);
+        cluster.restore_directories(node, old_disk, &Directory::ALL);
+    }
+    restart_without_first_entry(&mut cluster, &[0, 1]);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_replica(0).list_members().len(), 2);
+    assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(CatchingUp));
+
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text_in_session(session, 0, "first").unwrap(), "tea");
+}
+
+/// The E1 checker requires a skip to keep the dependencies of the entries that it replaces.
+#[test]
+fn compaction_keeps_the_dependency_on_an_omitted_write() {
+    let mut cluster = start_without_history(&[2]);
+    let session = start_session(&mut cluster);
+    put_in_session(&mut cluster, session, 0, "second");
+    cluster.put_memory(0, "second", "coffee").unwrap();
+    cluster.wait_for_convergence();
+    cluster.check_full_compaction();
+    assert_eq!(get_count("token: an entry depends on omitted writes"), 1);
+    assert_eq!(get_count("compaction: removed an entry"), 1);
+}
+
+/// One forced removal let the members take a write of any origin for lost.
+#[test]
+fn members_that_forgot_an_addition_do_not_take_its_writes_for_lost() {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.retire_node(2);
+    cluster.run_for(3 * SECOND);
+    execute_request(&mut cluster, Force, 2, 0).unwrap();
+    let old_disks = [0, 1].map(|node| cluster.copy_disk(node));
+    let added = add_node(&mut cluster, 0, "b");
+    cluster.wait_for_convergence();
+    let sessions = [0, added].map(|node| {
+        let session = cluster.create_session();
+        put_in_session(&mut cluster, session, node, "drink");
+        session
+    });
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[added], UNTIL_HEALED);
+    for (node, old_disk) in old_disks.iter().enumerate() {
+        cluster.crash_process(node, Crash::Kill);
+        cluster.restore_directories(node, old_disk, &Directory::ALL);
+        cluster.start_process(node);
+    }
+    for session in sessions.repeat(3) {
+        cluster.run_for(2 * SECOND);
+        assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(BehindToken));
+    }
+    cluster.check_recovery();
+}
+
+#[test]
+fn only_a_forced_removal_releases_a_session() {
+    let mut cluster = Simulation::start_cluster(&[2, 1]);
+    let (unknown, session) = (cluster.create_node(2, "b"), cluster.create_session());
+    cluster.partition_nodes(&[2, unknown], UNTIL_HEALED);
+    cluster.start_process(unknown);
+    _ = execute_request(&mut cluster, Add, unknown, 2);
+    cluster.run_for(3 * SECOND);
+    put_in_session(&mut cluster, session, 2, "drink");
+    cluster.retire_node(2);
+    for (request, expected) in [(RemoveUnreachable, BehindToken), (Force, NotFound)] {
+        execute_request(&mut cluster, request, 2, 0).unwrap();
+        for expected in [BehindToken, expected] {
+            cluster.run_for(SECOND);
+            assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(expected));
+        }
+    }
+}
+
+#[test]
+fn a_released_session_still_needs_the_writes_that_its_lost_write_depended_on() {
+    let mut cluster = Simulation::start_cluster(&[1, 1, 2]);
+    cluster.put_memory(0, "food", "rice").unwrap();
+    let old_disk = cluster.copy_disk(0);
+    let session = start_session(&mut cluster);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    put_in_session(&mut cluster, session, 2, "lost");
+    assert_eq!(get_count("token: an entry depends on omitted writes"), 1);
+    cluster.run_for(3 * SECOND);
+    for node in [2, 3] {
+        cluster.retire_node(node);
+        execute_request(&mut cluster, Force, node, 0).unwrap();
+    }
+    for expected in [BehindToken, NotFound] {
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_text_in_session(session, 0, "lost"), Err(expected));
+    }
+
+    cluster.crash_process(0, Crash::Kill);
+    cluster.restore_directories(0, &old_disk, &Directory::ALL);
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.start_process(0);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(BehindToken));
+}
