@@ -50,6 +50,8 @@ pub struct Replica {
     pub(crate) anonymous_request_count: AtomicU64,
     /// A copy of `Replicator::is_replaying`, which workers read without the lock.
     pub(crate) is_replaying: AtomicBool,
+    /// Whether the disk has the marker. The commit worker keeps it at `Replicator::is_filling`.
+    pub(crate) has_filling_marker: AtomicBool,
 }
 
 /// The in-memory state that requests, peers and workers all change.
@@ -80,6 +82,10 @@ impl Replica {
             Replicator::new(settings.protocol.clone(), *origin, members, durable, now);
         replicator.set_salvaging(maintenance.has_salvage_files());
         replicator.finish_origins(&config.restored_watermark);
+        let has_filling_marker = volume.has_filling_marker()?;
+        if has_filling_marker {
+            replicator.resume_filling();
+        }
         let core = Core {
             replicator,
             membership: MembershipState::default(),
@@ -102,6 +108,7 @@ impl Replica {
             log_writer: Mutex::new(writer),
             anonymous_request_count: 0.into(),
             is_replaying: false.into(),
+            has_filling_marker: has_filling_marker.into(),
             maintenance,
             volume,
             host,
@@ -126,7 +133,9 @@ impl Replica {
             self.is_replaying.store(core.replicator.is_replaying(), Ordering::Relaxed);
             core.queue.refuse_expired_writes(now);
             core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);
-            if !core.queue.is_empty() {
+            let has_stale_marker =
+                self.has_filling_marker.load(Ordering::Relaxed) && !core.replicator.is_filling();
+            if !core.queue.is_empty() || has_stale_marker {
                 self.host.wake_worker(Worker::Commit);
             }
             if now >= core.next_maintenance_at {

@@ -21,9 +21,20 @@ impl Replicator {
         self.is_view_stale = true;
     }
 
-    /// Says whether the log holds what superseded its removed entries. Readiness waits for that.
+    /// Says whether the log holds what its entries depend on. Readiness waits for that.
     pub fn set_complete(&mut self, is_complete: bool) {
         self.is_complete = is_complete;
+    }
+
+    /// Whether the disk was empty or restored, and no process has been ready on it since.
+    pub fn is_filling(&self) -> bool {
+        self.is_filling
+    }
+
+    /// Call at the start if an earlier process, or a restore, left the disk filling.
+    pub fn resume_filling(&mut self) {
+        tracing::debug!("resuming on a partly filled disk");
+        self.is_filling = true;
     }
 
     pub(crate) fn update_readiness(&mut self, now: Duration) {

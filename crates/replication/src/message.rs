@@ -39,7 +39,7 @@ pub struct Heartbeat {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
     pub wall_time: Timestamp,
-    /// Whether the sender started with an empty disk and has not been ready since.
+    /// Whether the sender's disk was empty or restored, and no process has been ready on it since.
     pub is_filling: bool,
     /// Identifies the process of every member, if the sender is in contact with all.
     pub membership_digest: Option<u64>,

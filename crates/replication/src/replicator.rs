@@ -55,7 +55,7 @@ pub struct Replicator {
     pub(crate) round: u64,
     pub(crate) state: ReplicaState,
     pub(crate) catch_up_started_at: Duration,
-    /// Whether the disk was empty at the start, and the replica has not been ready since.
+    /// See `Self::is_filling`.
     pub(crate) is_filling: bool,
     pub(crate) is_complete: bool,
     pub(crate) durable: VersionVector,

@@ -80,6 +80,8 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     let directory = &config.data_directory;
     let mut log = StagedLog::create(directory, cluster_id)?;
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
+    // The backup lacks writes that the lost disk confirmed, so it must not count toward a majority.
+    log.volume.set_filling_marker(true)?;
     log.publish_log()?;
     print_summary(&backup.header.source, &contents, false)?;
     let (name, config_path) = (config.name, quote_path(config_path));
@@ -152,6 +154,7 @@ fn create_staging_directory(parent: &Path) -> Result<TempDir> {
 
 /// A log in a subdirectory that replicas ignore, which one rename makes the data directory's log.
 struct StagedLog {
+    volume: Volume,
     writer: LogWriter,
     staging: TempDir,
     data_directory: PathBuf,
@@ -177,9 +180,9 @@ impl StagedLog {
         let staging = create_staging_directory(data_directory)?;
         let volume = Volume { disk: Arc::new(SystemDisk::open(staging.path())?), cluster_id };
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
-        let writer = LogWriter::new(volume, LogPosition(0), incarnation, SEGMENT_BYTES);
+        let writer = LogWriter::new(volume.clone(), LogPosition(0), incarnation, SEGMENT_BYTES);
         let data_directory = data_directory.to_owned();
-        Ok(Self { writer, staging, data_directory, _locked_disk: locked_disk })
+        Ok(Self { volume, writer, staging, data_directory, _locked_disk: locked_disk })
     }
 
     fn append_frames(&mut self, frames: &Entries) -> Result<()> {

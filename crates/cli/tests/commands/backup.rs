@@ -189,8 +189,11 @@ fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
     let survivor = run_on_cluster("backup create survivor --allow-stale --json").expect_json();
 
     restore_replica("full").expect_success();
+    let filling_marker = replica.directory.join("data/log/filling");
+    assert!(filling_marker.exists());
     replica.start();
     replica.wait_until_ready();
+    wait_until("the filling marker is removed", || !filling_marker.exists());
     let audit = replica.build_request("POST", "/v1/audit").send().expect_ok();
     assert_eq!((&audit["digest"], &audit["row_count"]), (&survivor["digest"], &json!(151)));
     assert!(replica.get_status()["counters"]["received_frame_bytes"].as_u64().unwrap() < 10_000);

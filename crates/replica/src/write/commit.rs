@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{
@@ -66,18 +67,24 @@ impl Replica {
         self.seal_log_on_request(writer);
         let snapshot = self.snapshot.load_full();
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
-        let (local, foreign) = self.update_core(|core, now| {
+        let (local, foreign, is_filling) = self.update_core(|core, now| {
             let max_bytes = self.config.settings.backlog_commit_bytes;
             let foreign = core.queue.take_foreign_spans(&core.replicator, backlog, max_bytes);
-            (core.queue.take_local_writes(now), foreign)
+            (core.queue.take_local_writes(now), foreign, core.replicator.is_filling())
         });
+        if !is_filling {
+            self.update_filling_marker(false)?;
+        }
         if local.is_empty() && foreign.is_empty() {
             return Ok(false);
         }
         let (local, deferred) = self.resolve_conflicts(local, &snapshot);
         let byte_count = local.iter().map(|local| local.write.byte_count()).sum::<usize>()
             + foreign.iter().map(|(span, _)| span.frames().byte_count()).sum::<usize>();
-        match self.reserve_disk_space(writer, byte_count) {
+        // Before the append, so that no crash leaves a partly filled log without its marker.
+        match (self.update_filling_marker(is_filling))
+            .and_then(|()| self.reserve_disk_space(writer, byte_count))
+        {
             Err(StorageError::DiskFull) => {
                 self.update_core(|core, _| core.queue.restore_items(deferred, foreign));
                 for local in local {
@@ -140,6 +147,14 @@ impl Replica {
             }
         }
         (accepted, deferred)
+    }
+
+    fn update_filling_marker(&self, is_filling: bool) -> StorageResult<()> {
+        if self.has_filling_marker.load(Ordering::Relaxed) != is_filling {
+            self.volume.set_filling_marker(is_filling)?;
+            self.has_filling_marker.store(is_filling, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     fn reserve_disk_space(&self, writer: &mut LogWriter, byte_count: usize) -> StorageResult<()> {

@@ -1,5 +1,6 @@
 //! The operation log: frames of all origins, appended to segment files in commit order.
 
+mod filling;
 mod map;
 mod marker;
 mod page;

@@ -63,7 +63,7 @@ pub struct Observations {
     /// Every entry of the model.
     written: VersionVector,
     compacted: e1_retention::CompactedEntries,
-    /// The processes that started with an empty disk and have not been ready since.
+    /// The processes that started with an empty or partly filled disk and have not been ready since.
     empty_processes: BTreeSet<Incarnation>,
     /// Checked ranges of writes that a replica found on none of the members that it knew.
     lost_ranges: BTreeSet<(Incarnation, (Sequence, Sequence))>,

@@ -26,7 +26,9 @@ pub fn check_serving_state(simulation: &Simulation, node: usize) {
 
 pub fn record_start(simulation: &mut Simulation, node: usize) {
     let process = simulation.get_process(node);
-    let empty = process.watermark.is_empty().then_some(process.incarnation);
+    let image = &mut simulation.nodes[node].disk.lock().image;
+    image.is_filling |= process.watermark.is_empty();
+    let empty = image.is_filling.then_some(process.incarnation);
     simulation.observations.empty_processes.extend(empty);
 }
 
@@ -45,6 +47,7 @@ pub fn check_readiness_change(simulation: &mut Simulation, node: usize) -> bool 
     let incarnation = process.incarnation;
     check_catch_up(simulation, node, started_at);
     simulation.observations.empty_processes.remove(&incarnation);
+    simulation.nodes[node].disk.lock().image.is_filling = false;
     true
 }
 

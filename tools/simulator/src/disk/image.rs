@@ -43,6 +43,8 @@ pub struct Image {
     /// Removed files stay here, since a process may have them open.
     pub(crate) inodes: Vec<Inode>,
     directories: [DirectoryState; 3],
+    /// For the R4 checker: whether a process found this log empty, and none has been ready on it since.
+    pub(crate) is_filling: bool,
 }
 
 impl Image {
@@ -121,6 +123,9 @@ impl Image {
     }
 
     pub(crate) fn replace_directories(&mut self, source: &Self, directories: &[Directory]) {
+        if directories.contains(&Directory::Log) {
+            self.is_filling = source.is_filling;
+        }
         for &directory in directories {
             self.directories[directory as usize] = DirectoryState::default();
             for (name, inode) in source.get_names(directory) {

@@ -58,6 +58,35 @@ fn a_cut_off_region_resumes_with_a_majority_of_non_empty_disks() {
     assert_eq!(cluster.put_memory(0, "food", "rice"), Ok(()));
 }
 
+/// After a restart, the disk that had only copied its one peer counted as non-empty.
+#[test]
+fn a_partly_filled_disk_is_no_part_of_a_majority_after_a_restart() {
+    let mut cluster = Simulation::start_cluster(&[3, 1]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[3], UNTIL_HEALED);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.put_memory(1, "drink", "coffee").unwrap();
+    (1..3).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.wipe_disk(1);
+    (0..2).for_each(|node| cluster.start_process(node));
+    cluster.run_for(2 * SECOND);
+    cluster.crash_process(1, Crash::PowerLoss);
+    cluster.start_process(1);
+    assert!(!cluster.get_replica(1).get_status().watermark.is_empty());
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    assert_eq!(cluster.get_text(1, "drink"), Err(CatchingUp));
+
+    // Once it has caught up, the disk counts again, also if it commits nothing further.
+    cluster.start_process(2);
+    cluster.run_for(2 * SECOND);
+    (0..3).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    (0..2).for_each(|node| cluster.start_process(node));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "coffee");
+}
+
 /// After the pause, the commit thread confirmed a write before the tick thread noticed the pause.
 #[test]
 fn a_replica_that_resumes_from_a_long_pause_is_no_second_copy() {
