@@ -106,6 +106,13 @@ impl Simulation {
         &self.clients.sessions[session].token
     }
 
+    pub fn get_metadata(&mut self, node: usize, id: &str) -> Option<String> {
+        let response = self.call_replica(node, |replica| {
+            replica.get_memory(ASSISTANT, id, &Token::default(), ReadMode::Blocking)
+        });
+        Some(response.ok()?.value?.as_entry().metadata().to_owned())
+    }
+
     pub fn get_text(&mut self, node: usize, id: &str) -> Result<String, ErrorCode> {
         let session = self.create_session();
         self.get_text_in_session(session, node, id)

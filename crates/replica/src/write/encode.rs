@@ -46,6 +46,30 @@ impl FrameDraft {
         });
     }
 
+    /// Whether a repeat of `frame` would overwrite a later update with the record that it replaced.
+    /// A later put, delete or erase is safe, because a repeated update keeps its ancestry and loses.
+    pub fn has_later_update(
+        &mut self,
+        frame: &Entries,
+        snapshot: &Snapshot,
+        mode: ReadMode,
+    ) -> Result<bool, Failure> {
+        for stored in frame.iter().filter(|entry| entry.operation() == OperationKind::Update) {
+            let (assistant, id) = (stored.assistant(), stored.id());
+            self.read_keys
+                .extend([RowKey::for_memory(assistant, id), RowKey::for_erase(assistant)]);
+            let Some(live) = snapshot.find_live_entry(assistant, id, mode)? else { continue };
+            let (live, stored) = (live.as_entry().version(), stored.version());
+            // The entries of one frame differ only in their sequences.
+            if live.generation == stored.generation
+                && (live.revision, live.incarnation) > (stored.revision, stored.incarnation)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Repeats a stored frame, which then gets new sequences and a new timestamp.
     pub fn push_stored_frame(&mut self, frame: &Entries) {
         for entry in frame.iter() {

@@ -182,6 +182,12 @@ impl Replica {
             Some(frame) if is_delete_by_filter => {
                 earlier_attempt = frame.iter().last().map(|last| (last.origin(), last.sequence()));
             }
+            Some(frame)
+                if (draft.has_later_update(&frame, snapshot, mode))
+                    .map_err(|failure| self.convert_failure(failure))? =>
+            {
+                tracing::debug!("executing an update again after a later one");
+            }
             Some(frame) => {
                 tracing::debug!("repeating a stored attempt with a later timestamp");
                 draft.push_stored_frame(&frame);

@@ -173,7 +173,7 @@ fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entrie
     let Simulation { model, clients, observations, nodes, .. } = simulation;
     let write = &mut clients.writes[index.0];
     let stored =
-        t1_idempotency::find_repeated_attempt(write, frame, &held, &observations.compacted)
+        t1_idempotency::find_repeated_attempt(model, write, frame, &held, &observations.compacted)
             .cloned();
     let unexpired =
         t1_idempotency::find_unexpired_attempt(write, &held, &observations.compacted).cloned();

@@ -1,11 +1,11 @@
 //! T1: a replica that holds an attempt answers a repeat with its receipt or with `unknown`.
 
-use recallstore_model::{Entries, Entry, ErrorCode, StoreError, VersionVector};
+use recallstore_model::{Entries, Entry, ErrorCode, OperationKind, StoreError, VersionVector};
 use recallstore_replica::{WriteAction, WriteResponse};
 
 use super::e1_retention::CompactedEntries;
 use crate::clients::{Attempt, Write};
-use crate::model::{get_last_entry, holds_entry};
+use crate::model::{Model, get_entry_id, get_last_entry, holds_entry};
 
 /// Returns the latest attempt in `held`, unless E1 has allowed one of its entries to be removed.
 pub fn find_unexpired_attempt<'a>(
@@ -20,7 +20,9 @@ pub fn find_unexpired_attempt<'a>(
 
 /// Returns the attempt that the new `frame` repeats: the latest in `held`. If that may have lost
 /// its content, the replica may also have executed the request again, so the entries decide.
+/// It must have done so if another update has replaced one of the attempt's updates.
 pub fn find_repeated_attempt<'a>(
+    model: &Model,
     write: &'a Write,
     frame: &Entries,
     held: &VersionVector,
@@ -29,7 +31,7 @@ pub fn find_repeated_attempt<'a>(
     // Each attempt of a delete by filter is evaluated by itself.
     let latest = write.find_latest_frame(held).filter(|_| write.input.condition.is_none())?;
     if !latest.iter().any(|entry| compacted.contains(entry)) {
-        return Some(latest);
+        return Some(latest).filter(|latest| !has_later_update(model, latest, held));
     }
     tracing::debug!("check: an attempt follows a compacted one");
     let get_ancestry = |entry: Entry<'_>| {
@@ -37,9 +39,27 @@ pub fn find_repeated_attempt<'a>(
             .then(|| (entry.version().generation, entry.creation()))
     };
     write.frames.iter().filter(|stored| holds_entry(held, get_last_entry(stored))).find(|stored| {
-        stored.iter().zip(frame.iter()).all(|(old, new)| {
-            (old.id(), old.text(), old.metadata(), old.embedding_bytes(), get_ancestry(old))
-                == (new.id(), new.text(), new.metadata(), new.embedding_bytes(), get_ancestry(new))
+        !has_later_update(model, stored, held)
+            && stored.iter().zip(frame.iter()).all(|(old, new)| {
+                (old.id(), old.text(), old.metadata(), old.embedding_bytes(), get_ancestry(old))
+                    == (
+                        new.id(),
+                        new.text(),
+                        new.metadata(),
+                        new.embedding_bytes(),
+                        get_ancestry(new),
+                    )
+            })
+    })
+}
+
+fn has_later_update(model: &Model, stored: &Entries, held: &VersionVector) -> bool {
+    let updates = stored.iter().filter(|entry| entry.operation() == OperationKind::Update);
+    updates.filter_map(|entry| model.find_record(get_entry_id(entry))).any(|update| {
+        let entry = update.entry.as_entry();
+        model.find_live(entry.assistant(), entry.id(), held).is_some_and(|live| {
+            live.generation == update.generation
+                && stored.iter().all(|own| own != live.entry.as_entry())
         })
     })
 }

@@ -1,8 +1,8 @@
 //! T1 and T2: repeats are answered from the log, and abandoned attempts undo nothing.
 
-use recallstore_model::ErrorCode::{NotAfterExceeded, ReplicationTimeout};
-use recallstore_replica::Directory;
-use recallstore_simulator::Simulation;
+use recallstore_model::ErrorCode::{NotAfterExceeded, PreconditionFailed, ReplicationTimeout};
+use recallstore_replica::{Directory, MemoryChanges, Operation, Precondition};
+use recallstore_simulator::{Simulation, WriteIndex};
 
 use crate::{SECOND, UNTIL_HEALED, update_text_in_session};
 
@@ -43,6 +43,49 @@ fn a_third_attempt_does_not_replay_the_first_while_the_second_is_committed_elsew
     update_text(&mut cluster, 1, "drink", "coffee");
     cluster.check_recovery();
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+}
+
+/// Returns an update of the text with two attempts in doubt. Another session has updated the
+/// metadata of the version that the first one wrote, and was acknowledged.
+fn start_with_superseded_update(has_entity_tag: bool) -> (Simulation, WriteIndex) {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let execute_write = |cluster: &mut Simulation, write| {
+        let attempt = cluster.create_attempt(write, 0);
+        let response = cluster.execute_attempt(attempt, 0).unwrap();
+        Precondition::Matches(vec![response.receipts[0].entity_tag])
+    };
+    let begin_update = |cluster: &mut Simulation, precondition, changes| {
+        let session = cluster.create_session();
+        cluster
+            .begin_write(session, Operation::Update { id: "drink".into(), precondition, changes })
+    };
+    let put = cluster.begin_put("drink", "tea");
+    let matches_put = execute_write(&mut cluster, put);
+    let precondition = if has_entity_tag { matches_put } else { Precondition::Exists };
+    let changes = MemoryChanges { text: Some("coffee".into()), ..Default::default() };
+    let update = begin_update(&mut cluster, precondition, changes);
+    let matches_update = execute_write(&mut cluster, update);
+    let _lost = cluster.create_attempt(update, 1);
+    let changes = MemoryChanges { metadata: Some(r#"{"hot":true}"#.into()), ..Default::default() };
+    let other = begin_update(&mut cluster, matches_update, changes);
+    cluster.complete_write(other, 0).unwrap();
+    (cluster, update)
+}
+
+/// The third attempt wrote the first one's whole record again.
+#[test]
+fn a_third_attempt_of_an_update_keeps_the_fields_of_a_later_update() {
+    let (mut cluster, update) = start_with_superseded_update(false);
+    cluster.complete_write(update, 0).unwrap();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+    assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"hot":true}"#);
+}
+
+#[test]
+fn a_third_attempt_of_an_update_replaces_no_version_that_its_if_match_excludes() {
+    let (mut cluster, update) = start_with_superseded_update(true);
+    assert_eq!(cluster.complete_write(update, 0), Err(PreconditionFailed));
+    assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"hot":true}"#);
 }
 
 /// The stall check ran before the lookup of the key, so a stored write was reported as refused.
