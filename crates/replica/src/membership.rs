@@ -58,6 +58,11 @@ impl Replica {
         self.update_core(|core, _| core.replicator.list_removed_members())
     }
 
+    /// Whether damage hides entries from before this start, which may be membership changes.
+    pub fn has_hidden_member_changes(&self) -> bool {
+        self.update_core(|core, _| core.replicator.has_hidden_changes())
+    }
+
     pub fn get_lost_ranges(&self) -> LostRanges {
         self.update_core(|core, _| core.replicator.get_lost_ranges().clone())
     }

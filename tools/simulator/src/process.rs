@@ -42,6 +42,7 @@ pub struct Node {
     /// The entries that a ready process on this node has held.
     pub held_while_ready: VersionVector,
     pub logged_at_exit: VersionVector,
+    pub watermarks_at_exit: BTreeMap<Incarnation, VersionVector>,
     /// The entries that any process on this node has published.
     pub ever_held: VersionVector,
 }
@@ -61,6 +62,7 @@ impl Node {
             destroyed_frames: BTreeSet::new(),
             held_while_ready: VersionVector::default(),
             logged_at_exit: VersionVector::default(),
+            watermarks_at_exit: BTreeMap::new(),
             ever_held: VersionVector::default(),
         }
     }
@@ -79,6 +81,7 @@ pub struct Process {
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
     pub watermark: VersionVector,
+    pub watermark_at_start: VersionVector,
     /// The watermark at the last commit during which the replica served.
     pub watermark_while_serving: VersionVector,
     /// For each node, the watermark when this process first listed it as a member.
@@ -140,6 +143,7 @@ impl Simulation {
                     has_paused_since_ready: false,
                     last_tick_at: self.now,
                     logged: watermark.clone(),
+                    watermark_at_start: watermark.clone(),
                     watermark,
                     watermark_while_serving: VersionVector::default(),
                     watermarks_at_addition: BTreeMap::new(),
@@ -159,6 +163,9 @@ impl Simulation {
         tracing::debug!(node, "process: ended by {crash:?}");
         if let Some(process) = self.nodes[node].process.take() {
             self.nodes[node].logged_at_exit = process.logged.clone();
+            self.nodes[node]
+                .watermarks_at_exit
+                .insert(process.incarnation, process.watermark.clone());
         }
         self.close_connections(node, crash);
         if crash == Crash::PowerLoss {

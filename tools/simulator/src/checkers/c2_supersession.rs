@@ -1,11 +1,12 @@
 //! C2: a write supersedes what its replica held, and what its session wrote or read.
 
-use recallstore_model::{OperationKind, VersionVector};
+use recallstore_model::{Entry, OperationKind, Sequence, Version, VersionVector};
 use recallstore_replica::{Operation, Precondition, WriteAction};
 
+use crate::Simulation;
 use crate::clients::{Write, WriteInput};
+use crate::faults::list_recoverable_frames;
 use crate::model::{Model, Record};
-use crate::process::Node;
 
 pub fn check_record(model: &Model, write: &Write, record: &Record, held: &VersionVector) {
     let entry = record.entry.as_entry();
@@ -36,21 +37,30 @@ pub fn check_record(model: &Model, write: &Write, record: &Record, held: &Versio
 }
 
 /// A version that no replica holds any more was never acknowledged, and has disappeared.
-pub fn check_read_version(nodes: &[Node], write: &Write, record: &Record) {
+pub fn check_read_version(simulation: &Simulation, write: &Write, record: &Record) {
     let entry = record.entry.as_entry();
     let key = (entry.assistant().to_owned(), entry.id().to_owned());
     let Some(read) = write.session.read_versions.get(&key) else { return };
-    let holds_version = |node: &Node| {
-        (node.process.as_ref())
-            .is_some_and(|process| process.watermark.contains(read.incarnation, read.sequence))
+    let holds_version = |node: usize| match &simulation.nodes[node].process {
+        Some(process) => process.watermark.contains(read.incarnation, read.sequence),
+        None => can_recover_version(simulation, node, read),
     };
     require!(
         "C2",
         entry.operation() == OperationKind::Add
             || (record.generation, record.revision) > (read.generation, read.revision)
-            || !nodes.iter().any(holds_version),
+            || !simulation.list_nodes().any(holds_version),
         "{record:?} loses to {read:?}, which its session read"
     );
+}
+
+/// Whether the disk has the frame of `version`, and all earlier frames of its origin.
+fn can_recover_version(simulation: &Simulation, node: usize, version: &Version) -> bool {
+    let recoverable = list_recoverable_frames(simulation, node);
+    let ids = (1..).map(|sequence| (version.incarnation, Sequence(sequence)));
+    (ids.filter(|id| simulation.model.find_entry(*id).is_none_or(Entry::ends_frame)))
+        .take_while(|id| recoverable.contains(id))
+        .any(|id| id.1 >= version.sequence)
 }
 
 /// `If-Match` is atomic on one replica: an update supersedes exactly the version that it names.

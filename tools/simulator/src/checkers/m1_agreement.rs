@@ -6,26 +6,49 @@ use recallstore_replica::Replica;
 use crate::Simulation;
 use crate::model::holds_entry;
 
+/// What the configuration and the log of one replica say about another node.
+#[derive(PartialEq)]
+pub enum ExpectedMembership {
+    Member,
+    Removed,
+    /// A greeting can add it, or its change may be unreadable.
+    Undetermined,
+}
+
+pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> ExpectedMembership {
+    let (machine, member) = (&simulation.nodes[node], &simulation.nodes[other].member);
+    let process = simulation.get_process(node);
+    let (mut is_added, mut may_be_removed) = (machine.configured_members.contains(member), false);
+    for (change, entry) in &simulation.observations.member_changes {
+        let entry = entry.as_entry();
+        if change.name() != member.name || !holds_entry(&process.watermark, entry) {
+            continue;
+        }
+        // Only a start reads changes from the disk. W4 bounds how long a replica may report damage.
+        let may_be_hidden = machine.has_had_bit_flip
+            && holds_entry(&process.watermark_at_start, entry)
+            && process.replica.has_hidden_member_changes();
+        let is_readable = !may_be_hidden && !simulation.observations.compacted.contains(entry);
+        match change {
+            MemberChange::Add(_) => is_added |= is_readable,
+            _ if is_readable => return ExpectedMembership::Removed,
+            _ => may_be_removed = true,
+        }
+    }
+    if is_added && !may_be_removed {
+        ExpectedMembership::Member
+    } else {
+        ExpectedMembership::Undetermined
+    }
+}
+
 /// Call after each tick.
 pub fn check_known_members(simulation: &mut Simulation, node: usize) {
     let known = simulation.call_replica(node, Replica::list_members);
     for other in (0..simulation.nodes.len()).filter(|other| *other != node) {
-        let (machine, member) = (&simulation.nodes[node], &simulation.nodes[other].member);
-        let watermark = &simulation.get_process(node).watermark;
-        let (mut is_added, mut is_removed, mut may_be_removed) =
-            (machine.configured_members.contains(member), false, false);
-        for (change, entry) in &simulation.observations.member_changes {
-            if change.name() == member.name && holds_entry(watermark, entry.as_entry()) {
-                let is_readable = !machine.has_had_bit_flip
-                    && !simulation.observations.compacted.contains(entry.as_entry());
-                if let MemberChange::Add(_) = change {
-                    is_added |= is_readable;
-                } else {
-                    (is_removed, may_be_removed) = (is_removed || is_readable, true);
-                }
-            }
-        }
-        if known.contains(member) {
+        let expected = derive_membership(simulation, node, other);
+        if known.contains(&simulation.nodes[other].member) {
+            let is_removed = expected == ExpectedMembership::Removed;
             require!("M1", !is_removed, "node {node} holds the removal of {other}, but lists it");
             let process = simulation.get_process_mut(node);
             process
@@ -33,7 +56,8 @@ pub fn check_known_members(simulation: &mut Simulation, node: usize) {
                 .entry(other)
                 .or_insert_with(|| process.watermark.clone());
         } else {
-            require!("M1", !is_added || may_be_removed, "node {node} omits the member {other}");
+            let is_member = expected == ExpectedMembership::Member;
+            require!("M1", !is_member, "node {node} omits the member {other}");
         }
     }
 }

@@ -68,6 +68,7 @@ pub struct Observations {
     /// Checked ranges of writes that a replica found on none of the members that it knew.
     lost_ranges: BTreeSet<(Incarnation, (Sequence, Sequence))>,
     member_changes: Vec<(MemberChange, OwnedEntry)>,
+    drains: BTreeMap<Incarnation, m2_drain::Drain>,
 }
 
 /// Whether `held` contains a removal of `node`.
@@ -111,6 +112,7 @@ pub fn observe_tick(simulation: &mut Simulation, node: usize) {
     e2_erasure::check_finished_request(simulation, node);
     if simulation.operator.has_sent_request {
         m1_agreement::check_known_members(simulation, node);
+        m2_drain::record_holders(simulation, node);
         s3_read_your_writes::check_lost_ranges(simulation, node);
     }
     if r4_catch_up::check_readiness_change(simulation, node) {
@@ -170,7 +172,7 @@ fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entrie
     let index = w2_refusals::find_write(simulation, frame);
     // The frame's earlier entries are in `held`, but enter the model only one by one below.
     let held = simulation.get_process(node).logged.clone();
-    let Simulation { model, clients, observations, nodes, .. } = simulation;
+    let Simulation { model, clients, observations, .. } = simulation;
     let write = &mut clients.writes[index.0];
     let stored =
         t1_idempotency::find_repeated_attempt(model, write, frame, &held, &observations.compacted)
@@ -182,6 +184,7 @@ fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entrie
     t1_idempotency::check_new_frame(write, frame, unexpired.as_ref());
     check_attempt_order(write);
     for (position, entry) in frame.iter().enumerate() {
+        let (model, write) = (&simulation.model, &simulation.clients.writes[index.0]);
         tracing::debug!("operation: {:?}", entry.operation());
         let repeated = stored.as_ref().and_then(|stored| stored.iter().nth(position));
         // A repeated update keeps its ancestry, unless it follows a put of its own frame.
@@ -193,11 +196,11 @@ fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entrie
         let record = Record::new(entry, base);
         if repeated.is_none() {
             c2_supersession::check_record(model, write, &record, &held);
-            c2_supersession::check_read_version(nodes, write, &record);
+            c2_supersession::check_read_version(simulation, write, &record);
             c2_supersession::check_precondition(&write.input, position, base);
         }
-        model.insert_record(record);
-        observations.written.advance_to(entry.origin(), entry.sequence());
+        simulation.model.insert_record(record);
+        simulation.observations.written.advance_to(entry.origin(), entry.sequence());
     }
 }
 

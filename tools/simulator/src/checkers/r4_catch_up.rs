@@ -1,9 +1,11 @@
 //! R4: after a start or a long pause, a replica serves only once it has caught up.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use recallstore_replica::ReplicaState;
 
+use super::m1_agreement::{ExpectedMembership, derive_membership};
 use crate::Simulation;
 use crate::model::holds_all;
 
@@ -55,7 +57,7 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
     let process = simulation.get_process(node);
     let watermark = &process.watermark;
     let is_non_empty = |incarnation| !simulation.observations.empty_processes.contains(incarnation);
-    let (mut contact_count, mut has_ready_peer, mut non_empty_count) = (0, false, 0);
+    let (mut contacts, mut has_ready_peer, mut non_empty_count) = (BTreeSet::new(), false, 0);
     for &link in &process.links {
         let (own, peer) = simulation.network.get_endpoints(node, link);
         let Some(state) = own.peer_state.filter(|_| own.opened_at >= started_at) else { continue };
@@ -66,29 +68,31 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
             "node {node} is ready at {watermark:?}, but {} held {target:?}",
             link.peer
         );
-        contact_count += 1;
+        if derive_membership(simulation, node, peer.node) == ExpectedMembership::Removed {
+            continue;
+        }
+        contacts.insert(peer.node);
         has_ready_peer |= state == ReplicaState::Ready;
         non_empty_count += usize::from(
             is_non_empty(&peer.incarnation) && simulation.is_same_region(node, peer.node),
         );
     }
-    // M1 has checked this list against the log.
-    let members = match simulation.operator.has_sent_request {
-        true => simulation.get_replica(node).list_members(),
-        false => simulation.nodes[node].configured_members.clone(),
-    };
-    if contact_count + 1 == members.len() {
+    let members = (0..simulation.nodes.len()).filter(|&other| {
+        other == node
+            || contacts.contains(&other)
+            || derive_membership(simulation, node, other) == ExpectedMembership::Member
+    });
+    if contacts.len() + 1 == members.clone().count() {
         tracing::debug!("readiness: heard from all members");
     } else if has_ready_peer {
         tracing::debug!("readiness: heard from a ready peer");
     } else {
-        let region =
-            members.iter().filter(|member| member.region == simulation.nodes[node].member.region);
+        let region = members.filter(|other| simulation.is_same_region(node, *other));
         let is_majority = 2 * (non_empty_count + 1) > region.count();
         require!(
             "R4",
             is_majority && is_non_empty(&process.incarnation),
-            "node {node} is ready with {contact_count} contacts, none of them ready"
+            "node {node} is ready with the contacts {contacts:?}, none of them ready"
         );
         tracing::debug!("readiness: heard from a majority of the region");
     }

@@ -22,8 +22,8 @@ pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &Answ
     );
 }
 
-/// The page must reach `limit` entries or the sequence `last`, and may omit only removed entries
-/// and membership changes.
+/// The page must reach `limit` entries or the sequence `last`, must omit the reserved entries,
+/// and may otherwise omit only removed ones.
 pub fn check_log_page(
     simulation: &Simulation,
     first: EntryId,
@@ -44,6 +44,7 @@ pub fn check_log_page(
         let mut omitted = std::mem::replace(&mut next, entry.sequence().0 + 1)..entry.sequence().0;
         entry.incarnation() == first.0
             && !entry.is_skip()
+            && entry.assistant() != KEY_ASSISTANT
             && is_known_form(simulation, entry)
             && omitted.start <= omitted.end
             && omitted.all(is_removed)
