@@ -19,6 +19,7 @@ mod render;
 pub mod schema;
 mod serde_adapters;
 mod status;
+mod url;
 mod write;
 
 pub use backup::{BackupSource, OpenBackupRequest, OpenBackupResponse};
@@ -45,6 +46,7 @@ pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,
 };
+pub use url::{ReplicaUrl, is_loopback_host, strip_brackets};
 pub use write::{
     BatchOperation, BatchOperationKind, BatchRequest, BatchResponse, DeleteMatchingRequest,
     DeleteMatchingResponse, MemoryBody, MemoryPatch, Receipt,

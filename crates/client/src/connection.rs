@@ -11,11 +11,12 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderValue, Request, Response, Uri, header};
+use http::{HeaderValue, Request, Response, header};
 use http_body_util::{BodyExt, Full};
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use recallstore_api::{ReplicaUrl, is_loopback_host};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -30,7 +31,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) fn build_tls_connector(ca_certificates_pem: &[u8]) -> Result<TlsConnector, Error> {
     let mut roots = rustls::RootCertStore::empty();
-    let certificates = CertificateDer::pem_slice_iter(ca_certificates_pem).map_while(Result::ok);
+    // After a byte order mark, the parser would silently skip the first certificate.
+    let pem =
+        ca_certificates_pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(ca_certificates_pem);
+    let certificates = CertificateDer::pem_slice_iter(pem).map_while(Result::ok);
     roots.add_parsable_certificates(certificates);
     if roots.is_empty() {
         let message = "the CA certificate contains no valid PEM certificate";
@@ -96,26 +100,23 @@ pub(crate) struct ConnectionPool {
 impl ConnectionPool {
     pub fn new(url: &str, tls_connector: Option<&TlsConnector>) -> Result<Self, Error> {
         let reject_url = |reason: &str| Error::InvalidArgument(format!("URL {url:?} {reason}"));
-        let reject_syntax = || reject_url("must be http://HOST[:PORT] or https://HOST[:PORT]");
-        let uri: Uri = url.parse().map_err(|_| reject_syntax())?;
-        let authority = uri.authority().ok_or_else(reject_syntax)?;
-        let has_valid_port = authority.port().is_some() || authority == authority.host();
-        if uri.path() != "/" || url.contains(['?', '#', '@']) || !has_valid_port {
-            return Err(reject_syntax());
-        }
-        let host = authority.host().trim_matches(['[', ']']).to_owned();
-        let tls = match uri.scheme_str() {
-            Some("http") => None,
-            Some("https") => Some((
+        let reject_syntax = || reject_url(&format!("must be {}", ReplicaUrl::SYNTAX));
+        let parsed_url = ReplicaUrl::parse(url).ok_or_else(reject_syntax)?;
+        let host = parsed_url.host().to_owned();
+        let tls = if parsed_url.uses_tls {
+            Some((
                 tls_connector.ok_or_else(|| reject_url("needs a CA certificate"))?.clone(),
                 ServerName::try_from(host.clone()).map_err(|_| reject_syntax())?,
-            )),
-            _ => return Err(reject_syntax()),
+            ))
+        } else if is_loopback_host(&host) {
+            None
+        } else {
+            return Err(reject_url("would send the API key unencrypted; use https"));
         };
         Ok(Self {
             url: url.trim_end_matches('/').to_owned(),
-            host_header: authority.as_str().parse().map_err(|_| reject_syntax())?,
-            port: authority.port_u16().unwrap_or(if tls.is_some() { 443 } else { 80 }),
+            host_header: parsed_url.authority.as_str().parse().map_err(|_| reject_syntax())?,
+            port: parsed_url.port(),
             host,
             tls,
             idle_connections: Mutex::default(),

@@ -5,10 +5,9 @@ use std::fs;
 use std::num::{NonZeroU8, NonZeroU16, NonZeroU32, NonZeroU64};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use http::Uri;
+use anyhow::{Context, Result, ensure};
 use http::uri::Authority;
-use recallstore_api::Watermark;
+use recallstore_api::{ReplicaUrl, Watermark};
 use recallstore_model::limits::{MAX_DIMENSION, check_range};
 use recallstore_model::{ClusterId, DateTime, Member, ReplicaName, TokenKey};
 use serde::{Deserialize, Serialize};
@@ -65,29 +64,9 @@ pub struct Tuning {
     pub compaction_bytes_per_second: Option<NonZeroU64>,
 }
 
-/// The parts of a member's `url`.
-pub(crate) struct Endpoint {
-    pub uses_tls: bool,
-    pub host: String,
-    pub port: u16,
-}
-
-impl Endpoint {
-    pub fn parse(member: &Member) -> Result<Self> {
-        let uri = member.url.parse::<Uri>().unwrap_or_default();
-        let (Some(scheme @ ("http" | "https")), Some(host)) = (uri.scheme_str(), uri.host()) else {
-            bail!("url {:?} of member {} is not http(s)://HOST:PORT", member.url, member.name);
-        };
-        ensure!(
-            uri.port().is_some() || uri.authority().is_some_and(|authority| authority == host),
-            "url {:?} of member {} has an invalid port",
-            member.url,
-            member.name
-        );
-        let uses_tls = scheme == "https";
-        let port = uri.port_u16().unwrap_or(if uses_tls { 443 } else { 80 });
-        Ok(Self { uses_tls, host: host.to_owned(), port })
-    }
+pub(crate) fn parse_member_url(Member { name, url, .. }: &Member) -> Result<ReplicaUrl> {
+    ReplicaUrl::parse(url)
+        .with_context(|| format!("url {url:?} of member {name} must be {}", ReplicaUrl::SYNTAX))
 }
 
 impl ServerConfig {
@@ -151,7 +130,7 @@ impl ServerConfig {
                 ensure!(names.insert(member.name), "member {} is listed twice", member.name);
                 Ok(())
             })?;
-            check_field(&format!("members.{index}.url"), || Endpoint::parse(member))?;
+            check_field(&format!("members.{index}.url"), || parse_member_url(member))?;
             check_field(&format!("members.{index}.peer_address"), || {
                 check_address("peer_address", &member.peer_address)
             })?;
@@ -227,7 +206,7 @@ pub(crate) fn check_new_member(member: &Member, members: &[Member]) -> Result<()
         rustls::pki_types::DnsName::try_from(name.as_str()).is_ok(),
         "name \"{name}\" is not a DNS label, so no certificate can have it"
     );
-    Endpoint::parse(member)?;
+    parse_member_url(member)?;
     check_address("peer_address", peer_address)?;
     for other in members.iter().filter(|other| other.name != *name) {
         ensure!(

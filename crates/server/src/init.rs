@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::Ipv6Addr;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -11,11 +11,11 @@ use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
-use recallstore_api::Watermark;
+use recallstore_api::{Watermark, is_loopback_host, strip_brackets};
 use recallstore_model::{ClusterId, DateTime, Member, ReplicaName};
 
 use crate::config::{
-    Endpoint, ServerConfig, Tuning, check_member_count, check_new_member, read_file,
+    ServerConfig, Tuning, check_member_count, check_new_member, parse_member_url, read_file,
 };
 use crate::tls::generate_random_bytes;
 
@@ -205,8 +205,7 @@ fn build_members(options: &ClusterOptions) -> Result<Vec<Member>> {
 /// Clients use `port`, with TLS unless `host` is loopback, and peers use the next port.
 pub fn build_member(name: ReplicaName, region: &str, host: &str, port: usize) -> Member {
     let host = strip_brackets(host);
-    let is_loopback = host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback());
-    let scheme = if is_loopback { "http" } else { "https" };
+    let scheme = if is_loopback_host(host) { "http" } else { "https" };
     let host = if host.parse::<Ipv6Addr>().is_ok() { &format!("[{host}]") } else { host };
     Member {
         name,
@@ -214,10 +213,6 @@ pub fn build_member(name: ReplicaName, region: &str, host: &str, port: usize) ->
         url: format!("{scheme}://{host}:{port}"),
         peer_address: format!("{host}:{}", port + 1),
     }
-}
-
-fn strip_brackets(host: &str) -> &str {
-    host.trim_matches(['[', ']'])
 }
 
 /// Returns the content of `admin.key`, and the value of `admin_key_hash`.
@@ -247,7 +242,7 @@ fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
 /// Peers verify the replica's name, and clients its host. The default validity period has no
 /// practical end, so neither an expiry nor a wrong clock can partition the cluster.
 fn build_certificate_parameters(member: &Member) -> Result<CertificateParams> {
-    let host = strip_brackets(&Endpoint::parse(member)?.host).to_owned();
+    let host = parse_member_url(member)?.host().to_owned();
     let mut parameters = CertificateParams::new([member.name.to_string(), host])?;
     parameters.distinguished_name.push(DnType::CommonName, member.name.as_str());
     parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];

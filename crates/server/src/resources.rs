@@ -8,7 +8,7 @@ use recallstore_replica::Settings;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::ServerConfig;
-use crate::config::Endpoint;
+use crate::config::parse_member_url;
 
 /// Used where the size of the memory cannot be read.
 const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
@@ -29,9 +29,9 @@ pub(crate) struct Resources {
 impl Resources {
     /// Divides the machine among the members on this host, and raises the open-file limit.
     pub fn allocate(config: &ServerConfig) -> Result<Self> {
-        let own_host = Endpoint::parse(config.get_own_member()?)?.host;
-        let endpoints = config.members.iter().flat_map(Endpoint::parse);
-        let local_member_count = endpoints.filter(|endpoint| endpoint.host == own_host).count();
+        let own_url = parse_member_url(config.get_own_member()?)?;
+        let urls = config.members.iter().flat_map(parse_member_url);
+        let local_member_count = urls.filter(|url| url.host() == own_url.host()).count();
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
             // The other half is left to the page cache.

@@ -11,7 +11,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::ServerConfig;
-use crate::config::Endpoint;
+use crate::config::parse_member_url;
 use crate::event_loops::EventLoops;
 use crate::host::ProcessHost;
 use crate::http::{Api, serve_clients};
@@ -31,13 +31,13 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     let resources = Resources::allocate(&config)?;
     let tls = watch_certificates(&config)?;
     let member = config.get_own_member()?;
-    let endpoint = Endpoint::parse(member)?;
-    let url_address = format!("{}:{}", endpoint.host, endpoint.port);
+    let url = parse_member_url(member)?;
+    let url_address = format!("{}:{}", url.authority.host(), url.port());
     let client_address = resolve_address(config.listen_address.as_ref().unwrap_or(&url_address))?;
     let peer_address =
         resolve_address(config.peer_listen_address.as_ref().unwrap_or(&member.peer_address))?;
     ensure!(
-        endpoint.uses_tls || client_address.ip().is_loopback(),
+        url.uses_tls || client_address.ip().is_loopback(),
         "listen address {client_address} is not loopback, so url {:?} must start with https://",
         member.url
     );
@@ -77,7 +77,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         tokio::select! {
             biased;
             result = wait_for_signal() => result?,
-            () = serve_clients(api, loops, client_listener, endpoint.uses_tls, &shutdown) => {}
+            () = serve_clients(api, loops, client_listener, url.uses_tls, &shutdown) => {}
         }
         tracing::info!("replica {} is stopping", config.name);
         shutdown.send_replace(());

@@ -86,12 +86,6 @@ pub fn read_file(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Splits a member's URL into its host and port, if it has a port.
-pub fn split_url(url: &str) -> Option<(&str, u16)> {
-    let (host, port) = url.split_once("://")?.1.trim_end_matches('/').rsplit_once(':')?;
-    Some((host.trim_matches(['[', ']']), port.parse().ok()?))
-}
-
 /// Quotes `path` for a command that the user pastes into a shell.
 pub fn quote_path(path: &Path) -> String {
     let text = path.to_string_lossy();

@@ -5,9 +5,10 @@ use std::fmt::Display;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use recallstore_client::api::{ReplicaUrl, strip_brackets};
 use recallstore_server::{ClusterOptions, init_cluster};
 
-use super::directory::{quote_path, split_url};
+use super::directory::quote_path;
 use super::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster};
 use crate::output::print_line;
 
@@ -58,15 +59,17 @@ impl ClusterArguments {
     pub(super) fn check_against(&self, cluster: &LocalCluster) -> Result<()> {
         let members = cluster.members();
         let regions: BTreeSet<_> = members.iter().map(|member| &member.region).collect();
-        let (hosts, ports): (Vec<_>, Vec<_>) =
-            members.iter().filter_map(|member| split_url(&member.url)).unzip();
-        let given_hosts = self.hosts.iter().map(|host| host.trim_matches(['[', ']'])).collect();
+        let urls: Vec<_> =
+            members.iter().filter_map(|member| ReplicaUrl::parse(&member.url)).collect();
+        let hosts = urls.iter().map(ReplicaUrl::host).collect();
+        let given_hosts = self.hosts.iter().map(|host| strip_brackets(host)).collect();
         let given_hosts = Some(join_hosts(given_hosts)).filter(|hosts| !hosts.is_empty());
         let region_size = members.len() / regions.len();
         let conflicts = [
             describe_conflict("--regions", self.region_count, regions.len()),
             describe_conflict("--replicas-per-region", self.replicas_per_region, region_size),
-            ports.first().and_then(|port| describe_conflict("--base-port", self.base_port, *port)),
+            urls.first()
+                .and_then(|url| describe_conflict("--base-port", self.base_port, url.port())),
             describe_conflict("--dimension", self.dimension, cluster.dimension()),
             describe_conflict("--hosts", given_hosts, join_hosts(hosts)),
         ];

@@ -4,12 +4,12 @@ use std::fs;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_client::Error;
-use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode};
+use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode, ReplicaUrl};
 use recallstore_model::{Member, ReplicaName};
 use recallstore_server::{build_member, init_replica};
 
 use super::LocalCluster;
-use super::directory::{quote_path, split_url};
+use super::directory::quote_path;
 use super::member_files::{record_addition, record_removal};
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_json, print_line, print_table};
@@ -129,12 +129,19 @@ fn choose_address(
     existing: Option<&Member>,
     others: &[Member],
 ) -> Result<Member> {
-    let (mut hosts, ports): (Vec<_>, Vec<_>) =
-        others.iter().filter_map(|member| split_url(&member.url)).unzip();
+    let parse_url = |member: &Member| ReplicaUrl::parse(&member.url);
+    let (urls, existing_url) =
+        (Vec::from_iter(others.iter().filter_map(parse_url)), existing.and_then(parse_url));
+    let mut hosts: Vec<_> = urls.iter().map(ReplicaUrl::host).collect();
     hosts.dedup();
-    let (existing_host, existing_port) = existing.and_then(|member| split_url(&member.url)).unzip();
+    let (existing_host, existing_port) =
+        existing_url.as_ref().map(|url| (url.host(), url.port())).unzip();
     let shared_host = hosts.first().copied().filter(|_| hosts.len() == 1);
-    let next_port = ports.iter().max().and_then(|port| port.checked_add(2));
+    let next_port = urls
+        .iter()
+        .filter_map(|url| url.authority.port_u16())
+        .max()
+        .and_then(|port| port.checked_add(2));
     let host = arguments.host.as_deref().or(existing_host).or(shared_host);
     let host = host.context("pass --host, because the members are on several hosts")?;
     let port = arguments.port.or(existing_port).or(next_port).context("pass --port")?;

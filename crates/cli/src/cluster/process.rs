@@ -7,12 +7,13 @@ use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 
 use anyhow::{Context, Result};
+use recallstore_client::api::ReplicaUrl;
 use recallstore_model::Member;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, ChildStdin, Command};
 use tokio::time::{Instant, timeout_at};
 
-use super::directory::{LocalReplica, split_url};
+use super::directory::LocalReplica;
 
 const REPORTED_LOG_LINES: usize = 5;
 
@@ -32,8 +33,9 @@ impl ReplicaProcess {
         let member = replica.config.get_own_member()?.clone();
         // The replica would report this too, but by then the readiness check could have sent the
         // admin key to the program that holds the port.
-        if let (None, Some(address)) = (&replica.config.listen_address, split_url(&member.url)) {
-            TcpListener::bind(address)
+        if let (None, Some(url)) = (&replica.config.listen_address, ReplicaUrl::parse(&member.url))
+        {
+            TcpListener::bind((url.host(), url.port()))
                 .with_context(|| format!("cannot listen on {}", member.url))?;
         }
         let log_path = replica.config_path.with_file_name("serve.log");

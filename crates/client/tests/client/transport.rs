@@ -36,6 +36,8 @@ async fn sessions_reuse_one_connection() {
 async fn https_trusts_only_the_given_authority() {
     let (acceptor, certificate) = create_acceptor();
     let mut replica = MockReplica::start(Some(acceptor));
+    // As an editor on Windows saves it.
+    let certificate = format!("\u{feff}{}", certificate.replace('\n', "\r\n"));
     let [trusting, distrusting] = [certificate, create_acceptor().1].map(|pem| {
         let options = ClientOptions {
             ca_certificates_pem: Some(pem.into()),
@@ -63,6 +65,8 @@ fn invalid_urls_are_rejected() {
         "http://localhost:99999",
         "http://user@localhost:7400",
         "https://localhost",
+        "http://replica.invalid:7400",
+        "http://192.0.2.1:7400",
     ];
     for url in urls {
         let error = Client::new([url], "key", ClientOptions::default()).unwrap_err();
