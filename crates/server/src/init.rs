@@ -7,16 +7,11 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use rcgen::{
-    BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
-};
 use recallstore_api::{Watermark, is_loopback_host, strip_brackets};
 use recallstore_model::{ClusterId, DateTime, Member, ReplicaName};
 
-use crate::config::{
-    ServerConfig, Tuning, check_member_count, check_new_member, parse_member_url, read_file,
-};
+use crate::authority::CertificateAuthority;
+use crate::config::{ServerConfig, Tuning, check_member_count, check_new_member, read_file};
 use crate::tls::generate_random_bytes;
 
 const SECRET_MODE: u32 = 0o600;
@@ -71,12 +66,13 @@ pub fn plan_cluster(
     };
     template.validate_fields().map_err(|error| error.cause)?;
 
-    let authority = create_authority(cluster_id)?;
+    let identity = CertificateAuthority::generate_identity()?;
+    let authority = CertificateAuthority::from_private_key(&identity.private_key)?;
     let root = &options.directory;
     let mut files = vec![
         (root.join("admin.key"), admin_key + "\n", SECRET_MODE),
-        (root.join("ca.key"), authority.key().serialize_pem(), SECRET_MODE),
-        (root.join("ca.crt"), authority.pem(), PUBLIC_MODE),
+        (root.join("ca.key"), identity.private_key, SECRET_MODE),
+        (root.join("ca.crt"), identity.certificate.clone(), PUBLIC_MODE),
     ];
     files.iter().try_for_each(|(path, ..)| check_absent(path))?;
     for member in &template.members {
@@ -86,7 +82,7 @@ pub fn plan_cluster(
             &template,
             member,
             &authority,
-            authority.pem(),
+            identity.certificate.clone(),
             token_key,
         )?);
     }
@@ -122,8 +118,8 @@ pub fn init_replica(
         existing.ca_certificate_file.display(),
         root.join(member.name.as_str()).display()
     );
-    let key = KeyPair::from_pem(&read_file(&root.join("ca.key"))?).context("ca.key is invalid")?;
-    let authority = Issuer::new(build_authority_parameters(cluster_id), key);
+    let authority = CertificateAuthority::from_private_key(&read_file(&root.join("ca.key"))?)
+        .context("ca.key is invalid")?;
     let token_key = read_file(&existing.token_key_file)?;
     let files = build_replica_files(root, &template, member, &authority, trusted, token_key)?;
     ClusterPlan(files.into()).write_files()
@@ -161,19 +157,18 @@ fn build_replica_files(
     root: &Path,
     template: &ServerConfig,
     member: &Member,
-    authority: &Issuer<'_, KeyPair>,
+    authority: &CertificateAuthority,
     trusted_certificates: String,
     token_key: String,
 ) -> Result<[NewFile; 5]> {
     let directory = root.join(member.name.as_str());
     check_absent(&directory)?;
     let config = ServerConfig { name: member.name, ..template.clone() };
-    let key = KeyPair::generate()?;
-    let certificate = build_certificate_parameters(member)?.signed_by(&key, authority)?;
+    let identity = authority.issue_identity(member)?;
     Ok([
         (directory.join(&config.ca_certificate_file), trusted_certificates, PUBLIC_MODE),
-        (directory.join(&config.certificate_file), certificate.pem(), PUBLIC_MODE),
-        (directory.join(&config.private_key_file), key.serialize_pem(), SECRET_MODE),
+        (directory.join(&config.certificate_file), identity.certificate, PUBLIC_MODE),
+        (directory.join(&config.private_key_file), identity.private_key, SECRET_MODE),
         (directory.join(&config.token_key_file), token_key, SECRET_MODE),
         (directory.join("replica.toml"), toml::to_string(&config)?, PUBLIC_MODE),
     ])
@@ -226,33 +221,6 @@ fn generate_secret() -> String {
     base64_simd::URL_SAFE_NO_PAD.encode_to_string(generate_random_bytes::<32>())
 }
 
-fn create_authority(cluster_id: ClusterId) -> Result<CertifiedIssuer<'static, KeyPair>> {
-    Ok(CertifiedIssuer::self_signed(build_authority_parameters(cluster_id), KeyPair::generate()?)?)
-}
-
-fn build_authority_parameters(cluster_id: ClusterId) -> CertificateParams {
-    let mut parameters = CertificateParams::default();
-    let name = format!("recallstore cluster {cluster_id}");
-    parameters.distinguished_name.push(DnType::CommonName, name);
-    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-    parameters
-}
-
-/// Peers verify the replica's name, and clients its host. The default validity period has no
-/// practical end, so neither an expiry nor a wrong clock can partition the cluster.
-fn build_certificate_parameters(member: &Member) -> Result<CertificateParams> {
-    let host = parse_member_url(member)?.host().to_owned();
-    let mut parameters = CertificateParams::new([member.name.to_string(), host])?;
-    parameters.distinguished_name.push(DnType::CommonName, member.name.as_str());
-    parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-    parameters.extended_key_usages =
-        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-    // OpenSSL's strict verification requires it.
-    parameters.use_authority_key_identifier_extension = true;
-    Ok(parameters)
-}
-
 fn check_absent(path: &Path) -> Result<()> {
     ensure!(!path.exists(), "{} already exists; choose another --dir", path.display());
     Ok(())
@@ -272,6 +240,9 @@ fn write_new_file(path: &Path, content: &str, mode: u32) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::PermissionsExt;
+
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
 
     use super::*;
 
@@ -299,6 +270,19 @@ mod tests {
         assert!(!read_file("r1-1/replica.toml").contains(admin_key.trim()));
         assert!(init_cluster(&build_options(directory.path())).is_err());
         assert_eq!(read_file("admin.key"), admin_key);
+    }
+
+    /// The issuer's name once had the id, on whose secrecy the salvage of log entries relies.
+    #[test]
+    fn certificates_do_not_reveal_the_cluster_id() {
+        let directory = tempfile::tempdir().unwrap();
+        init_cluster(&build_options(directory.path())).unwrap();
+        let config = ServerConfig::load(directory.path().join("r1-1/replica.toml")).unwrap();
+        for path in [&config.certificate_file, &config.ca_certificate_file] {
+            let der = CertificateDer::from_pem_file(path).unwrap();
+            let text = String::from_utf8_lossy(&der);
+            assert!(text.contains("recallstore") && !text.contains(&config.cluster_id), "{path:?}");
+        }
     }
 
     #[test]
