@@ -1,7 +1,6 @@
 //! A request in the form that all of its attempts share.
 
 use std::fmt::Display;
-use std::hash::{BuildHasher, RandomState};
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
@@ -165,7 +164,8 @@ impl Request {
 
 /// Returns 128 random bits. An add's id derives from its key, so keys must never collide.
 fn generate_idempotency_key() -> String {
-    // Each `RandomState` is SipHash under a distinct key that the operating system seeded.
-    let state = RandomState::new();
-    format!("{:016x}{:016x}", state.hash_one(0), state.hash_one(1))
+    // A generator with state in this process would repeat its keys after a fork.
+    let mut bytes = [0; 16];
+    getrandom::fill(&mut bytes).expect("the operating system provides random numbers");
+    format!("{:032x}", u128::from_le_bytes(bytes))
 }

@@ -12,7 +12,7 @@ use recallstore_model::{ClusterId, DateTime, Member, ReplicaName};
 
 use crate::authority::CertificateAuthority;
 use crate::config::{ServerConfig, Tuning, check_member_count, check_new_member, read_file};
-use crate::tls::generate_random_bytes;
+use crate::random::generate_random_bytes;
 
 const SECRET_MODE: u32 = 0o600;
 const PUBLIC_MODE: u32 = 0o644;

@@ -14,6 +14,7 @@ mod listener;
 mod metrics;
 mod peer;
 mod peer_calls;
+mod random;
 mod resources;
 mod server;
 mod throttle;
@@ -25,5 +26,5 @@ pub use init::{
     ClusterOptions, ClusterPlan, build_member, generate_root_key, init_cluster, init_replica,
     plan_cluster,
 };
+pub use random::generate_random_bytes;
 pub use server::run_server;
-pub use tls::generate_random_bytes;

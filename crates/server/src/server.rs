@@ -17,9 +17,10 @@ use crate::host::ProcessHost;
 use crate::http::{Api, serve_clients};
 use crate::listener::{Listener, resolve_address};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
+use crate::random::generate_random_bytes;
 use crate::resources::Resources;
 use crate::throttle::ThrottledDisk;
-use crate::tls::{generate_random_bytes, watch_certificates};
+use crate::tls::watch_certificates;
 
 /// Exceeds the acknowledgement timeout, so that every submitted write gets its answer.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);

@@ -230,11 +230,3 @@ fn build_provider() -> CryptoProvider {
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);
     provider
 }
-
-/// Returns bytes from the operating system's secure random number generator.
-pub fn generate_random_bytes<const N: usize>() -> [u8; N] {
-    let mut bytes = [0; N];
-    let generator = build_provider().secure_random;
-    generator.fill(&mut bytes).expect("the operating system provides no random numbers");
-    bytes
-}

@@ -15,7 +15,7 @@ use super::body::RequestBody;
 use super::response::render_small_json;
 use super::route::BackupRoute;
 use super::{Api, ApiResult, Response};
-use crate::tls::generate_random_bytes;
+use crate::random::generate_random_bytes;
 
 /// An open backup keeps the disk space of replaced segments, so an abandoned one must end.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

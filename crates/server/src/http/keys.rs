@@ -20,7 +20,7 @@ use super::execution::Workload;
 use super::response::{render_json, render_small_json};
 use super::route::{KeyRoute, Parameters};
 use super::{Api, ApiResult, headers};
-use crate::tls::generate_random_bytes;
+use crate::random::generate_random_bytes;
 
 const MAX_NAME_BYTES: usize = 256;
 const MAX_RATE_LIMIT: usize = 1_000_000;

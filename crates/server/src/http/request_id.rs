@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue};
 
-use crate::tls::generate_random_bytes;
+use crate::random::generate_random_bytes;
 
 pub(super) const HEADER_NAME: HeaderName =
     HeaderName::from_static(recallstore_api::headers::REQUEST_ID);

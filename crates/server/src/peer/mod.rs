@@ -22,7 +22,8 @@ use self::handshake::{Connection, Handshaker};
 use self::link::run_link;
 use crate::host::ProcessHost;
 use crate::listener::Listener;
-use crate::tls::{CurrentTls, generate_random_bytes};
+use crate::random::generate_random_bytes;
+use crate::tls::CurrentTls;
 
 pub(crate) const MAX_CONCURRENT_HANDSHAKES: usize = 256;
 const DIAL_INTERVAL: Duration = Duration::from_millis(100);
