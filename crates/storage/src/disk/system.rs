@@ -12,6 +12,10 @@ use super::direct::DirectFile;
 use super::non_blocking::NonBlockingReader;
 use super::{Directory, Disk, File, ReadMode};
 
+/// The largest unit of the page cache with 4 KiB pages. A folio is aligned to its size.
+#[cfg(target_os = "linux")]
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
+
 /// A data directory, locked against other processes while this value exists.
 pub struct SystemDisk {
     root: PathBuf,
@@ -184,10 +188,12 @@ impl File for SystemFile {
 
     #[cfg(target_os = "linux")]
     fn evict_range(&self, offset: u64, byte_count: u64) {
-        // The kernel keeps the pages that the range covers only in part.
+        // The kernel keeps a folio that the range covers only in part. A scan therefore evicts
+        // ahead to the next folio boundary. Its first step includes the header's folio.
         let page_bytes = rustix::param::page_size() as u64;
         let start = offset - offset % page_bytes;
-        let end = (offset + byte_count).next_multiple_of(page_bytes);
+        let alignment = if byte_count < page_bytes { page_bytes } else { MAX_FOLIO_BYTES };
+        let end = (offset + byte_count).next_multiple_of(alignment);
         self.advise_range(start, end - start, rustix::fs::Advice::DontNeed);
     }
 }
