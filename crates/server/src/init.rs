@@ -229,12 +229,14 @@ fn check_absent(path: &Path) -> Result<()> {
 fn write_new_file(path: &Path, content: &str, mode: u32) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().expect("the absolute path of a file has a parent");
+    let missing_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     fs::create_dir_all(directory)?;
     let mut file = fs::File::options().write(true).create_new(true).mode(mode).open(&path)?;
     file.write_all(content.as_bytes())?;
     // A replica that loses its keys in a power failure cannot serve its synced log.
     file.sync_all()?;
-    fs::File::open(directory)?.sync_all()
+    let mut changed_directories = directory.ancestors().take(missing_count + 1);
+    changed_directories.try_for_each(|changed| fs::File::open(changed)?.sync_all())
 }
 
 #[cfg(test)]

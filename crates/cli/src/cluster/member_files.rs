@@ -2,7 +2,7 @@
 //! take their URLs from them. Comments and formatting are preserved.
 
 use std::fs;
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -30,6 +30,7 @@ pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Resul
         if replica.config.name == name {
             // `cluster up` then skips the directory.
             fs::rename(path, path.with_extension("toml.removed"))
+                .and_then(|()| sync_parent(path))
                 .with_context(|| format!("cannot rename {}", path.display()))?;
         } else if replica.config.members.len() > 2 {
             // A file with one member is invalid, and a removed member in it has no effect.
@@ -45,13 +46,22 @@ fn edit_members(path: &Path, edit: impl FnOnce(&mut ArrayOfTables)) -> Result<()
     let replace_file = || {
         let mut document: DocumentMut = read_file(path)?.parse()?;
         edit(document["members"].as_array_of_tables_mut().context("it has no [[members]] tables")?);
-        let mut file = NamedTempFile::new_in(path.parent().expect("the file is in a directory"))?;
+        let mut file = NamedTempFile::new_in(get_parent(path))?;
         file.write_all(document.to_string().as_bytes())?;
         file.as_file().set_permissions(path.metadata()?.permissions())?;
         file.as_file().sync_all()?;
         file.persist(path)?;
-        anyhow::Ok(())
+        anyhow::Ok(sync_parent(path)?)
     };
     replace_file()
         .with_context(|| format!("the change is in force, but {} was not updated", path.display()))
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().expect("the file is in a directory")
+}
+
+/// Makes a rename durable.
+fn sync_parent(path: &Path) -> io::Result<()> {
+    fs::File::open(get_parent(path))?.sync_all()
 }
