@@ -94,8 +94,7 @@ fn main() -> ExitCode {
     output::print_diagnostic(&format!("error: {error:#}"));
     match error.downcast_ref() {
         Some(Error::Unknown(_)) => EXIT_UNKNOWN.into(),
-        Some(Error::Unavailable(_)) => EXIT_RETRYABLE.into(),
-        Some(Error::Refused(detail)) if detail.retryable => EXIT_RETRYABLE.into(),
+        Some(error) if error.is_retryable() => EXIT_RETRYABLE.into(),
         _ => ExitCode::FAILURE,
     }
 }

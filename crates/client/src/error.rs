@@ -31,6 +31,11 @@ impl Error {
         }
     }
 
+    /// Whether nothing was written, and the same request can succeed later.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Refused(ErrorDetail { retryable: true, .. }))
+    }
+
     pub(crate) fn from_limit(error: StoreError) -> Self {
         Self::InvalidArgument(error.message)
     }

@@ -26,7 +26,7 @@ use rustix::time::{ClockId, clock_gettime};
 use store::{Store, build_frame, retry_as_blocking};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const DIMENSION: usize = 384;
 /// Each assistant size gets this many memories in all, so that they exceed the CPU caches.

@@ -18,8 +18,8 @@ use crate::error::Failure;
 use crate::snapshot::Snapshot;
 use crate::{Replica, RequestResult};
 
-/// The entries of an assistant are scattered over the log, so their reads are overlapped.
-const PREFETCH_COUNT: usize = 32;
+/// The entries that are read between two calls of `throttle_reads`.
+const BATCH_ENTRY_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct AssistantDigest {
@@ -85,12 +85,12 @@ fn compute_digests(
     for (_, group) in &groups {
         // More than one only if the hashes of two names collide.
         let mut builders = BTreeMap::<String, DigestBuilder>::new();
-        for chunk in &group.chunks(PREFETCH_COUNT) {
+        for chunk in &group.chunks(BATCH_ENTRY_COUNT) {
             let winners: Vec<Winner> = chunk.try_collect()?;
-            winners.iter().for_each(|winner| snapshot.log.prefetch_entry(winner.row.location()));
+            let rows: Vec<Row> = winners.iter().map(|winner| winner.row).collect();
             let mut byte_count = 0;
-            for winner in winners {
-                let entry = snapshot.read_row_entry(&winner.row, ReadMode::Blocking)?;
+            for (winner, entry) in winners.into_iter().zip(snapshot.read_row_entries(&rows)) {
+                let entry = entry?;
                 let (entry, assistant) = (entry.as_entry(), entry.as_entry().assistant());
                 let builder = match builders.get_mut(assistant) {
                     Some(builder) => builder,

@@ -22,8 +22,8 @@ use crate::{
 };
 
 pub const REVOCATION_SUFFIX: &str = "/revoked";
-/// Keys are scattered over the log, so their reads are overlapped.
-const PREFETCH_COUNT: usize = 64;
+/// Bounds the entries that are in memory while the table loads.
+const BATCH_ENTRY_COUNT: usize = 64;
 
 #[derive(Debug)]
 pub struct ApiKey {
@@ -115,12 +115,10 @@ impl KeyTable {
         }
         let mut result = Ok(());
         key_rows.retain(|row| snapshot.has_entry(row));
-        for batch in key_rows.chunks(PREFETCH_COUNT) {
-            batch.iter().for_each(|row| snapshot.log.prefetch_entry(row.location()));
-            for row in batch {
-                let entry = snapshot.read_row_entry(row, ReadMode::Blocking);
-                result = result.and(entry.map(|entry| self.apply_entry(entry.as_entry())));
-            }
+        for entry in
+            key_rows.chunks(BATCH_ENTRY_COUNT).flat_map(|batch| snapshot.read_row_entries(batch))
+        {
+            result = result.and(entry.map(|entry| self.apply_entry(entry.as_entry())));
         }
         self.is_loaded = result.is_ok();
         result

@@ -10,7 +10,7 @@ use recallstore_model::{
 use recallstore_replication::{ClusterView, FrameSpan, TARGET_MESSAGE_BYTES};
 use recallstore_storage::{
     Damage, LogRange, LogReader, ReadMode, Row, RowBatch, RowKey, RowRun, RowTable, RowTail,
-    RunSet, StorageResult, StoredForm,
+    RunSet, StorageResult, StoredForm, read_overlapped,
 };
 
 use crate::ReplicaConfig;
@@ -117,6 +117,14 @@ impl Snapshot {
     /// Reads the entry that `row` points to, and checks that the two agree.
     pub fn read_row_entry(&self, row: &Row, mode: ReadMode) -> StorageResult<OwnedEntry> {
         check_row_entry(row, self.log.read_entry(row.location(), mode)?)
+    }
+
+    /// Overlaps the reads of scattered `rows`. A damaged entry does not end the others' reads.
+    pub fn read_row_entries(&self, rows: &[Row]) -> Vec<StorageResult<OwnedEntry>> {
+        let prefetch_entry = |row: Row| self.log.prefetch_entry(row.location());
+        let read_entry = |row| Ok(self.read_row_entry(&row, ReadMode::Blocking));
+        read_overlapped(rows, ReadMode::Blocking, prefetch_entry, read_entry)
+            .expect("read_entry returns no error")
     }
 
     /// Returns the memory's winning version, unless that is deleted or erased.

@@ -27,4 +27,5 @@ pub use init::{
     plan_cluster,
 };
 pub use random::generate_random_bytes;
+pub use resources::compute_default_memory_budget;
 pub use server::run_server;

@@ -34,12 +34,9 @@ impl Resources {
         let local_member_count = urls.filter(|url| url.host() == own_url.host()).count();
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
-            // The other half is left to the page cache.
-            None => {
-                let share =
-                    read_memory_limit().unwrap_or(ASSUMED_MEMORY_BYTES) / local_member_count as u64;
-                (share.saturating_sub(FIXED_MEMORY_BYTES) / 2).max(MIN_BUDGET_BYTES)
-            }
+            None => compute_default_memory_budget(
+                read_memory_limit().unwrap_or(ASSUMED_MEMORY_BYTES) / local_member_count as u64,
+            ),
         };
         #[cfg(target_os = "linux")]
         if memory_budget_bytes < MIN_HUGE_PAGE_BUDGET_BYTES {
@@ -75,6 +72,11 @@ impl Resources {
             ..base.with_tail_bytes(tail_bytes)
         }
     }
+}
+
+/// The budget of a replica that may use `share_bytes` in all. About half is left to the page cache.
+pub fn compute_default_memory_budget(share_bytes: u64) -> u64 {
+    (share_bytes.saturating_sub(FIXED_MEMORY_BYTES) / 2).max(MIN_BUDGET_BYTES)
 }
 
 fn raise_open_file_limit() -> u64 {

@@ -8,6 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use recallstore_server::compute_default_memory_budget;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -69,7 +70,7 @@ impl ClusterBuilder {
     pub fn with_memory_limit(self, megabytes: u64) -> Self {
         // The default budget of a replica that is alone on its host. These would divide the limit.
         Self { memory_limit_bytes: Some(megabytes << 20), ..self }
-            .with_tuning("memory_budget_mb", (megabytes.saturating_sub(96) / 2).max(16))
+            .with_tuning("memory_budget_mb", compute_default_memory_budget(megabytes << 20) >> 20)
     }
 
     /// Applies the memory limit only to the last region, so that the others can use tmpfs.

@@ -49,7 +49,7 @@ impl Download {
                     check_format_version(backup.source.format_version)?;
                     return Ok(Self { backup, replica });
                 }
-                Err(error) if is_retryable(&error) && replicas.len() > 0 => {
+                Err(error) if error.is_retryable() && replicas.len() > 0 => {
                     print_diagnostic(&format!("skipping {}: {error}", replica.url()));
                 }
                 Err(error) => return Err(error.into()),
@@ -89,15 +89,10 @@ async fn fetch_page(replica: ReplicaClient, id: u32, index: usize) -> Result<Byt
     let deadline = Instant::now() + RETRY_DURATION;
     loop {
         match replica.read_backup_page(id, index).await {
-            Err(error) if is_retryable(&error) && Instant::now() < deadline => {
+            Err(error) if error.is_retryable() && Instant::now() < deadline => {
                 sleep(RETRY_DELAY).await
             }
             result => return result,
         }
     }
-}
-
-fn is_retryable(error: &Error) -> bool {
-    matches!(error, Error::Unavailable(_))
-        || matches!(error, Error::Refused(detail) if detail.retryable)
 }
