@@ -81,31 +81,3 @@ impl NonBlockingReader {
         Some(AlignedFile { file: file.into(), alignment })
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Disk, ReadMode, SystemDisk};
-
-    /// The scrub once verified the page cache instead of the device, because a large write leaves
-    /// folios that are larger than the scrub's steps.
-    #[test]
-    fn each_step_of_a_scan_is_uncached_after_its_eviction() {
-        const STEP_BYTES: usize = 500_000;
-        // The default temporary directory may be a tmpfs, which evicts nothing.
-        let root = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
-        let file = SystemDisk::open(root.path()).unwrap().create_file(Directory::Log, "a").unwrap();
-        let content = vec![1; 8 * STEP_BYTES];
-        file.write_all_at(&[&content], 0).unwrap();
-        file.sync_data().unwrap();
-        let cached = fs::File::open(root.path().join("log/a")).unwrap();
-        let reader = NonBlockingReader::new(cached.into(), Directory::Log);
-        for offset in (0..content.len() as u64).step_by(STEP_BYTES) {
-            file.evict_range(offset, STEP_BYTES as u64);
-            for probed_offset in [offset, offset + STEP_BYTES as u64 - 1] {
-                assert!(!reader.read_page_cache(&mut [0], probed_offset), "{probed_offset}");
-            }
-            file.read_bytes_at(offset, STEP_BYTES, ReadMode::Blocking).unwrap();
-        }
-    }
-}

@@ -197,3 +197,29 @@ impl File for SystemFile {
         self.advise_range(start, end - start, rustix::fs::Advice::DontNeed);
     }
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    /// The scrub once verified the page cache instead of the device, because a large write leaves
+    /// folios that are larger than the scrub's steps.
+    #[test]
+    fn each_step_of_a_scan_is_uncached_after_its_eviction() {
+        const STEP_BYTES: usize = 500_000;
+        // The default temporary directory may be a tmpfs, which evicts nothing.
+        let root = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let file = SystemDisk::open(root.path()).unwrap().create_file(Directory::Log, "a").unwrap();
+        let content = vec![1; 8 * STEP_BYTES];
+        file.write_all_at(&[&content], 0).unwrap();
+        file.sync_data().unwrap();
+        for offset in (0..content.len() as u64).step_by(STEP_BYTES) {
+            file.evict_range(offset, STEP_BYTES as u64);
+            for probed_offset in [offset, offset + STEP_BYTES as u64 - 1] {
+                let result = file.read_bytes_at(probed_offset, 1, ReadMode::NonBlocking);
+                assert!(result.is_err(), "offset {probed_offset} is cached");
+            }
+            file.read_bytes_at(offset, STEP_BYTES, ReadMode::Blocking).unwrap();
+        }
+    }
+}
