@@ -1,4 +1,4 @@
-//! Asks several replicas the same question, and prints one row for each.
+//! Sends one request to several replicas, and prints one row for each.
 
 use anyhow::Result;
 use recallstore_client::{Error, ReplicaClient};

@@ -116,7 +116,7 @@ async fn erase_members(
     Ok(results)
 }
 
-/// Asks the selected replicas for their peers. A selected URL takes precedence over a configured one.
+/// Fetches the peers of the selected replicas. A selected URL takes precedence over a configured one.
 async fn list_members(arguments: &ClientArguments) -> Result<Vec<Member>> {
     let replicas = arguments.create_client()?.list_replicas();
     let answers = query_replicas(replicas, async |replica| replica.get_status().await).await?;

@@ -1,4 +1,4 @@
-//! `status` and `audit`, which ask every selected replica.
+//! `status` and `audit`, which query every selected replica.
 
 use std::time::Duration;
 

@@ -14,7 +14,7 @@ pub enum KeysCommand {
     Create(CreateArguments),
     /// List the API keys, revoked ones included
     List(ClientArguments),
-    /// End an API key for good
+    /// Revoke an API key permanently
     Revoke(RevokeArguments),
     /// Print a new root key and its line for replica.toml, without contacting a cluster
     GenerateRoot,

@@ -70,7 +70,7 @@ enum Command {
     /// Create or verify a backup, or export the deletions since one
     #[command(subcommand)]
     Backup(backup::BackupCommand),
-    /// Bring back a lost cluster, or one replica, from a backup
+    /// Restore a lost cluster, or one replica, from a backup
     #[command(subcommand)]
     Restore(backup::RestoreCommand),
 }

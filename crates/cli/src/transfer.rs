@@ -19,7 +19,7 @@ pub struct TransferArguments {
 }
 
 impl TransferArguments {
-    /// Returns a session that outlasts backpressure and restarts, and the cluster's dimension.
+    /// Returns a session that retries through backpressure and restarts, and the cluster's dimension.
     pub async fn connect_to_cluster(&self) -> Result<(Session, usize)> {
         // The usual options report a stopped cluster at once.
         let dimension = self.client.create_client()?.get_status().await?.dimension;

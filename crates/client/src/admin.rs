@@ -67,7 +67,7 @@ impl ReplicaClient {
     }
 
     /// Starts erasing the content of all versions that are dead on this replica. The status shows
-    /// a compaction until that is done. A restart, which changes the origin, forgets the request.
+    /// a compaction until that is done. A restart, which changes the origin, discards the request.
     pub async fn start_compaction(&self) -> Result<(), Error> {
         let request = Request::new(Method::POST, "/v1/compact".to_owned())?;
         self.send_with_timeout::<OkResponse>(request).await.map(drop)

@@ -208,7 +208,7 @@ fn run_in_new_store(measure: fn(Store, &mut Rng, usize), count: usize) {
 
 fn main() {
     let largest_size = std::env::args().nth(1).map(|size| size.parse().expect("a memory count"));
-    // The first rounds also pay for page faults on fresh memory.
+    // The first rounds also include page faults on newly allocated memory.
     for assistant_count in [3_000_000, 750].repeat(3) {
         run_in_new_store(measure_writes, assistant_count);
     }

@@ -10,7 +10,7 @@ use crate::{Replica, Worker};
 
 /// A message of this size is part of a backlog.
 const BACKLOG_MESSAGE_BYTES: u64 = 256 << 10;
-/// A repair request is dropped above this queue length; its sender asks again.
+/// A repair request is dropped above this queue length; its sender retries.
 const MAX_SHIP_JOB_COUNT: usize = 4096;
 
 pub(crate) enum ShipJob {

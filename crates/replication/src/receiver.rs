@@ -38,7 +38,7 @@ struct Subscription {
 }
 
 impl Inbound {
-    pub fn forget_link(&mut self, link: Link) {
+    pub fn remove_link(&mut self, link: Link) {
         if self.subscription.take_if(|subscription| subscription.link == link).is_some() {
             self.waiting_since = None;
         }

@@ -142,7 +142,7 @@ impl Replicator {
     pub fn handle_disconnect(&mut self, link: Link) {
         if let Some(peer) = find_peer(&mut self.peers, link) {
             peer.connection = None;
-            self.inbound.values_mut().for_each(|inbound| inbound.forget_link(link));
+            self.inbound.values_mut().for_each(|inbound| inbound.remove_link(link));
             self.is_view_stale = true;
         }
     }

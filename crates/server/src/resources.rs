@@ -16,7 +16,7 @@ const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
 /// Code, stacks, connection buffers and the allocator's free memory.
 const FIXED_MEMORY_BYTES: u64 = 96 << 20;
 const MIN_BUDGET_BYTES: u64 = 16 << 20;
-/// Partly used huge pages cost about 40 MiB, which a smaller budget cannot spare.
+/// Partly used huge pages cost about 40 MiB, which is too large a share of a smaller budget.
 #[cfg(target_os = "linux")]
 const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 256 << 20;
 

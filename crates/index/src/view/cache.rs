@@ -120,7 +120,7 @@ struct ViewState {
     view: Arc<AssistantView>,
     /// `view` reflects every entry before this position.
     end: LogPosition,
-    /// Stays set if a non-blocking reader could not afford the repack.
+    /// Stays set if the repack exceeded a non-blocking reader's budget.
     needs_repack: bool,
 }
 

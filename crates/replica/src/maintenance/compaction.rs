@@ -81,7 +81,7 @@ impl Compaction {
 
 impl Replica {
     /// Erases the content of all versions that are dead now, whatever their age. The status shows
-    /// a compaction from this call until that is done. A restart forgets the request.
+    /// a compaction from this call until that is done. A restart discards the request.
     pub fn start_compaction(&self) {
         let report = &mut *self.maintenance.compaction.report.lock();
         report.is_requested = true;

@@ -88,7 +88,7 @@ impl Replica {
             (list_rows(row.key)?, list_rows(RowKey::for_erase(entry.assistant()))?);
         let superseders = (versions.iter().filter(|other| other.version > row.version))
             .chain(erases.iter().filter(|erase| is_erased(row.creation, erase.timestamp())));
-        // A dependency that no peer holds could be lost for good.
+        // A dependency that no peer holds could be lost permanently.
         let replicated = self.update_core(|core, _| {
             superseders.map(|row| row.version).find(|version| {
                 !core.replicator.list_holders(version.incarnation, version.sequence).is_empty()

@@ -79,8 +79,9 @@ impl Replica {
                 })
             };
             // One file's frames at a time bound the memory, as credit does for a stream.
-            let has_room = core.queue.count_foreign_bytes() <= self.config.settings.segment_bytes;
-            (files.iter().position(is_finished), readable.filter(|_| has_room))
+            let has_capacity =
+                core.queue.count_foreign_bytes() <= self.config.settings.segment_bytes;
+            (files.iter().position(is_finished), readable.filter(|_| has_capacity))
         });
         if let Some(index) = finished {
             files[index].file.remove_file(&self.volume)?;

@@ -37,7 +37,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct ClusterAuditor {
     replica: Arc<Replica>,
     host: Arc<ProcessHost>,
-    /// Of the running or the latest audit. A restart forgets it.
+    /// Of the running or the latest audit. It is not persisted.
     report: Mutex<Option<ClusterAuditResponse>>,
     /// Locked for the whole of a start or cancellation.
     task: tokio::sync::Mutex<Option<JoinHandle<()>>>,
