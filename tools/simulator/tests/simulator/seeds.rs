@@ -1,6 +1,8 @@
 //! The fixed seeds.
 
 use std::ops::Range;
+use std::sync::Mutex;
+use std::thread;
 
 use recallstore_simulator::{FIRST_MEMBERSHIP_SEED, Fault, Report, run_seed};
 
@@ -20,11 +22,26 @@ fn fixed_seeds_with_membership_changes_keep_every_promise() {
     check_seeds(seeds, include_str!("required-membership-events.txt"), &Fault::MEMBERSHIP);
 }
 
+/// Uses every core, which would otherwise idle after the short tests have finished.
+fn run_seeds(seeds: Range<u64>) -> Report {
+    let (seeds, total) = (Mutex::new(seeds), Mutex::new(Report::default()));
+    let take_seed = || seeds.lock().unwrap().next();
+    thread::scope(|scope| {
+        for _ in 0..thread::available_parallelism().unwrap().get() {
+            scope.spawn(|| {
+                while let Some(seed) = take_seed() {
+                    let report =
+                        run_seed(seed).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
+                    total.lock().unwrap().add_report(report);
+                }
+            });
+        }
+    });
+    total.into_inner().unwrap()
+}
+
 fn check_seeds(seeds: Range<u64>, required_events: &str, faults: &[Fault]) {
-    let mut total = Report::default();
-    for seed in seeds {
-        total.add_report(run_seed(seed).unwrap_or_else(|message| panic!("seed {seed}: {message}")));
-    }
+    let total = run_seeds(seeds);
     let listed = required_events.lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
     let required =
         listed.map(str::to_owned).chain(faults.iter().map(|fault| format!("fault: {fault:?}")));
@@ -36,7 +53,7 @@ fn check_seeds(seeds: Range<u64>, required_events: &str, faults: &[Fault]) {
 #[test]
 fn a_seed_gives_the_same_run_on_another_thread() {
     for seed in SEED_COUNT..SEED_COUNT + 20 {
-        let repeat = std::thread::spawn(move || run_seed(seed)).join().unwrap();
+        let repeat = thread::spawn(move || run_seed(seed)).join().unwrap();
         assert_eq!(run_seed(seed), repeat, "seed {seed}");
     }
 }
