@@ -114,6 +114,8 @@ fn peer_with_another_dimension_cluster_id_or_restore_is_refused() {
         let cluster = configure_cluster(1, 2).create_stopped().unwrap();
         cluster["r1-1"].edit_config(|config| _ = config.insert(key.into(), value));
         assert_link_refused(&cluster, [&format!("r1-2 has {key}"), &format!("r1-1 has {key}")]);
+        let config = cluster["r1-2"].read_config();
+        assert!(!cluster["r1-1"].read_output().contains(config["cluster_id"].as_str().unwrap()));
     }
 }
 

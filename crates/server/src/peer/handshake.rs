@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{ClusterId, DateTime, FORMAT_VERSION, Member, ReplicaName, TokenKey};
+use recallstore_model::{
+    ClusterId, DateTime, FORMAT_VERSION, Member, ReplicaName, TokenKey, hash_parts,
+};
 use recallstore_replica::{Channel, Greeting, Replica, ReplicaConfig};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -61,7 +63,8 @@ impl Connection {
 /// The first message in each direction. On the wire, the format version precedes it.
 #[derive(Serialize, Deserialize)]
 struct Hello {
-    cluster_id: ClusterId,
+    /// Not the id, which is secret: any host with a certificate of the same CA gets a reply.
+    cluster_id_hash: u128,
     /// A restored cluster keeps the id, and may have the names and the CA of the earlier one.
     restored_at_micros: Option<i64>,
     dimension: usize,
@@ -141,7 +144,7 @@ impl Handshaker {
             (self.replica.build_greeting(peer), self.compute_key_proof(origin.replica).into());
         let restored_at_micros = restored_at.map(|time| time.0);
         let hello = Hello {
-            cluster_id,
+            cluster_id_hash: hash_cluster_id(cluster_id),
             restored_at_micros,
             dimension,
             greeting,
@@ -155,16 +158,16 @@ impl Handshaker {
     }
 
     fn verify_peer(&self, stream: &PeerStream, hello: &Hello) -> Result<()> {
-        let (&Hello { cluster_id, dimension, .. }, config) = (hello, self.replica.config());
+        let (&Hello { cluster_id_hash, dimension, .. }, config) = (hello, self.replica.config());
         let name = hello.greeting.member.name;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
         let certificate = certificate.context("the peer sent no certificate")?.try_into()?;
         rustls::client::verify_server_name(&certificate, &to_server_name(name)?)
             .with_context(|| format!("the peer has name {name}, but another's certificate"))?;
+        let own_hash = hash_cluster_id(config.cluster_id);
         ensure!(
-            cluster_id == config.cluster_id,
-            "peer {name} has cluster_id {cluster_id}, but this replica has {}",
-            config.cluster_id
+            cluster_id_hash == own_hash,
+            "peer {name} has cluster_id hash {cluster_id_hash:x}, but this replica has {own_hash:x}"
         );
         let restored_at = hello.restored_at_micros.map(DateTime);
         let format_time =
@@ -198,6 +201,10 @@ async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
         "the peer has format version {version}, but this replica has {FORMAT_VERSION}"
     );
     Ok(postcard::from_bytes(hello)?)
+}
+
+fn hash_cluster_id(cluster_id: ClusterId) -> u128 {
+    u128::from_le_bytes(hash_parts(&[&cluster_id.0.to_le_bytes()]))
 }
 
 fn to_server_name(name: ReplicaName) -> Result<ServerName<'static>> {
