@@ -1,4 +1,4 @@
-//! S3: a token omits older writes, and is released from lost ones, without a wrong answer.
+//! S3 and C2: a token omits older writes, and is released from lost ones, without a wrong answer.
 
 use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NotFound};
 use recallstore_model::TokenKey;
@@ -8,7 +8,7 @@ use recallstore_simulator::{Crash, Simulation, get_count};
 
 use crate::compaction::start_without_history;
 use crate::membership::{add_node, execute_request, put_in_session};
-use crate::{SECOND, UNTIL_HEALED};
+use crate::{SECOND, UNTIL_HEALED, update_text_in_session};
 
 fn restart_node(cluster: &mut Simulation, node: usize) {
     cluster.crash_process(node, Crash::Kill);
@@ -181,4 +181,21 @@ fn a_released_session_still_needs_the_writes_that_its_lost_write_depended_on() {
     cluster.start_process(0);
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(BehindToken));
+}
+
+#[test]
+fn an_update_waits_for_a_read_version_whose_holders_are_stopped() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let session = cluster.create_session();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.crash_process(2, Crash::Kill);
+    cluster.start_process(2);
+    cluster.run_for(3 * SECOND);
+    cluster.put_memory(2, "drink", "coffee").unwrap();
+    assert_eq!(cluster.get_text_in_session(session, 2, "drink").unwrap(), "coffee");
+    [2, 3].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Err(BehindToken));
 }
