@@ -8,6 +8,7 @@ use recallstore_replica::{
     WriteResponse,
 };
 
+use crate::checkers::check_session_writes;
 use crate::clients::{Condition, RetryStyle, WriteInput};
 use crate::{AttemptIndex, Parameters, Simulation, WriteIndex};
 
@@ -129,6 +130,12 @@ impl Simulation {
             replica.get_memory(ASSISTANT, id, &token, ReadMode::Blocking)
         }) {
             Ok(response) => {
+                check_session_writes(
+                    self,
+                    node,
+                    &self.clients.sessions[session],
+                    &response.context.watermark,
+                );
                 let (returned, entries) = (&response.context.token, response.value.as_slice());
                 self.clients.sessions[session].record_answer(&token, returned, entries);
                 Ok(response.value.ok_or(ErrorCode::NotFound)?.as_entry().text().to_owned())

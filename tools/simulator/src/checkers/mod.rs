@@ -45,6 +45,7 @@ use recallstore_model::{
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState};
 
 pub use s1_exact_reads::check_log_page;
+pub use s3_read_your_writes::check_session_writes;
 pub use s6_damage::check_refusal_cause;
 pub use t2_abandoned_attempts::check_attempt_order;
 pub use w4_availability::check_exit_cause;
@@ -252,7 +253,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
 pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadResponse<Answer>) {
     let (answer, watermark) = (&response.value, &response.context.watermark);
     s2_monotonic_watermark::check_watermark(read.node, &read.watermark_at_arrival, watermark);
-    s3_read_your_writes::check_watermark(simulation, read, watermark);
+    check_session_writes(simulation, read.node, &read.session, watermark);
     for entry in &answer.entries {
         s6_damage::check_served_entry(simulation, entry.as_entry());
         s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());

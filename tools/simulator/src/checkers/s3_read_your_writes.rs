@@ -2,12 +2,18 @@
 
 use recallstore_model::{ErrorCode, MemberChange, VersionVector};
 
-use super::{Read, holds_removal};
+use super::holds_removal;
 use crate::Simulation;
+use crate::clients::Session;
 use crate::model::holds_entry;
 
-pub fn check_watermark(simulation: &Simulation, read: &Read, watermark: &VersionVector) {
-    let (node, acknowledged) = (read.node, &read.session.acknowledged);
+pub fn check_session_writes(
+    simulation: &Simulation,
+    node: usize,
+    session: &Session,
+    watermark: &VersionVector,
+) {
+    let acknowledged = &session.acknowledged;
     let is_reflected = acknowledged.iter().all(|(origin, written)| {
         let answered = watermark.get(origin.incarnation);
         written <= answered

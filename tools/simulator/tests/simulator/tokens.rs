@@ -19,18 +19,20 @@ fn restart_node(cluster: &mut Simulation, node: usize) {
 
 /// Returns a session that wrote "first" on a finished origin, so that its next write omits that.
 fn start_session(cluster: &mut Simulation) -> usize {
+    cluster.put_memory(0, "food", "rice").unwrap();
+    cluster.wait_for_convergence();
     let session = cluster.create_session();
     put_in_session(cluster, session, 1, "first");
     restart_node(cluster, 1);
     session
 }
 
-/// Restarts `nodes`, cut off from the others, with every entry except the first of their logs.
-fn restart_without_first_entry(cluster: &mut Simulation, nodes: &[usize]) {
-    let first_entry_offset = 100;
+/// Restarts `nodes`, cut off from the others, with every entry except that of "first".
+fn restart_without_first_write(cluster: &mut Simulation, nodes: &[usize]) {
+    let second_entry_offset = 230;
     cluster.partition_nodes(nodes, UNTIL_HEALED);
     for &node in nodes {
-        cluster.flip_bit(node, Directory::Log, 0, first_entry_offset);
+        cluster.flip_bit(node, Directory::Log, 0, second_entry_offset);
         cluster.crash_process(node, Crash::PowerLoss);
     }
     nodes.iter().for_each(|node| cluster.start_process(*node));
@@ -65,7 +67,7 @@ fn a_replica_that_lost_an_omitted_write_does_not_serve_the_session() {
     let session = start_session(&mut cluster);
     put_in_session(&mut cluster, session, 2, "second");
     cluster.wait_for_convergence();
-    restart_without_first_entry(&mut cluster, &[0]);
+    restart_without_first_write(&mut cluster, &[0]);
     assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(CatchingUp));
 
     cluster.check_recovery();
@@ -86,7 +88,7 @@ fn members_that_forgot_an_addition_do_not_serve_without_an_omitted_write() {
         cluster.crash_process(node, Crash::Kill);
         cluster.restore_directories(node, old_disk, &Directory::ALL);
     }
-    restart_without_first_entry(&mut cluster, &[0, 1]);
+    restart_without_first_write(&mut cluster, &[0, 1]);
     cluster.run_for(20 * SECOND);
     assert_eq!(cluster.get_replica(0).list_members().len(), 2);
     assert_eq!(cluster.get_text_in_session(session, 0, "first"), Err(CatchingUp));
