@@ -47,7 +47,7 @@ An addition skips the `no_peer` check, because the survivor of a pair could othe
 | R3 | Members with entries greet each other, so all links form once the network allows it, and the logs then carry the rest. |
 | R4 | It is evaluated on the replica's own list. A list with a removed member only waits longer. A list without a new member can end the wait early, but only with all older members in contact; the new one then counts as an unreachable peer, which R4 never covered. |
 | `held_by_all` | It advances only while all peers report the same XOR of incarnations. Equal digests mean equal lists, so any disagreement stops pruning, header removal and `reported_before`, as an unreachable member does. |
-| S3 | A new member N may serve pruned tokens after catching up with a holder H. H announces its changed digest before any later `Progress`, so what the old members prune was on H when N connected. H vouches for N only after a digest that includes N was agreed. Otherwise the only member that knew of N could lose its disk, and the rest would prune writes that N lacks. |
+| S3 | It no longer depends on the member list: an entry names the writes that its token omits ([token-dependencies.md](token-dependencies.md)). The first design, in which a holder vouched for a new member, failed when all older members forgot an addition. |
 | C2 | A removed replica's origins count as finished, so a read of a version that was lost with it expires as any lost version does. |
 | E1, E3 | A skip names what superseded it, and a replica is not ready until it holds that. To a new member, earlier header removal is what it is to an empty disk. |
 | E2, E4 | A removed member leaves the digest, so headers go again. Its own disk is outside the cluster. |
@@ -57,7 +57,7 @@ An addition skips the `no_peer` check, because the survivor of a pair could othe
 After `force`, a token can name a write that no member holds. It has only an incarnation, which the survivors may never have seen, so "ignore removed origins"
 does not work. Nor does the token's age, because a session that keeps writing keeps its timestamp fresh. So a refusal records the missing write, and the tick starts a round. The write was
 acknowledged before that round. If all members echo it under one digest and hold the same shorter prefix, the write is lost, and the token is lowered to that prefix.
-This is enabled only once a member was removed without a drain.
+At first this applied to every origin once any member was removed without a drain. It now applies only to the origins of members removed with `force`, which an incarnation identifies by 16 bits of its name's hash.
 
 ### What does not hold
 

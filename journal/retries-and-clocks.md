@@ -56,3 +56,22 @@ the old tombstones, and so deleted a memory that another session had since put w
 The new evaluation usually finds nothing, which exposed two more cases by reading. It must still wait for the stored attempt's second copy
 and put that attempt into the token. And an attempt without matches drew no timestamp, so an abandoned one could delete the next put.
 It now moves the clock and the token past `Recall-After`. The same weighted run then passed, with 520 deletes by filter.
+
+## A repeated update undid another session's update
+
+Attempt U1 commits. Another session reads it, updates it with `If-Match` (V), and is acknowledged. U2 is in doubt, so U3 wrote U1's whole record again, and V's
+fields were gone. No order of U and V explains that, and it needed no partition.
+
+| Option | Verdict |
+|---|---|
+| Replay U1's receipt | Breaks T2: U2 can still commit, with a timestamp above a write that follows the acknowledgement. |
+| Replay only if V is later than `Recall-After` | Sound, but covers only some cases, and T2 would no longer be a comparison of timestamps. |
+| Write V's record again under U's key | The receipt's ETag would name content that U's client never saw, so its next `If-Match` would undo V. |
+| **Execute the request again (chosen)** | With `If-Match: *`, V's other fields stay, as in the order V, U. With a tag it is refused, and the clients report `unknown`, which is true. |
+
+This happens only if the live version has the attempt's generation and is later. After a put, delete or erase, the repeat keeps its ancestry and loses, as before.
+The repeat now also records the keys that it read, so the commit thread notices a V that arrives after the plan. The checker had exempted every repeat from C2 and
+`If-Match`. Without that exemption and without the fix, seed 4 fails.
+
+What remains follows from T2 without consensus: a replica that lacks V writes an attempt that is concurrent with V, exactly as U2 can. A repeated put, delete or erase
+supersedes V too. Its call is still in progress, and it promises to keep no field, so it was not made to fail.

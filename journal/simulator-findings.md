@@ -195,9 +195,31 @@ A removal that a replica knows only from greetings now ends once each reporter h
 No holder of the removal accepts a link, so this asks for more than a restart does. A removal in the replica's own log stays final. Ending it at the reporter's next greeting
 was rejected, because one wiped disk would then let a removed replica serve. `membership.rs` has a scenario for each of the two cases.
 
-## Open: all older members forget an addition
+## S3: all older members forget an addition (seeds, 2 of 30,000)
 
-Seeds 9408081 and 9424290, of 30,000, violate S3. In each, a member is added to two others, and both of those then restart with an empty or
-old disk. Neither knows of the addition, so each has "heard from all members" and serves a token whose write only the new member holds.
-Only the log records an addition. A fix has to keep the members where a lost data directory cannot take them, or put a trace of the
-membership into tokens. Neither is built.
+In 9408081 and 9424290 a member is added to two others, and both of those then restart with an empty or old disk. Neither knows of the
+addition, so each has "heard from all members" and serves a token whose omitted write only the new member holds. In the second they also took
+a write for lost. [token-dependencies.md](token-dependencies.md) has the fix, which replaces the one for pruned tokens above.
+
+## R4: a partly filled disk counted after a restart (review of the E3 seeds)
+
+The commit worker now creates `log/filling` before the first append of a replica that is not ready, and removes it once the replica is. It is in
+`log/`, so a copy of that directory carries it. Creating it at the start would have failed on a full disk, and cost every new cluster two syncs.
+The opposite marker, "was ready once", would have survived a recovery that cuts the log to nothing.
+
+`restore replica` sets it too, since a backup lacks what the lost disk confirmed. `restore cluster` does not: that log is the whole cluster's state.
+The R4 checker keeps its own flag with the disk image, and without the fix it fails at seed 125. The cost is more waiting: the simulated operator had to
+start a dead member on an empty disk 61 times in 200 seeds, against 118 in 500 before.
+
+## Five gaps in the checkers (independent review)
+
+| Checker | Gap | Now |
+|---|---|---|
+| R4 | It used the replica's own member list. | It derives the list from the configuration and the model's log. A removed peer is no contact. |
+| M1 | One bit flip ended it for that node. | A change is excused only if it was stored before the start, and while the replica reports hidden changes. |
+| M2 | Any node that had ever held the entries counted. | Two linked processes must hold them at one tick after the leaver stopped. Neither may be removed in its log, or have left before. |
+| C2 | Only running replicas counted as holders of a read version. | A stopped member's disk counts too. |
+| S1 | A log page could list reserved entries. | It must omit them. |
+
+The reads of scenarios did not pass through the S3 checker either, which a planted bug showed. The same bug showed that one new scenario passed for the
+wrong reason: damage to the very first entry leaves an empty log, which is not ready anyway.
