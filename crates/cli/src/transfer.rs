@@ -27,6 +27,7 @@ impl TransferArguments {
             max_round_count: u32::MAX,
             // A transfer saturates the cluster, so hedges would only add load.
             hedge_burst_count: 0,
+            overload_retry_count: u32::MAX,
             ..options
         })?;
         Ok((session, dimension))

@@ -36,6 +36,9 @@ pub struct ClientOptions {
     /// Hedges allowed in a burst; 0 disables them. It should cover the requests that one replica
     /// gets during `hedge_delay`. The sustained limit is one hedge per 20 requests.
     pub hedge_burst_count: u32,
+    /// Retries after `overloaded` or `index_backlog` allowed in a burst. Beyond one per 20 requests,
+    /// calls are then refused at once. A job with bounded concurrency may use `u32::MAX`.
+    pub overload_retry_count: u32,
     /// How long a failed or slow replica is avoided at first.
     pub avoidance_period: Duration,
 }
@@ -48,6 +51,7 @@ impl Default for ClientOptions {
             max_round_count: u32::MAX,
             hedge_delay: Duration::from_millis(20),
             hedge_burst_count: 500,
+            overload_retry_count: 500,
             avoidance_period: Duration::from_millis(200),
         }
     }
@@ -93,7 +97,8 @@ impl Client {
         let cluster = Cluster {
             endpoints,
             authorization,
-            budget: AttemptBudget::new(options.hedge_burst_count),
+            hedge_budget: AttemptBudget::new(options.hedge_burst_count),
+            retry_budget: AttemptBudget::new(options.overload_retry_count),
             options,
             created_at: Instant::now(),
             time_sample: Mutex::new(None),
@@ -156,7 +161,8 @@ impl Endpoint {
 pub(crate) struct Cluster {
     pub endpoints: Vec<Endpoint>,
     pub options: ClientOptions,
-    pub budget: AttemptBudget,
+    pub hedge_budget: AttemptBudget,
+    pub retry_budget: AttemptBudget,
     /// Held while the server's time is fetched, so that concurrent writes share one request.
     pub time_fetch_lock: tokio::sync::Mutex<()>,
     authorization: HeaderValue,

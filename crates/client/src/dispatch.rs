@@ -36,7 +36,8 @@ type AttemptResult = Result<Bytes, Failure>;
 /// Runs `request` to its end and returns the body of the response that counts.
 pub(crate) async fn dispatch_request(client: &Client, request: &Request) -> Result<Bytes, Error> {
     let deadline = Instant::now() + client.cluster.options.timeout;
-    client.cluster.budget.record_request();
+    client.cluster.hedge_budget.record_request();
+    client.cluster.retry_budget.record_request();
     if request.is_write() && needs_server_time(&client.cluster) {
         Box::pin(fetch_server_time(client, deadline)).await?;
     }
@@ -251,7 +252,7 @@ impl<'a> Dispatch<'a> {
         if is_responsive && age < delay * RESPONSIVE_DELAY_FACTOR {
             return Some(delay / 2);
         }
-        if age < ATTEMPT_TIMEOUT && !self.client.cluster.budget.try_withdraw_attempt() {
+        if age < ATTEMPT_TIMEOUT && !self.client.cluster.hedge_budget.try_withdraw_attempt() {
             // An empty budget means general overload. Moving sessions would add cache misses.
             return Some(age.min(ATTEMPT_TIMEOUT - age));
         }
@@ -268,7 +269,7 @@ impl<'a> Dispatch<'a> {
         result: AttemptResult,
         now: Instant,
     ) -> Option<Bytes> {
-        let mut retry_delay = Duration::ZERO;
+        let mut has_budget = true;
         match result {
             Ok(body) => {
                 let endpoint = self.get_endpoint(attempt.endpoint_index);
@@ -286,7 +287,8 @@ impl<'a> Dispatch<'a> {
                 self.failure = Some(failure);
             }
             Err(failure) => {
-                retry_delay = self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
+                self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
+                has_budget = self.try_withdraw_retry(&failure);
                 // A replica's explanation is worth more than another's connection error.
                 let get_rank =
                     |failure: &Failure| (!failure.is_retryable(), failure.error_code().is_some());
@@ -297,26 +299,28 @@ impl<'a> Dispatch<'a> {
         }
         self.is_retry_due = true;
         let can_retry = self.failure.as_ref().is_none_or(Failure::is_retryable);
-        self.next_attempt_at = can_retry.then(|| now + retry_delay);
+        self.next_attempt_at = (can_retry && has_budget).then_some(now);
         self.write_attempts?.lock().take_final_receipt()
     }
 
-    /// Records what `failure` says about the endpoint, and returns the delay before a retry.
-    fn handle_retryable_failure(
-        &mut self,
-        endpoint_index: usize,
-        failure: &Failure,
-        now: Instant,
-    ) -> Duration {
+    /// Retries would multiply an overload. A write in doubt needs no budget, so that its outcome
+    /// becomes known.
+    fn try_withdraw_retry(&self, failure: &Failure) -> bool {
+        !matches!(failure.error_code(), Some(ErrorCode::Overloaded | ErrorCode::IndexBacklog))
+            || self.write_attempts.is_some_and(|attempts| attempts.lock().is_in_doubt())
+            || self.client.cluster.retry_budget.try_withdraw_attempt()
+    }
+
+    /// Records what `failure` says about the endpoint.
+    fn handle_retryable_failure(&mut self, endpoint_index: usize, failure: &Failure, now: Instant) {
         let endpoint = self.get_endpoint(endpoint_index);
-        let code = failure.error_code();
-        match code {
+        match failure.error_code() {
             // The answer corrected the time estimate, so the same replica should now accept.
             Some(ErrorCode::NotAfterExceeded)
                 if self.expired_window_count < MAX_EXPIRED_WINDOWS =>
             {
                 self.expired_window_count += 1;
-                return Duration::ZERO;
+                return;
             }
             // The limit is meant for this key, so the round ends instead of moving its load.
             Some(ErrorCode::RateLimited) => {
@@ -324,6 +328,8 @@ impl<'a> Dispatch<'a> {
             }
             // These concern one session or one assistant.
             Some(ErrorCode::BehindToken | ErrorCode::Repairing) => {}
+            // The replica still serves most requests, and all of them would overload the next one.
+            Some(ErrorCode::Overloaded) => {}
             Some(_) => endpoint.lock_health(self.request.class).record_failure(now),
             None => {
                 for class in RequestClass::ALL {
@@ -332,11 +338,5 @@ impl<'a> Dispatch<'a> {
             }
         }
         self.failed_indexes.push(endpoint_index);
-        let is_overload = matches!(code, Some(ErrorCode::Overloaded | ErrorCode::IndexBacklog));
-        if is_overload && !self.client.cluster.budget.try_withdraw_attempt() {
-            self.backoff = MAX_BACKOFF;
-            return self.draw_backoff();
-        }
-        Duration::ZERO
     }
 }

@@ -13,13 +13,19 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle};
+
+use crate::queue_delay::{TimedWaker, record_empty_queue};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 /// Above this mean utilization, queueing shows in the 99th percentile of latency.
 const MAX_UTILIZATION: f64 = 0.7;
 /// The estimated demand follows a rise at once, and falls by at most this factor per sample.
 const DEMAND_DECAY: f64 = 0.9;
+/// Tasks between two polls of the sockets. A request's delay is measured from such a poll.
+const TASKS_PER_SOCKET_POLL: u32 = 16;
+/// Tasks that other threads wake have finished their work, so they get every second turn.
+const TASKS_PER_REMOTE_TASK: u32 = 2;
 
 thread_local! {
     static LOOP_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
@@ -28,7 +34,7 @@ thread_local! {
 type Task = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 pub(crate) struct EventLoops {
-    runtimes: Vec<Runtime>,
+    runtimes: Vec<Handle>,
     active_count: AtomicUsize,
     task_count: AtomicUsize,
 }
@@ -36,19 +42,28 @@ pub(crate) struct EventLoops {
 impl EventLoops {
     /// The loops run until the process exits.
     pub fn start(loop_count: usize) -> io::Result<&'static Self> {
-        let build_runtime = |index| {
-            (Builder::new_multi_thread().worker_threads(1).thread_name("request").enable_all())
-                .on_thread_start(move || LOOP_INDEX.set(Some(index)))
-                .build()
+        let start_loop = |index| {
+            // Unlike the multi-threaded scheduler, this one runs tasks in the order of their wake-ups.
+            let runtime = (Builder::new_current_thread().enable_all())
+                .event_interval(TASKS_PER_SOCKET_POLL)
+                .global_queue_interval(TASKS_PER_REMOTE_TASK)
+                .on_thread_park(record_empty_queue)
+                .build()?;
+            let handle = runtime.handle().clone();
+            std::thread::Builder::new().name("request".into()).spawn(move || {
+                LOOP_INDEX.set(Some(index));
+                runtime.block_on(std::future::pending::<()>());
+            })?;
+            Ok(handle)
         };
-        let runtimes = (0..loop_count).map(build_runtime).collect::<io::Result<_>>()?;
+        let runtimes = (0..loop_count).map(start_loop).collect::<io::Result<_>>()?;
         let loops: &Self =
             Box::leak(Box::new(Self { runtimes, active_count: 1.into(), task_count: 0.into() }));
         loops.first_runtime().spawn(loops.adapt_active_count());
         Ok(loops)
     }
 
-    pub fn first_runtime(&self) -> &Runtime {
+    pub fn first_runtime(&self) -> &Handle {
         &self.runtimes[0]
     }
 
@@ -59,11 +74,14 @@ impl EventLoops {
 
     fn resume_task(&'static self, task_number: usize, mut task: Task) {
         let choose_loop = move || task_number % self.active_count.load(Ordering::Relaxed);
-        let index = choose_loop();
+        let (index, spawned_at) = (choose_loop(), Instant::now());
         self.runtimes[index].spawn(async move {
+            let mut waker = None;
             let must_move = poll_fn(|context| {
                 if choose_loop() == index {
-                    task.as_mut().poll(context).map(|()| false)
+                    let waker =
+                        waker.get_or_insert_with(|| TimedWaker::new(context.waker(), spawned_at));
+                    waker.poll_task(|context| task.as_mut().poll(context)).map(|()| false)
                 } else {
                     Poll::Ready(true)
                 }
@@ -169,6 +187,29 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+
+    #[test]
+    fn a_saturated_loop_refuses_late_tasks_and_then_recovers() {
+        let loops = EventLoops::start(1).unwrap();
+        let run_tasks = |task_count| {
+            let (sender, results) = std::sync::mpsc::channel();
+            for sender in vec![sender; task_count] {
+                loops.spawn_task(async move {
+                    // The delay must follow a wake-up, and not only the spawn.
+                    tokio::task::yield_now().await;
+                    let is_admitted = crate::queue_delay::check_queue_delay().is_ok();
+                    if is_admitted {
+                        // Stands for the work of a request.
+                        std::thread::sleep(Duration::from_millis(10));
+                    }
+                    sender.send(is_admitted).unwrap();
+                });
+            }
+            results.iter().filter(|is_admitted| *is_admitted).count()
+        };
+        assert!((1..500).contains(&run_tasks(1000)));
+        assert!((0..1000).any(|_| run_tasks(1) == 1));
+    }
 
     #[test]
     fn a_connection_keeps_its_bytes_while_it_moves_between_loops() {

@@ -14,6 +14,7 @@ mod listener;
 mod metrics;
 mod peer;
 mod peer_calls;
+mod queue_delay;
 mod random;
 mod resources;
 mod server;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Runtime;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const ACCEPT_QUEUE_LENGTH: u32 = 4096;
@@ -26,7 +26,7 @@ pub(crate) struct Listener {
 }
 
 impl Listener {
-    pub fn bind(address: SocketAddr, max_connections: usize, runtime: &Runtime) -> Result<Self> {
+    pub fn bind(address: SocketAddr, max_connections: usize, runtime: &Handle) -> Result<Self> {
         let _context = runtime.enter();
         let socket = bind_socket(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { socket, permits: Semaphore::new(max_connections).into() })

@@ -58,7 +58,8 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         .build()?;
     let max_connections = (resources.open_file_limit / 2).min(1 << 20) as usize;
     let client_listener = Listener::bind(client_address, max_connections, client_runtime)?;
-    let peer_listener = Listener::bind(peer_address, MAX_CONCURRENT_HANDSHAKES, &peer_runtime)?;
+    let peer_listener =
+        Listener::bind(peer_address, MAX_CONCURRENT_HANDSHAKES, peer_runtime.handle())?;
 
     client_runtime.spawn(api.serve_peer_requests());
     let (failure_sender, mut failures) = mpsc::unbounded_channel();

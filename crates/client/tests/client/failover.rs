@@ -123,3 +123,27 @@ async fn rate_limited_request_is_repeated_on_the_same_replica() {
     assert_eq!(search.await.unwrap().unwrap(), "a");
     assert_eq!(second.count_requests(), 0);
 }
+
+#[tokio::test]
+async fn overload_moves_no_other_request_and_is_refused_once_the_budget_is_empty() {
+    let options = ClientOptions { overload_retry_count: 2, ..build_untimed_options() };
+    let ([mut first, mut second], session) = start_replicas(options);
+    for _ in 0..2 {
+        let search = spawn_search(&session);
+        first.receive_request().await.send_error(ErrorCode::Overloaded);
+        second.receive_request().await.send_success("a");
+        search.await.unwrap().unwrap();
+    }
+    for spawn_request in [spawn_search, spawn_write] {
+        let request = spawn_request(&session);
+        first.receive_request().await.send_error(ErrorCode::Overloaded);
+        assert!(matches!(request.await.unwrap(), Err(Error::Refused(_))));
+    }
+    assert_eq!(second.count_requests(), 0);
+
+    let write_in_doubt = spawn_write(&session);
+    drop(first.receive_request().await);
+    second.receive_request().await.send_error(ErrorCode::Overloaded);
+    second.receive_request().await.send_success("b");
+    assert_eq!(write_in_doubt.await.unwrap().unwrap(), "b");
+}

@@ -62,6 +62,11 @@ pub(super) struct FilterMatches {
 }
 
 impl PreparedWrite {
+    /// Whether the log already holds an attempt of this request.
+    pub fn is_replay(&self) -> bool {
+        matches!(self.plan, Plan::Replay(_))
+    }
+
     pub(super) fn byte_count(&self) -> usize {
         match &self.plan {
             Plan::Commit(draft) => draft.builder.byte_count(),

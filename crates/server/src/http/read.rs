@@ -22,6 +22,7 @@ use super::response::{
 };
 use super::route::{Parameters, ReadRoute};
 use super::{Api, ApiResult, Response, headers};
+use crate::queue_delay::check_queue_delay;
 
 impl Api {
     pub(super) async fn handle_read(
@@ -32,6 +33,7 @@ impl Api {
         parameters: Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
+        check_queue_delay()?;
         let token = headers::parse_token(headers, self)?;
         let reader = Reader { api: self, caller, token, parameters };
         match route {

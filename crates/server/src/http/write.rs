@@ -21,6 +21,7 @@ use super::execution::Workload;
 use super::response::{add_entity_tag, render_small_json};
 use super::route::{Parameters, WriteRoute};
 use super::{Api, ApiResult, Response, headers};
+use crate::queue_delay::check_queue_delay;
 
 impl Api {
     pub(super) async fn handle_write(
@@ -31,6 +32,7 @@ impl Api {
         parameters: &Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
+        let admission = check_queue_delay();
         let is_batch = matches!(route, WriteRoute::Batch);
         let options = headers::parse_write_options(headers, self)?;
         let action = parse_action(route, headers, body).await?;
@@ -42,6 +44,10 @@ impl Api {
         let request = Arc::new(WriteRequest { assistant, action, options });
         let prepare_write = move |mode| self.replica.prepare_write(&request, mode);
         let write = self.call_replica(workload, prepare_write).await?;
+        // A repeat gets its receipt. A refusal still saves the commit on every replica.
+        if !write.is_replay() {
+            admission?;
+        }
 
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.

@@ -198,8 +198,12 @@ impl Target for RecallstoreTarget {
 
     fn create_driver(&self) -> Result<RecallstoreDriver> {
         let options = self.client_options.clone();
-        let load_options =
-            ClientOptions { timeout: LOAD_TIMEOUT, hedge_burst_count: 0, ..options.clone() };
+        let load_options = ClientOptions {
+            timeout: LOAD_TIMEOUT,
+            hedge_burst_count: 0,
+            overload_retry_count: u32::MAX,
+            ..options.clone()
+        };
         Ok(RecallstoreDriver {
             client: Client::new(&self.urls, &self.api_key, options)?,
             load_client: Client::new(&self.urls, &self.api_key, load_options)?,
