@@ -125,7 +125,10 @@ impl Watermark {
 
 impl FromIterator<(Origin, Sequence)> for Watermark {
     fn from_iter<I: IntoIterator<Item = (Origin, Sequence)>>(pairs: I) -> Self {
-        Self(pairs.into_iter().collect())
+        let pairs = pairs.into_iter();
+        let mut watermark = Self(Vec::with_capacity(pairs.size_hint().1.unwrap_or_default()));
+        watermark.0.extend(pairs);
+        watermark
     }
 }
 

@@ -272,14 +272,14 @@ impl OwnedEntry {
         Ok(Self(bytes))
     }
 
-    /// Copies an entry without verifying it again. Returns `None` if `bytes` has another length.
+    /// Takes an entry without verifying it again. Returns `None` if `bytes` has another length.
     ///
     /// # Safety
     ///
     /// `bytes` must start where a copy of some `Entry::as_bytes` starts.
-    pub unsafe fn copy_verified(bytes: &[u8]) -> Option<Self> {
+    pub unsafe fn from_verified(bytes: Bytes) -> Option<Self> {
         let header = Entry(bytes.get(..HEADER_BYTES)?).header();
-        (header.entry_byte_count() == bytes.len()).then(|| Entry(bytes).to_owned_entry())
+        (header.entry_byte_count() == bytes.len()).then_some(Self(bytes))
     }
 
     #[inline]

@@ -1,11 +1,13 @@
 //! A cache of the live log entries that requests read. Such an entry never changes or moves, so
 //! nothing is ever invalidated.
 //!
-//! It is one circular buffer and one table, so it cannot fragment the heap, and the memory
-//! accesses of a batch overlap (journal/main-job-cost.md).
+//! It is a queue of equal blocks and one table, so it cannot fragment the heap. A hit shares its
+//! block, and the memory accesses of a batch overlap (journal/main-job-cost.md).
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
+use bytes::Bytes;
 use foldhash::quality::FixedState;
 use parking_lot::RwLock;
 use recallstore_model::{LogLocation, LogPosition, OwnedEntry};
@@ -16,27 +18,31 @@ use smallvec::SmallVec;
 const SLOTS_PER_BUCKET: usize = 4;
 /// An entry's header, names and a short text.
 const MIN_ENTRY_BYTES_WITHOUT_EMBEDDING: usize = 256;
-/// Entries whose bytes are being fetched from DRAM while an earlier one is copied.
-const PREFETCH_DISTANCE: usize = 4;
+/// Small, because a hit keeps its block in memory even after an eviction.
+const MAX_BLOCK_BYTES: usize = 64 << 10;
+const MIN_BLOCK_COUNT: usize = 8;
 
-pub(crate) struct EntryCache(RwLock<CircularCache>);
+pub(crate) struct EntryCache(RwLock<BlockQueue>);
 
 impl EntryCache {
     pub fn new(capacity_bytes: u64, dimension: usize) -> Self {
-        let capacity = (capacity_bytes as usize).max(1);
+        let capacity = (capacity_bytes as usize).max(MIN_BLOCK_COUNT);
         let entry_count = capacity / (4 * dimension + MIN_ENTRY_BYTES_WITHOUT_EMBEDDING);
-        Self(RwLock::new(CircularCache {
+        let block_bytes = MAX_BLOCK_BYTES.min(capacity / MIN_BLOCK_COUNT);
+        Self(RwLock::new(BlockQueue {
             // Half full at most, so that few buckets overflow.
             buckets: bytemuck::zeroed_vec(2 * entry_count / SLOTS_PER_BUCKET + 1),
-            bytes: Vec::with_capacity(capacity),
-            capacity,
+            full_blocks: VecDeque::new(),
+            open_block: Vec::with_capacity(block_bytes),
             // Makes the zeroed slots expired.
-            end: 2 * capacity as u64,
+            start: block_bytes as u64,
+            block_bytes,
+            max_block_count: capacity / block_bytes,
         }))
     }
 
     pub fn byte_count(&self) -> u64 {
-        self.0.read().bytes.len() as u64
+        self.0.read().byte_count()
     }
 
     /// Returns the entries at `locations`, and reads those that are not cached from `log`.
@@ -46,7 +52,7 @@ impl EntryCache {
         locations: &[LogLocation],
         mode: ReadMode,
     ) -> StorageResult<Vec<OwnedEntry>> {
-        let hits = self.0.read().copy_entries(locations);
+        let hits = self.0.read().find_entries(locations);
         let misses = locations.iter().zip(&hits).filter(|(_, hit)| hit.is_none());
         let misses: Vec<_> = misses.map(|(location, _)| *location).collect();
         let mut loaded = log.read_entries(&misses, mode)?.into_iter();
@@ -73,13 +79,15 @@ struct Hit {
     needs_insert: bool,
 }
 
-struct CircularCache {
+struct BlockQueue {
     buckets: Vec<[Slot; SLOTS_PER_BUCKET]>,
-    /// Grows up to `capacity`, so that an idle replica does not touch the memory.
-    bytes: Vec<u8>,
-    capacity: usize,
-    /// The offset of the next insert. Offsets never wrap; the last `capacity` of them are valid.
-    end: u64,
+    /// Oldest first.
+    full_blocks: VecDeque<Bytes>,
+    open_block: Vec<u8>,
+    /// The offset of the oldest block. Offsets never wrap, so a lower one is expired.
+    start: u64,
+    block_bytes: usize,
+    max_block_count: usize,
 }
 
 #[derive(Clone, Copy, bytemuck::Zeroable)]
@@ -88,50 +96,61 @@ struct Slot {
     offset: u64,
 }
 
-impl CircularCache {
-    fn copy_entries(&self, locations: &[LogLocation]) -> Vec<Option<Hit>> {
-        let buckets: SmallVec<[_; 16]> = (locations.iter())
+impl BlockQueue {
+    fn byte_count(&self) -> u64 {
+        (self.full_blocks.len() * self.block_bytes + self.open_block.len()) as u64
+    }
+
+    fn find_entries(&self, locations: &[LogLocation]) -> Vec<Option<Hit>> {
+        let buckets: SmallVec<[_; 32]> = (locations.iter())
             .map(|location| &self.buckets[self.find_bucket(location.position)])
             .inspect(|bucket| prefetch_bytes(bucket.as_slice()))
             .collect();
         let find_bytes = |(location, bucket): (&LogLocation, &[Slot; SLOTS_PER_BUCKET])| {
             let matches = bucket.iter().filter(|slot| slot.position == location.position);
-            let offset = matches.map(|slot| slot.offset).max()?;
-            let remaining = (offset + self.capacity as u64).checked_sub(self.end)?;
-            let start = (offset % self.capacity as u64) as usize;
-            let bytes = self.bytes.get(start..start + location.byte_count as usize)?;
-            Some((bytes, remaining < self.capacity as u64 / 4))
+            let offset = matches.map(|slot| slot.offset).max()?.checked_sub(self.start)? as usize;
+            let (block_index, start) = (offset / self.block_bytes, offset % self.block_bytes);
+            let range = start..start + location.byte_count as usize;
+            let bytes = match self.full_blocks.get(block_index) {
+                Some(block) => block.slice_ref(block.get(range)?),
+                None => Bytes::copy_from_slice(self.open_block.get(range)?),
+            };
+            let age = self.full_blocks.len() - block_index;
+            Some((bytes, age >= self.max_block_count * 3 / 4))
         };
-        let found: SmallVec<[_; 16]> = locations.iter().zip(buckets).map(find_bytes).collect();
-        let mut upcoming = found.iter().flatten().map(|(bytes, _)| prefetch_bytes(bytes));
-        upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(drop);
-        let mut copy_entry = |(bytes, needs_insert): (&[u8], bool)| {
-            upcoming.next();
+        let found: SmallVec<[_; 32]> = locations.iter().zip(buckets).map(find_bytes).collect();
+        found.iter().flatten().for_each(|(bytes, _)| prefetch_bytes(bytes));
+        let build_hit = |(bytes, needs_insert)| {
             // SAFETY: an unexpired slot points to a copy that `insert_entry` made.
-            let entry = unsafe { OwnedEntry::copy_verified(bytes) }?;
+            let entry = unsafe { OwnedEntry::from_verified(bytes) }?;
             Some(Hit { entry, needs_insert })
         };
-
-        found.iter().map(|found| found.and_then(&mut copy_entry)).collect()
+        found.into_iter().map(|found| found.and_then(build_hit)).collect()
     }
 
     fn insert_entry(&mut self, position: LogPosition, entry: &OwnedEntry) {
-        let (bytes, capacity) = (entry.as_entry().as_bytes(), self.capacity as u64);
-        if bytes.len() > self.capacity {
+        let bytes = entry.as_entry().as_bytes();
+        if bytes.len() > self.block_bytes {
             return;
         }
-        if self.end % capacity + bytes.len() as u64 > capacity {
-            self.end = self.end.next_multiple_of(capacity);
+        if self.open_block.len() + bytes.len() > self.block_bytes {
+            self.start_block();
         }
-        let (offset, start) = (self.end, (self.end % capacity) as usize);
-        let (overwriting, appended) = bytes.split_at(bytes.len().min(self.bytes.len() - start));
-        self.bytes[start..][..overwriting.len()].copy_from_slice(overwriting);
-        self.bytes.extend_from_slice(appended);
-        self.end += bytes.len() as u64;
+        let offset = self.start + self.byte_count();
+        self.open_block.extend_from_slice(bytes);
         let bucket_index = self.find_bucket(position);
         let slots = self.buckets[bucket_index].iter_mut();
         let slot = slots.min_by_key(|slot| (slot.position != position, slot.offset));
         *slot.expect("a bucket has slots") = Slot { position, offset };
+    }
+
+    fn start_block(&mut self) {
+        self.full_blocks.push_back(std::mem::take(&mut self.open_block).into());
+        if self.full_blocks.len() == self.max_block_count {
+            self.full_blocks.pop_front();
+            self.start += self.block_bytes as u64;
+        }
+        self.open_block.reserve_exact(self.block_bytes);
     }
 
     fn find_bucket(&self, position: LogPosition) -> usize {
@@ -162,19 +181,19 @@ mod tests {
     #[test]
     fn a_hit_is_the_inserted_entry_over_many_laps() {
         let (mut rng, mut cache) =
-            (fastrand::Rng::with_seed(1), EntryCache::new(9000, 4).0.into_inner());
+            (fastrand::Rng::with_seed(1), EntryCache::new(12_000, 4).0.into_inner());
         let entries: Vec<_> = (0..40).map(build_entry).collect();
         let mut hit_count = 0;
         for _ in 0..5000 {
             let (location, expected) = &entries[rng.usize(..entries.len())];
-            if cache.copy_entries(&[*location])[0].is_some() {
+            if cache.find_entries(&[*location])[0].is_some() {
                 hit_count += 1;
             } else {
                 cache.insert_entry(location.position, expected);
             }
-            assert_eq!(cache.copy_entries(&[*location]).remove(0).unwrap().entry, *expected);
+            assert_eq!(cache.find_entries(&[*location]).remove(0).unwrap().entry, *expected);
         }
         assert!((1500..2500).contains(&hit_count), "{hit_count}");
-        assert!(cache.bytes.len() <= 9000);
+        assert!(cache.byte_count() <= 12_000);
     }
 }

@@ -127,7 +127,7 @@ pub struct RowBatch(Vec<Row>);
 
 impl RowBatch {
     pub fn new(frames: &Entries) -> Self {
-        let mut rows = Vec::new();
+        let mut rows = Vec::with_capacity(2 * frames.iter().count());
         let mut frame_start = None;
         for (range, entry) in frames.iter_with_ranges() {
             let row = Row {

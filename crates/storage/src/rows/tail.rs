@@ -67,7 +67,7 @@ impl RowTail {
     }
 
     pub fn write_run(&self, writer: RunWriter) -> StorageResult<RowRun> {
-        let mut rows = self.collect_rows(|_| true);
+        let mut rows = Vec::from_iter(self.state.read().nodes.iter().map(|node| node.row));
         rows.sort_unstable();
         let summary = self.summary().clone();
         RowRun::write_rows(rows.iter().copied().map(Ok), rows.len(), &summary, writer)
