@@ -39,6 +39,9 @@ impl Replica {
             match message {
                 Message::Heartbeat(_) | Message::Progress { .. } => {
                     core.pending.acknowledge_confirmed_writes(&core.replicator);
+                    if core.queue.has_large_writes() {
+                        self.host.wake_worker(Worker::Commit);
+                    }
                 }
                 Message::RepairRequest { row_key, incarnation, sequence }
                     if core.ship_jobs.len() < MAX_SHIP_JOB_COUNT =>

@@ -12,6 +12,8 @@ const MAX_RUN_COUNT: usize = 64;
 /// Replays and rebuilds stop here, which reserves the remaining capacity for local writes.
 const BACKGROUND_LIMIT: f64 = 0.55;
 const DELAY_THRESHOLD: f64 = 0.7;
+/// Writes that give way have their full delay before the others have any.
+const EARLY_DELAY_THRESHOLD: f64 = 0.35;
 const MAX_DELAY: Duration = Duration::from_millis(200);
 
 /// Pending flushes or merges, whichever is worse, as a fraction of their limit.
@@ -44,8 +46,9 @@ impl IndexBacklog {
         self.0 >= 1.0
     }
 
-    pub fn compute_write_delay(self) -> Duration {
-        MAX_DELAY.mul_f64(((self.0 - DELAY_THRESHOLD) / (1.0 - DELAY_THRESHOLD)).clamp(0.0, 1.0))
+    pub fn compute_write_delay(self, gives_way: bool) -> Duration {
+        let threshold = if gives_way { EARLY_DELAY_THRESHOLD } else { DELAY_THRESHOLD };
+        MAX_DELAY.mul_f64(((self.0 - threshold) / (1.0 - DELAY_THRESHOLD)).clamp(0.0, 1.0))
     }
 
     pub fn check_capacity(self) -> Result<(), StoreError> {

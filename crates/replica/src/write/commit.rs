@@ -46,12 +46,13 @@ impl Replica {
             let admission = (self.stalls.check_not_stalled(now))
                 .and_then(|()| check_peer_admission(core, &write.request))
                 .and_then(|()| backlog.check_capacity())
-                .and_then(|()| core.queue.check_capacity(self.config.settings.write_queue_bytes));
+                .and_then(|()| {
+                    core.queue.check_capacity(&write, self.config.settings.write_queue_bytes)
+                });
             if let Err(error) = admission {
                 return callback(Err(error));
             }
-            let due_at = now + backlog.compute_write_delay();
-            core.queue.push_local_write(LocalWrite { write, callback, submitted_at: now, due_at });
+            core.queue.push_local_write(write, callback, backlog, now);
             self.host.wake_worker(Worker::Commit);
         });
     }
@@ -70,7 +71,11 @@ impl Replica {
         let (local, foreign, is_filling) = self.update_core(|core, now| {
             let max_bytes = self.config.settings.backlog_commit_bytes;
             let foreign = core.queue.take_foreign_spans(&core.replicator, backlog, max_bytes);
-            (core.queue.take_local_writes(now), foreign, core.replicator.is_filling())
+            (
+                core.queue.take_local_writes(core.pending.count_bytes(), now),
+                foreign,
+                core.replicator.is_filling(),
+            )
         });
         if !is_filling {
             self.update_filling_marker(false)?;

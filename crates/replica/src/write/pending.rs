@@ -13,6 +13,7 @@ pub(super) struct PendingWrite {
     /// of this attempt, unless it had nothing to delete.
     last_entries: [Option<(Origin, Sequence)>; 2],
     durability: Durability,
+    byte_count: usize,
     response: WriteResponse,
     callback: WriteCallback,
 }
@@ -58,7 +59,13 @@ impl PendingWrite {
                 .map(|matches| crate::ReadContext { token: token.clone(), ..matches.context }),
             token,
         };
-        Self { last_entries, durability: options.durability, response, callback }
+        Self {
+            last_entries,
+            durability: options.durability,
+            byte_count: frame.byte_count(),
+            response,
+            callback,
+        }
     }
 }
 
@@ -69,6 +76,12 @@ pub(crate) struct PendingWrites {
 }
 
 impl PendingWrites {
+    /// Omits the writes that wait for another region, because later ones do not wait for them.
+    pub(super) fn count_bytes(&self) -> usize {
+        let writes = self.writes.iter().filter(|(_, write)| write.durability != Durability::Region);
+        writes.map(|(_, write)| write.byte_count).sum()
+    }
+
     pub(super) fn insert_writes(
         &mut self,
         writes: impl IntoIterator<Item = PendingWrite>,

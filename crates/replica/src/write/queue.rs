@@ -17,6 +17,12 @@ const DELAY_PER_ITEM: Duration = Duration::from_micros(1500);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(8);
 /// A group of this size is worth a commit at once.
 const FULL_GROUP_BYTES: usize = 1 << 20;
+/// Larger writes are imports. No single memory with a usual text comes near it.
+const MAX_SMALL_WRITE_BYTES: usize = 128 << 10;
+/// Peers confirm in sequence order, so a small write also waits for the unconfirmed bytes before it.
+const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
+/// For this long after a small write, large ones give way (journal/isolation.md).
+const PRIORITY_DURATION: Duration = Duration::from_millis(200);
 
 pub(crate) struct LocalWrite {
     pub write: PreparedWrite,
@@ -29,9 +35,24 @@ pub(crate) struct LocalWrite {
 pub(super) type DerivedSpan = (FrameSpan, DerivedBatch);
 
 #[derive(Default)]
+struct WriteQueue {
+    writes: VecDeque<LocalWrite>,
+    byte_count: usize,
+}
+
+impl WriteQueue {
+    fn pop_write(&mut self, predicate: impl FnOnce(&LocalWrite) -> bool) -> Option<LocalWrite> {
+        let local = self.writes.pop_front_if(|local| predicate(local))?;
+        self.byte_count -= local.write.byte_count();
+        Some(local)
+    }
+}
+
+#[derive(Default)]
 pub(crate) struct CommitQueue {
-    local: VecDeque<LocalWrite>,
-    local_bytes: usize,
+    small: WriteQueue,
+    large: WriteQueue,
+    priority_end: Duration,
     /// Bounded by the protocol's credit. No list is empty.
     foreign: BTreeMap<Origin, VecDeque<DerivedSpan>>,
     /// The origin that was served last, so that a large backlog does not starve the others.
@@ -41,25 +62,46 @@ pub(crate) struct CommitQueue {
 
 impl CommitQueue {
     pub fn is_empty(&self) -> bool {
-        self.local.is_empty() && self.foreign.is_empty()
+        self.small.writes.is_empty() && self.large.writes.is_empty() && self.foreign.is_empty()
     }
 
     pub fn count_foreign_bytes(&self) -> u64 {
         self.foreign.values().flatten().map(|(span, _)| span.byte_count()).sum()
     }
 
+    pub fn has_large_writes(&self) -> bool {
+        !self.large.writes.is_empty()
+    }
+
     /// One write may exceed `max_bytes`, so that every valid request can be admitted.
-    pub(super) fn check_capacity(&self, max_bytes: usize) -> Result<(), StoreError> {
-        if self.local_bytes < max_bytes {
+    pub(super) fn check_capacity(
+        &mut self,
+        write: &PreparedWrite,
+        max_bytes: usize,
+    ) -> Result<(), StoreError> {
+        let byte_count = self.select_queue(write).byte_count;
+        if byte_count < max_bytes {
             return Ok(());
         }
-        let message = format!("{} bytes of writes are waiting for a commit", self.local_bytes);
+        let message = format!("{byte_count} bytes of writes are waiting for a commit");
         Err(StoreError::new(ErrorCode::Overloaded, message))
     }
 
-    pub(super) fn push_local_write(&mut self, local: LocalWrite) {
-        self.local_bytes += local.write.byte_count();
-        self.local.push_back(local);
+    pub(super) fn push_local_write(
+        &mut self,
+        write: PreparedWrite,
+        callback: WriteCallback,
+        backlog: IndexBacklog,
+        now: Duration,
+    ) {
+        if is_small(&write) {
+            self.priority_end = now + PRIORITY_DURATION;
+        }
+        let gives_way = !is_small(&write) && now < self.priority_end;
+        let due_at = now + backlog.compute_write_delay(gives_way);
+        let queue = self.select_queue(&write);
+        queue.byte_count += write.byte_count();
+        queue.writes.push_back(LocalWrite { write, callback, submitted_at: now, due_at });
     }
 
     pub fn push_foreign_span(&mut self, span: FrameSpan, derived: DerivedBatch) {
@@ -69,8 +111,9 @@ impl CommitQueue {
     /// Puts what a commit took but could not include back at the front.
     pub(super) fn restore_items(&mut self, local: Vec<LocalWrite>, foreign: Vec<DerivedSpan>) {
         for local in local.into_iter().rev() {
-            self.local_bytes += local.write.byte_count();
-            self.local.push_front(local);
+            let queue = self.select_queue(&local.write);
+            queue.byte_count += local.write.byte_count();
+            queue.writes.push_front(local);
         }
         for item in foreign.into_iter().rev() {
             self.foreign.entry(item.0.origin()).or_default().push_front(item);
@@ -90,17 +133,32 @@ impl CommitQueue {
 
     /// Refuses the writes whose clients may have given up.
     pub fn refuse_expired_writes(&mut self, now: Duration) {
+        let is_expired = |local: &LocalWrite| now >= local.submitted_at + STALL_THRESHOLD;
         while let Some(local) =
-            self.pop_local_write(|local| now >= local.submitted_at + STALL_THRESHOLD)
+            self.small.pop_write(is_expired).or_else(|| self.large.pop_write(is_expired))
         {
             let message = format!("the write waited {STALL_THRESHOLD:?} for a commit");
             (local.callback)(Err(StoreError::new(ErrorCode::Overloaded, message)));
         }
     }
 
-    pub(super) fn take_local_writes(&mut self, now: Duration) -> Vec<LocalWrite> {
+    pub(super) fn take_local_writes(
+        &mut self,
+        mut unconfirmed_bytes: usize,
+        now: Duration,
+    ) -> Vec<LocalWrite> {
         self.refuse_expired_writes(now);
-        std::iter::from_fn(|| self.pop_local_write(|local| local.due_at <= now)).collect()
+        let is_due = |local: &LocalWrite| local.due_at <= now;
+        let mut writes = Vec::from_iter(std::iter::from_fn(|| self.small.pop_write(is_due)));
+        while let Some(local) = self.large.pop_write(|local| {
+            // Giving way ends before the write would expire.
+            let gives_way = now < self.priority_end.min(local.submitted_at + STALL_THRESHOLD / 2);
+            is_due(local) && (!gives_way || unconfirmed_bytes < MAX_UNCONFIRMED_BYTES)
+        }) {
+            unconfirmed_bytes += local.write.byte_count();
+            writes.push(local);
+        }
+        writes
     }
 
     /// Takes about `max_bytes` of frames that peers of this region wait for, and as much of the
@@ -131,9 +189,11 @@ impl CommitQueue {
         taken
     }
 
-    fn pop_local_write(&mut self, predicate: impl Fn(&LocalWrite) -> bool) -> Option<LocalWrite> {
-        let local = self.local.pop_front_if(|local| predicate(local))?;
-        self.local_bytes -= local.write.byte_count();
-        Some(local)
+    fn select_queue(&mut self, write: &PreparedWrite) -> &mut WriteQueue {
+        if is_small(write) { &mut self.small } else { &mut self.large }
     }
+}
+
+fn is_small(write: &PreparedWrite) -> bool {
+    write.byte_count() <= MAX_SMALL_WRITE_BYTES
 }

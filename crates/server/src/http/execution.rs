@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, StoreError};
+use recallstore_model::ErrorCode;
 use recallstore_replica::{ReadMode, RequestError, RequestResult, collect_deferred_reads};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout_at};
 
+use super::blocking_pool::Share;
 use super::{Api, ApiResult};
 
 /// JSON of this size takes well under a millisecond to parse or render.
@@ -22,67 +23,12 @@ const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 #[cfg(target_os = "linux")]
 static DISK_PERMITS: Semaphore = Semaphore::const_new(12);
 
-/// A bounded number of threads, with a bounded queue.
-pub(super) struct BlockingPool {
-    /// Only supplies the threads. Each event loop's runtime would keep its own, at about 1 MiB each.
-    runtime: tokio::runtime::Runtime,
-    job_name: &'static str,
-    running: Semaphore,
-    admitted: Semaphore,
-}
-
-impl BlockingPool {
-    pub fn new(
-        job_name: &'static str,
-        thread_count: usize,
-        queue_length: usize,
-    ) -> std::io::Result<Self> {
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        let runtime = builder.max_blocking_threads(thread_count).thread_name("blocking").build()?;
-        let admitted = Semaphore::new(thread_count + queue_length);
-        Ok(Self { runtime, job_name, running: Semaphore::new(thread_count), admitted })
-    }
-
-    fn admit_job(&self) -> ApiResult<SemaphorePermit<'_>> {
-        self.admitted.try_acquire().map_err(|_| {
-            StoreError::new(
-                ErrorCode::Overloaded,
-                format!("the queue of {} is full", self.job_name),
-            )
-        })
-    }
-
-    pub async fn run_job<T: Send + 'static>(
-        &'static self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> ApiResult<T> {
-        let admitted = self.admit_job()?;
-        self.run_job_when_possible(move || {
-            let _permit = admitted;
-            job()
-        })
-        .await
-    }
-
-    /// Waits for a thread however long the queue is.
-    async fn run_job_when_possible<T: Send + 'static>(
-        &'static self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> ApiResult<T> {
-        let running = self.running.acquire().await;
-        // The job owns the permits, because it continues if the client disconnects.
-        let task = self.runtime.spawn_blocking(move || {
-            let _permit = running;
-            job()
-        });
-        task.await.map_err(|_| StoreError::new(ErrorCode::Overloaded, "the replica is stopping"))
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy)]
 pub(super) enum Workload {
     /// Tried on the event loop first.
     Interactive,
+    /// Like `Interactive`, for work that grows with the size of an assistant.
+    AssistantScan(Share),
     /// Like `Interactive`, but never refused before its key is looked up, since it may be a repeat.
     KeyedWrite,
     LogRead,
@@ -98,12 +44,14 @@ impl Api {
         workload: Workload,
         mut call: impl Fn(ReadMode) -> RequestResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let pool = match workload {
-            Workload::Interactive | Workload::KeyedWrite | Workload::LogRead => &self.request_pool,
-            Workload::WideScan => &self.scan_pool,
-            Workload::Audit => &self.audit_pool,
+        let (pool, mut is_inline) = match workload {
+            Workload::Interactive | Workload::AssistantScan(_) | Workload::KeyedWrite => {
+                (&self.request_pool, true)
+            }
+            Workload::LogRead => (&self.request_pool, false),
+            Workload::WideScan => (&self.scan_pool, false),
+            Workload::Audit => (&self.audit_pool, false),
         };
-        let mut is_inline = matches!(workload, Workload::Interactive | Workload::KeyedWrite);
         let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
         let mut disk_permit: Option<SemaphorePermit<'_>> = None;
         loop {
@@ -111,14 +59,24 @@ impl Api {
             // Created before the call, so that an advance during the call is not missed.
             let advanced = self.host.watermark_advanced.notified();
             let result;
-            (result, call) = if is_inline {
-                let result;
-                (result, reads) = collect_deferred_reads(reads, || call(ReadMode::NonBlocking));
-                (result, call)
-            } else if workload == Workload::KeyedWrite {
-                pool.run_job_when_possible(move || (call(ReadMode::Blocking), call)).await?
-            } else {
-                pool.run_job(move || (call(ReadMode::Blocking), call)).await?
+            (result, call) = match workload {
+                _ if is_inline => {
+                    let result;
+                    (result, reads) = collect_deferred_reads(reads, || call(ReadMode::NonBlocking));
+                    (result, call)
+                }
+                Workload::KeyedWrite => {
+                    pool.run_job_when_possible(move || (call(ReadMode::Blocking), call)).await?
+                }
+                Workload::AssistantScan(share) => {
+                    let permit = share.acquire_permit().await?;
+                    let call_with_permit = move || {
+                        let _permit = permit;
+                        (call(ReadMode::Blocking), call)
+                    };
+                    pool.run_job(call_with_permit).await?
+                }
+                _ => pool.run_job(move || (call(ReadMode::Blocking), call)).await?,
             };
             match result {
                 Ok(value) => return Ok(value),
@@ -128,7 +86,7 @@ impl Api {
                 {
                     read_round_count += 1;
                     // A write makes few reads, and would miss its `Recall-Not-After` in the queue.
-                    if disk_permit.is_none() && workload != Workload::KeyedWrite {
+                    if disk_permit.is_none() && !matches!(workload, Workload::KeyedWrite) {
                         let _admitted = pool.admit_job()?;
                         disk_permit = DISK_PERMITS.acquire().await.ok();
                     }

@@ -4,6 +4,7 @@ mod admin;
 mod authentication;
 mod authorization;
 mod backup;
+mod blocking_pool;
 mod body;
 mod cluster;
 mod connection;
@@ -38,9 +39,9 @@ pub(crate) use connection::serve_clients;
 use self::authentication::Caller;
 use self::authorization::Access;
 use self::backup::OpenBackups;
+use self::blocking_pool::{AssistantShares, BlockingPool};
 use self::body::RequestBody;
 use self::cluster::OverviewCache;
-use self::execution::BlockingPool;
 use self::observation::Observation;
 use self::response::{Response, render_error, render_small_json};
 use self::route::{Parameters, Route};
@@ -50,6 +51,8 @@ use crate::host::ProcessHost;
 use crate::metrics::RequestMetrics;
 use crate::resources::Resources;
 use crate::tls::CurrentTls;
+
+const REQUEST_QUEUE_LENGTH: usize = 1024;
 
 type ApiResult<T = Response> = Result<T, StoreError>;
 
@@ -68,6 +71,7 @@ pub(crate) struct Api {
     connection_timeout: Duration,
     /// Disk reads, long searches, and the parsing and rendering of large bodies.
     request_pool: BlockingPool,
+    assistant_shares: AssistantShares,
     /// Scans of an unbounded number of assistants.
     scan_pool: BlockingPool,
     audit_pool: BlockingPool,
@@ -87,6 +91,8 @@ impl Api {
     ) -> anyhow::Result<&'static Self> {
         let body_bytes = (resources.memory_budget_bytes as usize / 8).max(4 * MAX_BODY_BYTES);
         let affordable_thread_count = (resources.memory_budget_bytes / (8 << 20)) as usize;
+        // More threads than cores, because most of them wait for the disk.
+        let thread_count = (4 * resources.core_count).min(affordable_thread_count).clamp(8, 128);
         Ok(Box::leak(Box::new(Self {
             metrics: RequestMetrics::default(),
             memory_budget_bytes: resources.memory_budget_bytes,
@@ -100,12 +106,8 @@ impl Api {
             backups: OpenBackups::default(),
             tls,
             connection_timeout: connection::get_timeout(&config.tuning),
-            // More threads than cores, because most of them wait for the disk.
-            request_pool: BlockingPool::new(
-                "requests",
-                (4 * resources.core_count).min(affordable_thread_count).clamp(8, 128),
-                1024,
-            )?,
+            request_pool: BlockingPool::new("requests", thread_count, REQUEST_QUEUE_LENGTH)?,
+            assistant_shares: AssistantShares::new(thread_count, REQUEST_QUEUE_LENGTH),
             scan_pool: BlockingPool::new("wide scans", (resources.core_count / 4).clamp(1, 8), 64)?,
             audit_pool: BlockingPool::new("audits", 1, 8)?,
             body_permits: Semaphore::new(body_bytes),

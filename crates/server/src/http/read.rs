@@ -76,7 +76,7 @@ impl Reader {
         };
         let (include_embedding, request) = body.parse_and_convert(convert_body).await?;
         self.caller.check_read_scope(&request.scope)?;
-        let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
+        let (replica, workload) = (&self.api.replica, classify_scope(self.api, &request.scope));
         let (results, read) = self
             .read_snapshot(workload, move |token, mode| {
                 replica.search_memories(&request, token, mode)
@@ -103,7 +103,7 @@ impl Reader {
         let (include_embedding, include_client_embedding, (request, cursor_kind)) =
             body.parse_and_convert(convert_body).await?;
         self.caller.check_read_scope(&request.scope)?;
-        let (replica, workload) = (&self.api.replica, classify_scope(&request.scope));
+        let (replica, workload) = (&self.api.replica, classify_scope(self.api, &request.scope));
         let (page, read) = self
             .read_snapshot(workload, move |token, mode| {
                 replica.list_memories(&request, token, mode)
@@ -240,9 +240,11 @@ fn build_scope(
     Err(StoreError::invalid_request(message))
 }
 
-fn classify_scope(scope: &Scope) -> Workload {
+fn classify_scope(api: &'static Api, scope: &Scope) -> Workload {
     match scope {
-        Scope::Named(_) => Workload::Interactive,
+        Scope::Named(names) => Workload::AssistantScan(
+            api.assistant_shares.get_share(names.first().map_or("", |name| name)),
+        ),
         Scope::Prefix(_) => Workload::WideScan,
     }
 }
