@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::budget::AttemptBudget;
+use crate::concurrency::ConcurrencyLimit;
 use crate::connection::{Connection, ConnectionPool, build_tls_connector};
 use crate::dispatch::dispatch_request;
 use crate::health::{Health, RequestClass};
@@ -85,6 +86,7 @@ impl Client {
         for url in urls {
             endpoints.push(Endpoint {
                 pool: ConnectionPool::new(url.as_ref(), tls_connector.as_ref())?,
+                concurrency_limits: Default::default(),
                 health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &options))),
             });
         }
@@ -149,6 +151,8 @@ impl fmt::Debug for Client {
 
 pub(crate) struct Endpoint {
     pub pool: ConnectionPool,
+    /// Indexed by `RequestClass as usize`.
+    pub concurrency_limits: [ConcurrencyLimit; RequestClass::ALL.len()],
     health: [Mutex<Health>; RequestClass::ALL.len()],
 }
 

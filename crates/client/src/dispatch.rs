@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use recallstore_model::ErrorCode;
+use recallstore_model::{ErrorCode, StoreError};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -73,6 +73,12 @@ async fn run_attempt(
     request: &Request,
     write_attempts: Option<&SharedAttempts>,
 ) -> AttemptResult {
+    let permit =
+        endpoint.concurrency_limits[request.class as usize].try_acquire().ok_or_else(|| {
+            let message =
+                format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
+            Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
+        })?;
     // Connecting comes first: it must not put a write in doubt or use up its timestamp window.
     let connection = endpoint.pool.acquire_connection().await?;
     let estimate_time = || cluster.estimate_server_time().expect("fetched before the first write");
@@ -82,6 +88,11 @@ async fn run_attempt(
     }
     let attempt = write_attempts.map(|attempts| attempts.lock().start_attempt(estimate_time()));
     let result = cluster.send_attempt(&endpoint.pool, connection, request, attempt).await;
+    match result.as_ref().map_err(Failure::error_code) {
+        Ok(_) => permit.record_answer(),
+        Err(Some(ErrorCode::Overloaded)) => permit.record_refusal(),
+        Err(_) => {}
+    }
     if let Some((attempts, attempt)) = write_attempts.zip(attempt) {
         let outcome = match &result {
             Ok(body) => AttemptOutcome::Acknowledged(body.clone()),

@@ -3,6 +3,7 @@
 mod admin;
 mod budget;
 mod client;
+mod concurrency;
 mod connection;
 mod dispatch;
 mod error;

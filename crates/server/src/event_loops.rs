@@ -207,7 +207,7 @@ mod tests {
             }
             results.iter().filter(|is_admitted| *is_admitted).count()
         };
-        assert!((1..500).contains(&run_tasks(1000)));
+        assert!((50..100).contains(&run_tasks(100)));
         assert!((0..1000).any(|_| run_tasks(1) == 1));
     }
 

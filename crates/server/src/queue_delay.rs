@@ -27,21 +27,25 @@ struct QueueState {
     delay: Duration,
     burst_start: Option<Instant>,
     overload_end: Option<Instant>,
+    was_refused: bool,
 }
 
 impl QueueState {
     fn admit_request(&mut self, get_time: impl FnOnce() -> Instant) -> bool {
         if self.delay <= MAX_DELAY {
-            self.burst_start = None;
+            (self.burst_start, self.was_refused) = (None, false);
             return true;
         }
         let now = get_time();
         let is_burst = now < *self.burst_start.get_or_insert(now) + MAX_BURST_DURATION
             && Some(now) >= self.overload_end;
-        if !is_burst {
-            self.overload_end = Some(now + OVERLOAD_DURATION);
+        if is_burst {
+            return true;
         }
-        is_burst
+        self.overload_end = Some(now + OVERLOAD_DURATION);
+        // Refusals take CPU time too, so refusing every late request could leave none for answers.
+        self.was_refused = !self.was_refused;
+        !self.was_refused
     }
 }
 
@@ -103,6 +107,8 @@ mod tests {
             (500, 60, false),
             (510, 40, true),
             (520, 60, false),
+            (521, 60, true),
+            (522, 60, false),
             (530, 1, true),
             (1600, 60, true),
         ] {

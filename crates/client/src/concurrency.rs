@@ -1,0 +1,67 @@
+//! Limits the attempts in flight to a replica that has answered `overloaded`. A refusal costs a
+//! replica almost half as much as an answer, so the excess must not be sent (journal/overload.md).
+
+use parking_lot::Mutex;
+
+/// Each refusal lowers the limit by one, and this many answers raise it by one.
+const ANSWERS_PER_REFUSAL: f64 = 20.0;
+const MIN_LIMIT: f64 = 4.0;
+
+#[derive(Default)]
+pub(crate) struct ConcurrencyLimit(Mutex<LimitState>);
+
+#[derive(Default)]
+struct LimitState {
+    in_flight_count: u32,
+    /// `None` until the first refusal.
+    limit: Option<f64>,
+}
+
+pub(crate) struct Permit<'a>(&'a ConcurrencyLimit);
+
+impl ConcurrencyLimit {
+    pub fn try_acquire(&self) -> Option<Permit<'_>> {
+        let mut state = self.0.lock();
+        state.limit.is_none_or(|limit| f64::from(state.in_flight_count + 1) <= limit).then(|| {
+            state.in_flight_count += 1;
+            Permit(self)
+        })
+    }
+}
+
+impl Permit<'_> {
+    pub fn record_answer(self) {
+        self.0.0.lock().limit.iter_mut().for_each(|limit| *limit += ANSWERS_PER_REFUSAL.recip());
+    }
+
+    pub fn record_refusal(self) {
+        let mut state = self.0.0.lock();
+        let used_limit = state.limit.unwrap_or(f64::INFINITY).min(state.in_flight_count.into());
+        state.limit = Some(MIN_LIMIT.max(used_limit - 1.0));
+    }
+}
+
+impl Drop for Permit<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().in_flight_count -= 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refusals_lower_the_limit_and_answers_raise_it() {
+        let limit = ConcurrencyLimit::default();
+        let acquire_permits = || Vec::from_iter((0..100).map_while(|_| limit.try_acquire()));
+        let mut permits = acquire_permits();
+        assert_eq!(permits.len(), 100);
+        permits.drain(..30).for_each(Permit::record_refusal);
+        assert!(limit.try_acquire().is_none());
+        permits.into_iter().for_each(Permit::record_answer);
+        assert_eq!(acquire_permits().len(), 73);
+        acquire_permits().into_iter().for_each(Permit::record_refusal);
+        assert_eq!(acquire_permits().len(), 4);
+    }
+}
