@@ -17,11 +17,12 @@ from tools.blackbox.harness.keys import KeyWorkload
 from tools.blackbox.harness.loaded_run import RunOptions, Schedule, record_run
 from tools.blackbox.harness.story import run_story
 from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
+from tools.blackbox.operations.catalog import add_operations
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python -m tools.blackbox", description=__doc__)
-    parser.set_defaults(keys=False)
+    parser.set_defaults(keys=False, operations=False)
     commands = parser.add_subparsers(dest="command", required=True)
     check = commands.add_parser("check", help="check the history of an earlier run")
     check.add_argument("output", type=Path, help="the output directory of that run")
@@ -30,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--duration", type=float, default=0, help="seconds of faults; each runs at least once")
     add("--faults", nargs="+", metavar="NAME", help="the faults to inject; otherwise all")
     add("--keys", action="store_true", help="also create, use and revoke API keys")
+    add("--operations", action="store_true", help="add operators' tasks and overload to the faults")
     summary = "check a history in which a region is cut off, then an index and a disk are lost"
     add = add_run_parser(commands, "story", summary).add_argument
     add("--partition", type=float, default=5, help="seconds for which the region is cut off")
@@ -77,6 +79,8 @@ def build_schedule(arguments: argparse.Namespace) -> Schedule:
 
     async def run_faults(cluster: Cluster) -> None:
         injector = FaultInjector(cluster, arguments.seed, interval_s)
+        if arguments.operations:
+            add_operations(injector)
         schedule = injector.run_schedule(arguments.faults, arguments.duration)
         if arguments.keys:
             schedule = KeyWorkload(cluster, arguments.seed).run_during(schedule)
@@ -108,6 +112,7 @@ def build_run_options(arguments: argparse.Namespace) -> RunOptions:
             region_delay_s=arguments.region_delay_ms / 1000,
             loop_disk_bytes=disk_bytes,
             timeout_s=arguments.timeout,
+            has_spare_endpoints=arguments.operations,
             tuning={
                 "tail_bytes": arguments.tail_kib << 10,
                 "segment_bytes": arguments.tail_kib << 12,

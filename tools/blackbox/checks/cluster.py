@@ -43,10 +43,14 @@ def verify_gaps(history: ClusterHistory, gap_counts: Counter[str]) -> Iterator[s
     """No page lists a change of keys or members.
 
     Each change of the drill accounts for exactly one gap of its origin. Each attempt of the key
-    workload that was not refused accounts for at most one gap of its replica.
+    workload that was not refused accounts for at most one gap of its replica, and so does such a
+    change of members. A drain also accounts for one gap of the drained replica.
     """
     unlisted_counts = Counter(event["origin"] for event in history.events["unlisted_entry"])
     attempt_counts = Counter(each["replica"] for each in history.list_unrefused_key_changes())
+    member_changes = history.list_unrefused_member_changes()
+    attempt_counts.update(each["replica"] for each in member_changes)
+    attempt_counts.update(each["name"] for each in member_changes if each["kind"] == "drain")
     for origin in sorted(gap_counts | unlisted_counts):
         replica, minimum = get_replica_name(origin), unlisted_counts[origin]
         maximum = minimum + attempt_counts[replica]
@@ -84,6 +88,19 @@ def check_audits(history: ClusterHistory) -> Iterator[str]:
             yield f"the audit of {replica} at {event['time']:.3f} failed: {violations}"
         elif event["type"] == "final" and audit["row_count"] != expected:
             yield f"{replica} has {audit['row_count']} rows, expected {expected}"
+
+
+def check_cluster_audits(history: ClusterHistory) -> Iterator[str]:
+    for event in history.events["cluster_audit"]:
+        if event["audit"]["state"] == "failed" or event["audit"]["finding_count"]:
+            yield f"the cluster audit of {event['replica']} ended as {event['audit']}"
+
+
+def check_refusals(history: ClusterHistory) -> Iterator[str]:
+    """A replica that cannot store writes refuses them with the documented code meanwhile."""
+    for event in history.events["overload"]:
+        if not event["result_counts"].get(event["code"]):
+            yield "{replica} answered {result_counts}, expected {code}".format(**event)
 
 
 def check_exit_codes(history: ClusterHistory) -> Iterator[str]:

@@ -57,6 +57,13 @@ class ClusterHistory:
             and classify_outcome(request["status"], request["response"]) is not Outcome.REFUSED
         ]
 
+    def list_unrefused_member_changes(self) -> list[Json]:
+        return [
+            event
+            for event in self.events["member_change"]
+            if classify_outcome(event["status"], event["response"]) is not Outcome.REFUSED
+        ]
+
     def is_past_retention(self, entry: Entry, time: float) -> bool:
         """Whether a replica may have dropped the key of `entry`, or all of it if it is dead."""
         settings = self.events["cluster"][0]
@@ -77,8 +84,16 @@ class TenantHistory:
         """Keyed by request kind and result code, or by "total" and a statistic."""
         self.memories: dict[Memory, Memory] = {}
         """Interns each distinct memory of any response."""
+        self.file_scans: list[Json] = []
+        self.restored_entry_ids: dict[str, set[EntryId]] = defaultdict(set)
         for event in events:
-            if event["type"] == "entry":
+            if event["type"] == "file_scan":
+                self.file_scans.append(event)
+            elif event["type"] == "restored":
+                for memory in map(Memory.parse, event["memories"]):
+                    self.memories.setdefault(memory, memory)
+                    self.restored_entry_ids[event["name"]].add(memory.entry_id)
+            elif event["type"] == "entry":
                 entry = Entry.parse(event)
                 self.entries[entry.entry_id] = entry
             else:

@@ -1,18 +1,25 @@
 """Checks the promises of docs/security.md about API keys."""
 
 import enum
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
+import numpy as np
+
 from tools.blackbox.checks.history import ClusterHistory
 from tools.blackbox.checks.writes import EXPECTED_ERRORS, is_documented_error
-from tools.blackbox.recording import ROLES, Json, is_covered
+from tools.blackbox.recording import ROLES, Json, get_result_code, is_covered
 
 # These statuses depend on the stored data, so the request has passed authorization.
 AUTHORIZED_STATUSES = {200, 404, 412, 422}
-ACCESS_ERRORS = {401: {"unauthorized"}, 403: {"forbidden"}}
+ACCESS_ERRORS = {
+    401: {"unauthorized"},
+    403: {"forbidden"},
+    429: {"rate_limited", *EXPECTED_ERRORS[429]},
+}
 RETRYABLE_ERRORS = {status: codes for status, codes in EXPECTED_ERRORS.items() if status >= 429}
-CREATION_FIELDS = ("name", "role", "assistant", "prefix")
+CREATION_FIELDS = ("name", "role", "assistant", "prefix", "rate_limit")
 
 
 class KeyState(enum.IntEnum):
@@ -86,7 +93,12 @@ class HeldKeys:
             self._unreplicated_listings.append(response)
         elif request["status"] == 200:
             state = KeyState.ACTIVE if kind == "create_key" else KeyState.REVOKED
-            for replica in self._history.regions.keys() - response["pending_replicas"]:
+            members = {request["replica"], *self._history.regions}
+            # A replica that lacks an addition cannot name that member as pending.
+            for listing in self._history.events["members"]:
+                if listing["time"] < request["start"]:
+                    members.update(listing["members"])
+            for replica in members.difference(response["pending_replicas"]):
                 merge_states(self.get_states(replica, *interval), {response["id"]: state})
 
 
@@ -173,6 +185,46 @@ def check_key_permissions(history: ClusterHistory) -> Iterator[str]:
         names = list_returned_assistants(request["response"])
         if not is_permitted(key, {"role": "read", "assistants": names}):
             yield f"{describe_request(request)} returned {sorted(set(names))} to the key {key}"
+
+
+def check_rate_limits(history: ClusterHistory) -> Iterator[str]:
+    creations = list_successes(history, "create_key")
+    limits = {each["response"]["id"]: each["body"].get("rate_limit") for each in creations}
+    groups = defaultdict(list)
+    for request in history.key_requests:
+        if request["kind"] == "use_key":
+            groups[request["id"], request["replica"]].append(request)
+    for (key_id, _), requests in groups.items():
+        yield from verify_rate_refusals(requests, limits.get(key_id) or math.inf)
+        if limit := limits.get(key_id):
+            yield from verify_admitted_rate(history, requests, limit)
+
+
+def verify_rate_refusals(requests: list[Json], limit: float) -> Iterator[str]:
+    """A token bucket refills in one second, so only `limit` requests in that time empty it."""
+    starts, ends = np.array([(each["start"], each["end"]) for each in requests]).T
+    for request in requests:
+        if get_result_code(request["status"], request["response"]) == "rate_limited":
+            other_count = ((ends >= request["start"] - 1) & (starts <= request["end"])).sum() - 1
+            if other_count < limit:
+                yield f"{describe_request(request)} follows {other_count} requests of {limit}"
+
+
+def verify_admitted_rate(
+    history: ClusterHistory, requests: list[Json], limit: int
+) -> Iterator[str]:
+    """In any interval, one process admits at most the burst and `limit` requests a second."""
+    processes = defaultdict(list)
+    for each in sorted(requests, key=lambda each: each["end"]):
+        process_start = history.get_process_start(each["replica"], each["start"], each["end"])
+        if process_start is not None and each["status"] in AUTHORIZED_STATUSES:
+            processes[process_start].append(each)
+    for admitted in processes.values():
+        starts, ends = np.array([(each["start"], each["end"]) for each in admitted]).T
+        for first in admitted:
+            durations_s = ends[starts >= first["start"]] - first["start"]
+            if (np.arange(len(durations_s)) + 1 > limit * (1 + durations_s)).any():
+                yield f"the requests from {describe_request(first)} exceed the rate limit {limit}"
 
 
 def check_repeated_creations(history: ClusterHistory) -> Iterator[str]:

@@ -98,9 +98,14 @@ def replay_reads(
         yield read, [models[assistant] for assistant in read.assistants]
 
 
-def count_final_rows(history: TenantHistory) -> int:
-    watermark = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
+def list_entries_at(history: TenantHistory, watermark: Sequences) -> list[Entry]:
+    """Returns the versions that are live at `watermark`."""
     models = build_models(history).values()
     for model in models:
         model.set_watermark(watermark)
-    return sum(len(model.live) for model in models)
+    return [entry for model in models for entry in model.live.values()]
+
+
+def count_final_rows(history: TenantHistory) -> int:
+    watermark = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
+    return len(list_entries_at(history, watermark))

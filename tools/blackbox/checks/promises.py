@@ -1,12 +1,19 @@
-"""The promises of docs/guarantees.md and docs/security.md, each with its checkers.
-
-The scenarios test E1 to E4, and the progress that W4, W5, S4 and S6 promise.
-"""
+"""The documented promises that a history can violate, each with its checkers."""
 
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 
-from tools.blackbox.checks import cluster, keys, ordering, reads, writes
+from tools.blackbox.checks import (
+    backups,
+    cluster,
+    erasure,
+    held_versions,
+    keys,
+    members,
+    ordering,
+    reads,
+    writes,
+)
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 
 
@@ -30,12 +37,18 @@ PROMISES = [
         [writes.check_commit_sources],
     ),
     Promise("W3", "Batches and deletes by filter are atomic", [writes.check_atomicity]),
+    Promise(
+        "W5",
+        "A full queue, an index backlog and a full disk cause refusals",
+        [],
+        [cluster.check_refusals],
+    ),
     Promise("R1", "An origin and a gapless sequence name one operation", [], [cluster.check_logs]),
     Promise(
         "R2",
         "Every memory traces to a log entry; no orphans",
         [reads.check_memory_contents],
-        [cluster.check_audits],
+        [cluster.check_audits, cluster.check_cluster_audits],
     ),
     Promise(
         "R3",
@@ -60,7 +73,11 @@ PROMISES = [
     Promise(
         "C2",
         "A write supersedes what its replica or session had seen",
-        [ordering.check_causal_order, ordering.check_erase_order],
+        [
+            ordering.check_causal_order,
+            ordering.check_erase_order,
+            held_versions.check_held_versions,
+        ],
     ),
     Promise("C3", "A delete or erase beats concurrent updates", [writes.check_version_fields]),
     Promise(
@@ -72,9 +89,37 @@ PROMISES = [
         "T2", "An abandoned attempt never undoes a later write", [writes.check_abandoned_attempts]
     ),
     Promise(
+        "E2",
+        "After an erasure, no file has dead or refused content",
+        [erasure.check_erased_content],
+    ),
+    Promise(
+        "M1",
+        "All replicas list the acknowledged members",
+        [],
+        [members.check_member_lists, members.check_member_errors],
+    ),
+    Promise("M2", "A drain needs two other ready members", [], [members.check_drains]),
+    Promise("M3", "A removed replica stops serving", [members.check_removed_replicas]),
+    Promise(
+        "backup",
+        "A backup and its restore hold the state at one watermark, less exported deletions",
+        [backups.check_restored_memories],
+        [backups.check_backup_summaries],
+    ),
+    Promise(
         "API",
-        "If-Match is atomic on a replica, and times and errors are as documented",
-        [writes.check_preconditions, reads.check_memory_times, writes.check_error_responses],
+        "If-Match is atomic on a replica, and fails only for a changed memory",
+        [
+            writes.check_preconditions,
+            held_versions.check_accepted_preconditions,
+            held_versions.check_refused_preconditions,
+        ],
+    ),
+    Promise(
+        "API",
+        "Times and errors are as documented",
+        [reads.check_memory_times, writes.check_error_responses],
     ),
     Promise(
         "keys",
@@ -100,6 +145,9 @@ PROMISES = [
         [],
         [keys.check_final_keys, keys.check_key_sources, keys.check_repeated_creations],
     ),
+    Promise("keys", "A rate limit admits its rate and burst", [], [keys.check_rate_limits]),
+    Promise("TLS", "Replaced certificates and CAs are out of use", [], [members.check_handshakes]),
+    Promise("logs", "No output has a key or a memory's content", [], [erasure.check_output_files]),
     Promise(
         "run",
         "No replica crashes, and every planned fault fires",

@@ -32,6 +32,7 @@ REQUIRED_KEY_RESULTS = [
     *((kind, "ok") for kind in ("create_key", "revoke_key", "list_keys", "use_key")),
     ("use_key", "unauthorized"),
     ("use_key", "forbidden"),
+    ("use_key", "rate_limited"),
 ]
 
 
@@ -119,7 +120,8 @@ def check_history(directory: Path) -> Report:
         for name, messages in tenant_report.violations.items():
             report.add_violations(name, messages)
     report.counts.update(("faults", event["name"]) for event in cluster.events["fault"])
-    for request in cluster.key_requests:
+    report.counts.update(("disruptions", event["name"]) for event in cluster.events["disruption"])
+    for request in cluster.key_requests + cluster.events["member_change"]:
         report.counts[request["kind"], get_result_code(request["status"], request["response"])] += 1
     cluster.expected_row_count = report.counts["total", "live_memories"]
     for promise in PROMISES:

@@ -56,10 +56,9 @@ def check_durability(history: TenantHistory) -> Iterator[str]:
 
 def check_second_copy(history: TenantHistory) -> Iterator[str]:
     """No new write is acknowledged while its second copy cannot be made or confirmed."""
-    regions = history.cluster.regions
     outages = defaultdict(list)
     for partition in history.cluster.events["partition"]:
-        blocked = set(map(tuple, partition["links"]))
+        regions, blocked = partition["regions"], set(map(tuple, partition["links"]))
         for replica, region in regions.items():
             members = {name for name in regions if regions[name] == region}
             for durability, side in (

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import inspect
 import itertools
+import os
 import random
 import shutil
 import signal
@@ -22,6 +23,10 @@ from tools.blackbox.recording import Json, Recorder, Watermark, is_covered
 
 DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
 DEFAULT_RETENTION_S = 3600
+SPARE_ENDPOINTS = ("spare-1", "spare-2")
+
+# A port stays reserved while its replica is stopped, and after its removal.
+_reserved_ports: set[int] = set()
 
 
 @dataclass(frozen=True)
@@ -36,6 +41,9 @@ class ClusterOptions:
     tuning: Json = field(default_factory=dict)
     backup: Path | None = None
     """The cluster is restored from this file."""
+    deletions: Path | None = None
+    has_spare_endpoints: bool = False
+    """Whether the network has proxies for members that are added later."""
 
 
 @dataclass
@@ -45,10 +53,21 @@ class Cluster:
     network: Network
     transport: Transport
     recorder: Recorder
+    exit_stack: contextlib.AsyncExitStack
     recorded_watermark: Watermark = field(default_factory=dict)
     """The log entries that the history has."""
-    has_key_workload: bool = False
-    """Whether an origin can end with changes of keys, which no log page lists."""
+    has_unlisted_entries: bool = False
+    """Whether an origin can end with changes of keys or members, which no log page lists."""
+    url_listeners: list[Callable[[dict[str, str]], None]] = field(default_factory=list)
+    """Each receives the members' URLs when they change."""
+
+    @property
+    def directory(self) -> Path:
+        return self.recorder.directory.parent
+
+    @property
+    def binary(self) -> Path:
+        return self.directory / "recallstore"
 
     async def wait_until(
         self, description: str, condition: Callable[[], object | Awaitable[object]]
@@ -90,6 +109,10 @@ class Cluster:
         return await self.wait_for_status(
             replica, "ready state", lambda status: status["state"] == "ready"
         )
+
+    async def wait_for_ready_peers(self, replica: Replica) -> None:
+        for peer in set(self.replicas) - {replica}:
+            await self.wait_for_peer_state(replica, peer, "ready")
 
     async def wait_until_replicated(self, side: list[Replica] | None = None) -> None:
         """Waits until all replicas, or `side`, are ready and hold what any of them holds now."""
@@ -138,6 +161,27 @@ class Cluster:
 
         await self.wait_until(f"success of {method} {path} on {replica.name}", is_accepted)
         return response
+
+    async def run_until_success(self, replica: Replica, *arguments: str | Path) -> str:
+        """Repeats a command of the binary against `replica`, and returns its output."""
+        endpoints, output = self.transport.endpoints, b""
+
+        async def has_succeeded() -> bool:
+            nonlocal output
+            with (self.directory / "commands.log").open("ab") as error_file:
+                process = await asyncio.create_subprocess_exec(
+                    self.binary,
+                    *arguments,
+                    f"--url={endpoints.urls[replica.name]}",
+                    env=os.environ | {"RECALLSTORE_API_KEY": endpoints.api_key},
+                    stdout=asyncio.subprocess.PIPE,
+                    stderr=error_file,
+                )
+            output, _ = await process.communicate()
+            return process.returncode == 0
+
+        await self.wait_until(f"success of {arguments} on {replica.name}", has_succeeded)
+        return output.decode()
 
     async def record_audit(self, replica: Replica) -> None:
         audit = await self.post_until_accepted(replica, "/v1/audit")
@@ -188,6 +232,27 @@ class Cluster:
         await replica.delete_data(subdirectory)
         await self.restart_replica(replica)
 
+    async def restart_in_turn(self) -> None:
+        for replica in self.replicas:
+            await replica.terminate()
+            await self.restart_replica(replica)
+            await self.wait_until_replicated()
+            await self.wait_for_ready_peers(replica)
+
+    def prepare_replica(self, replica: Replica) -> None:
+        """Mounts the disk of `replica`, and registers its cleanup."""
+        if self.options.loop_disk_bytes:
+            replica.disk = LoopDisk(replica.data_directory.parent, self.options.loop_disk_bytes)
+            self.exit_stack.callback(replica.disk.unmount)
+            replica.disk.mount()
+            replica.disk.create_canary()
+        self.exit_stack.push_async_callback(replica.kill)
+
+    def publish_urls(self) -> None:
+        urls = self.transport.endpoints.urls
+        for listener in self.url_listeners:
+            listener({replica.name: urls[replica.name] for replica in self.replicas})
+
     async def start_added_replica(self, replica: Replica, url: str) -> None:
         configure_replica(replica, self.network, self.options.tuning)
         self.transport.endpoints.urls[replica.name] = url
@@ -206,9 +271,18 @@ class Cluster:
     def get_region(self, region: str) -> list[Replica]:
         return [replica for replica in self.replicas if replica.region == region]
 
+    def get_links(self) -> list[Link]:
+        names = {replica.name for replica in self.replicas}
+        return [link for link in self.network.links if names.issuperset(link)]
+
+    def set_link_delays(self) -> None:
+        for a, b in itertools.permutations(self.replicas, 2):
+            delay_s = 0.0 if a.region == b.region else self.options.region_delay_s
+            self.network.set_delay((a.name, b.name), delay_s)
+
     def get_boundary_links(self, side: Iterable[Replica]) -> list[Link]:
         names = {replica.name for replica in side}
-        return [link for link in self.network.links if (link[0] in names) != (link[1] in names)]
+        return [link for link in self.get_links() if (link[0] in names) != (link[1] in names)]
 
 
 def combine_watermarks(
@@ -222,9 +296,13 @@ def find_free_ports(port_count: int) -> int:
     """Stays below the ephemeral range, so no connection takes the port of a stopped replica."""
     while True:
         base_port = random.randrange(10_000, 20_000)
+        ports = range(base_port, base_port + port_count)
+        if _reserved_ports.intersection(ports):
+            continue
         with contextlib.suppress(OSError):
-            for port in range(base_port, base_port + port_count):
+            for port in ports:
                 socket.create_server((LOOPBACK, port)).close()
+            _reserved_ports.update(ports)
             return base_port
 
 
@@ -245,13 +323,15 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         binary = Path(shutil.copy(options.binary, directory / "recallstore"))
         stack.callback(binary.unlink)
         base_port = find_free_ports(2 * options.region_count * options.replicas_per_region)
-        run_command(
+        await asyncio.to_thread(
+            run_command,
             binary,
             *(
                 ("restore", "cluster", options.backup, "--keys=keep")
                 if options.backup
                 else ("cluster", "init")
             ),
+            *([f"--deletions={options.deletions}"] if options.deletions else []),
             f"--dir={root}",
             f"--regions={options.region_count}",
             f"--replicas-per-region={options.replicas_per_region}",
@@ -271,30 +351,22 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         )
 
         ports = {each["name"]: int(each["peer_address"].rpartition(":")[2]) for each in members}
-        delays_s = {
-            (a, b): 0.0 if regions[a] == regions[b] else options.region_delay_s
-            for a, b in itertools.permutations(regions, 2)
-        }
-        network = stack.enter_context(contextlib.closing(Network(ports, delays_s)))
+        if options.has_spare_endpoints:
+            ports |= {name: find_free_ports(1) for name in SPARE_ENDPOINTS}
+        network = stack.enter_context(contextlib.closing(Network(ports)))
         urls = {member["name"]: member["url"] for member in members}
         api_key = (root / "admin.key").read_text().strip()
         transport = Transport(Endpoints(urls, api_key, options.dimension))
         stack.push_async_callback(transport.aclose)
 
         replicas = [Replica(binary, root / name, regions[name], recorder) for name in regions]
+        cluster = Cluster(options, replicas, network, transport, recorder, stack)
+        cluster.set_link_delays()
         for replica in replicas:
             configure_replica(replica, network, options.tuning)
-            if options.loop_disk_bytes:
-                replica.disk = LoopDisk(replica.data_directory.parent, options.loop_disk_bytes)
-                stack.callback(replica.disk.unmount)
-                replica.disk.mount()
-                replica.disk.create_canary()
+            cluster.prepare_replica(replica)
             if (restored_data := root / replica.name / "data").exists():
                 shutil.move(restored_data, replica.data_directory)
-            stack.push_async_callback(replica.kill)
             replica.start()
-        # Also covers the replicas that are added later.
-        stack.push_async_callback(lambda: asyncio.gather(*(each.kill() for each in replicas)))
-        cluster = Cluster(options, replicas, network, transport, recorder)
         await cluster.wait_until_replicated()
         yield cluster

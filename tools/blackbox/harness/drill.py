@@ -12,6 +12,7 @@ from pathlib import Path
 import orjson
 
 from tools.blackbox.checks.report import MIN_SUCCESS_COUNT
+from tools.blackbox.harness.certificates import issue_certificate
 from tools.blackbox.harness.cluster import (
     Cluster,
     ClusterOptions,
@@ -30,11 +31,6 @@ BACKUP_NAME = "drill.backup"
 OLD_KEY_SUCCESS_COUNT = 50
 # Each kind of request must succeed once, also in a short run.
 WEIGHTS = READ_WEIGHTS | WRITE_WEIGHTS | {"trace": 6.0, "get_embedding": 6.0, "erase": 1.2}
-CERTIFICATE_OPTIONS = (
-    "req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -noenc -days 90 -subj /CN={name}"
-    " -addext basicConstraints=CA:FALSE -addext subjectAltName=DNS:{name},IP:{host}"
-    " -addext extendedKeyUsage=serverAuth,clientAuth"
-)
 
 
 class Drill:
@@ -43,9 +39,9 @@ class Drill:
         self._seed = seed
         self._interval_s = interval_s
         self._key_load = contextlib.AsyncExitStack()
-        self._directory = cluster.recorder.directory.parent
+        self._directory = cluster.directory
         self._root = self._directory / "cluster"
-        self._binary = self._directory / "recallstore"
+        self._binary = cluster.binary
 
     async def run_steps(self) -> None:
         await self._run_step(self._replace_replica)
@@ -106,25 +102,13 @@ class Drill:
         """The replica restarts last, so its peers' new connections use the reloaded certificate."""
         replica = self._cluster.replicas[-1]
         expiry = (await self._cluster.wait_until_ready(replica))["certificate_expires_at"]
-        prefix = self._root / replica.name / "replica"
-        await asyncio.to_thread(
-            run_command,
-            "openssl",
-            *CERTIFICATE_OPTIONS.format(name=replica.name, host=LOOPBACK).split(),
-            *("-CA", self._root / "ca.crt", "-CAkey", self._root / "ca.key"),
-            *("-keyout", f"{prefix}.key", "-out", f"{prefix}.crt"),
-        )
+        await issue_certificate(replica)
         await self._cluster.wait_for_status(
             replica, "new certificate", lambda status: status["certificate_expires_at"] != expiry
         )
 
     async def _restart_replicas(self) -> None:
-        for replica in self._cluster.replicas:
-            await replica.terminate()
-            await self._cluster.restart_replica(replica)
-            await self._cluster.wait_until_replicated()
-            for peer in set(self._cluster.replicas) - {replica}:
-                await self._cluster.wait_for_peer_state(replica, peer, "ready")
+        await self._cluster.restart_in_turn()
 
     async def _take_backup(self) -> None:
         replica, path = self._cluster.replicas[0], self._directory / BACKUP_NAME

@@ -12,17 +12,21 @@ import random
 import signal
 import time
 from collections.abc import Awaitable, Callable, Iterator
+from typing import TypeVar
 
 from tools.blackbox.harness.cluster import Cluster
 from tools.blackbox.harness.network import Link
 from tools.blackbox.harness.replica import Replica
 
 Fault = Callable[[], Awaitable[bool]]
+Result = TypeVar("Result")
 
 # Longer than the 2 s after which a replica notices a silent peer or its own pause.
 DETECTION_TIME_S = 3.0
 PARTITION_SHAPES = ("replica", "region", "partial", "one_way")
 CONCURRENT_PARTITION_RATIO = 0.35
+# These faults end by themselves and lose no synced data.
+DISRUPTIONS = ("kill", "pause", "partition", "power_loss", "power_loss_all")
 
 
 @contextlib.contextmanager
@@ -33,7 +37,10 @@ def partition_links(cluster: Cluster, links: list[Link], is_reset: bool = False)
         cluster.network.silence_links(links)
     start = time.monotonic()
     yield
-    cluster.recorder.record_control("partition", links=links, is_reset=is_reset, start=start)
+    regions = {replica.name: replica.region for replica in cluster.replicas}
+    cluster.recorder.record_control(
+        "partition", links=links, is_reset=is_reset, start=start, regions=regions
+    )
     cluster.network.heal_links()
 
 
@@ -51,13 +58,14 @@ async def cut_power(replicas: list[Replica]) -> bool:
 
 class FaultInjector:
     def __init__(self, cluster: Cluster, seed: int, interval_s: float) -> None:
-        self._cluster = cluster
+        self.cluster = cluster
         self._schedule_rng = random.Random(seed)
-        self._rng = random.Random()
+        self.rng = random.Random()
         self._interval_s = interval_s
-        self._target = cluster.replicas[0]
-        self._replicated_log_sizes = self._target.get_file_sizes("log")
+        self.target = cluster.replicas[0]
+        self._replicated_log_sizes = self.target.get_file_sizes("log")
         self._damaged_replicas: set[Replica] = set()
+        self._operation_names: set[str] = set()
         self.skip_reasons: dict[str, str] = {}
         self.faults: dict[str, Fault] = {
             **{
@@ -90,6 +98,36 @@ class FaultInjector:
         if len(cluster.replicas) < 3:
             self.skip_reasons["flip_log"] = "needs 3 replicas"
 
+    def add_operations(self, operations: dict[str, Fault]) -> None:
+        """An operation gets no random partition; it calls `run_disrupted` for its steps."""
+        self.faults |= operations
+        self._operation_names.update(operations)
+
+    async def run_disrupted(self, step: Awaitable[Result], *participants: Replica) -> Result:
+        """Overlaps `step` with a random fault, which mostly targets one of `participants`."""
+        name = self.rng.choice([each for each in DISRUPTIONS if each not in self.skip_reasons])
+        if name == "partition":
+            name = f"partition_{self.rng.choice([*PARTITION_SHAPES, 'reset'])}"
+        self.target = self.rng.choice([*participants * 2, self.rng.choice(self.cluster.replicas)])
+        fault_delay_s = self.rng.choice([-0.5, -0.02, 0.003, 0.01, 0.03, 0.1, 0.3])
+        print(f"{'':13}with {name}", flush=True)
+
+        async def inject_fault() -> None:
+            await asyncio.sleep(fault_delay_s)
+            self.cluster.recorder.record_control("disruption", name=name, target=self.target.name)
+            await self.faults[name]()
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(inject_fault())
+            await asyncio.sleep(-fault_delay_s)
+            return await step
+
+    async def wait_for_repairs(self) -> None:
+        """An audit reports a flipped bit until its repair. Other replicas get no time for one."""
+        damaged = self._damaged_replicas.intersection(self.cluster.replicas)
+        await asyncio.gather(*map(self.cluster.wait_for_scrub, damaged))
+        self._damaged_replicas.clear()
+
     async def run_schedule(self, names: list[str] | None, duration_s: float) -> None:
         """Runs shuffles of `names`: one whole, then more until `duration_s` has passed."""
         names = self._select_faults(names or list(self.faults))
@@ -100,11 +138,9 @@ class FaultInjector:
             if index >= len(names) and elapsed_s >= duration_s:
                 break
             print(f"{elapsed_s:7.1f} s  {name}", flush=True)
-            self._cluster.recorder.record_control("plan", faults=[name])
+            self.cluster.recorder.record_control("plan", faults=[name])
             await self._run_fault(name)
-        # An audit reports a flipped bit that the scrub has not repaired. Other replicas get no
-        # time for repairs.
-        await asyncio.gather(*map(self._cluster.wait_for_scrub, self._damaged_replicas))
+        await self.wait_for_repairs()
 
     def _select_faults(self, names: list[str]) -> list[str]:
         selected = []
@@ -121,129 +157,130 @@ class FaultInjector:
 
     async def _run_fault(self, name: str) -> None:
         # Reseeding keeps later faults independent of how many draws this one makes.
-        self._rng.seed(self._schedule_rng.getrandbits(64))
-        self._target = self._rng.choice(self._cluster.replicas)
-        self._replicated_log_sizes = self._target.get_file_sizes("log")
-        await self._sleep_interval()
-        await self._cluster.wait_until_replicated()
+        self.rng.seed(self._schedule_rng.getrandbits(64))
+        self.target = self.rng.choice(self.cluster.replicas)
+        self._replicated_log_sizes = self.target.get_file_sizes("log")
+        await self.sleep_interval()
+        await self.cluster.wait_until_replicated()
         start = time.monotonic()
+        allows_partition = not name.startswith("partition") and name not in self._operation_names
         with contextlib.ExitStack() as stack:
-            if not name.startswith("partition") and self._rng.random() < CONCURRENT_PARTITION_RATIO:
-                links = self._draw_links(self._rng.choice(PARTITION_SHAPES))
-                stack.enter_context(partition_links(self._cluster, links, self._rng.random() < 0.3))
-                await self._sleep_interval()
+            if allows_partition and self.rng.random() < CONCURRENT_PARTITION_RATIO:
+                links = self._draw_links(self.rng.choice(PARTITION_SHAPES))
+                stack.enter_context(partition_links(self.cluster, links, self.rng.random() < 0.3))
+                await self.sleep_interval()
             has_fired = await self.faults[name]()
-            await self._sleep_interval()
-        self._cluster.recorder.record_control(
-            "fault", name=name, target=self._target.name, start=start, has_fired=has_fired
+            await self.sleep_interval()
+        self.cluster.recorder.record_control(
+            "fault", name=name, target=self.target.name, start=start, has_fired=has_fired
         )
-        await self._cluster.wait_until_replicated()
+        await self.cluster.wait_until_replicated()
         # A later wipe or rebuild would hide an orphan from the final audit.
-        if self._target not in self._damaged_replicas:
-            await self._cluster.record_audit(self._target)
+        if self.target in set(self.cluster.replicas) - self._damaged_replicas:
+            await self.cluster.record_audit(self.target)
 
-    async def _sleep_interval(self, minimum_s: float = 0.0) -> None:
-        await asyncio.sleep(minimum_s + self._rng.uniform(0, 2 * self._interval_s))
+    async def sleep_interval(self, minimum_s: float = 0.0) -> None:
+        await asyncio.sleep(minimum_s + self.rng.uniform(0, 2 * self._interval_s))
 
     def _draw_links(self, shape: str) -> list[Link]:
-        cluster = self._cluster
-        region = cluster.get_region(self._target.region)
+        cluster = self.cluster
+        region = cluster.get_region(self.target.region)
         if len(region) == len(cluster.replicas):
-            region = self._rng.sample(region, len(region) // 2)
+            region = self.rng.sample(region, len(region) // 2)
         if shape == "partial":
-            pairs = [(a, b) for a, b in cluster.network.links if a < b]
-            pairs = self._rng.sample(pairs, max(1, len(pairs) // 2))
+            pairs = [(a, b) for a, b in cluster.get_links() if a < b]
+            pairs = self.rng.sample(pairs, max(1, len(pairs) // 2))
             return pairs + [(b, a) for a, b in pairs]
         if shape == "one_way":
-            side = self._rng.choice([[self._target], region])
-            names, end = {replica.name for replica in side}, self._rng.randrange(2)
+            side = self.rng.choice([[self.target], region])
+            names, end = {replica.name for replica in side}, self.rng.randrange(2)
             return [link for link in cluster.get_boundary_links(side) if link[end] in names]
-        return cluster.get_boundary_links(region if shape == "region" else [self._target])
+        return cluster.get_boundary_links(region if shape == "region" else [self.target])
 
     async def _partition(self, shape: str) -> bool:
-        blocked_count = self._cluster.network.get_blocked_count()
-        with partition_links(self._cluster, self._draw_links(shape)):
-            await self._sleep_interval(DETECTION_TIME_S)
-        return self._cluster.network.get_blocked_count() > blocked_count
+        blocked_count = self.cluster.network.get_blocked_count()
+        with partition_links(self.cluster, self._draw_links(shape)):
+            await self.sleep_interval(DETECTION_TIME_S)
+        return self.cluster.network.get_blocked_count() > blocked_count
 
     async def _flap_links(self) -> bool:
-        blocked_count = self._cluster.network.get_blocked_count()
+        blocked_count = self.cluster.network.get_blocked_count()
         for shape in ("replica", "region", "partial"):
-            with partition_links(self._cluster, self._draw_links(shape), is_reset=True):
-                await self._sleep_interval(0.3)
-            await asyncio.sleep(self._rng.uniform(0, 0.4))
-        return self._cluster.network.get_blocked_count() > blocked_count
+            with partition_links(self.cluster, self._draw_links(shape), is_reset=True):
+                await self.sleep_interval(0.3)
+            await asyncio.sleep(self.rng.uniform(0, 0.4))
+        return self.cluster.network.get_blocked_count() > blocked_count
 
     async def _kill_replicas(self) -> bool:
-        replicas = self._cluster.replicas
-        replicas = self._rng.sample(replicas, self._rng.randint(1, len(replicas) - 1))
+        replicas = self.cluster.replicas
+        replicas = self.rng.sample(replicas, self.rng.randint(1, len(replicas) - 1))
         await asyncio.gather(*(replica.kill() for replica in replicas))
-        await self._sleep_interval()
+        await self.sleep_interval()
         for replica in replicas:
-            await self._cluster.restart_replica(replica)
-        await asyncio.sleep(self._rng.uniform(0, 0.3))
-        await self._cluster.restart_replica(replicas[-1])  # Likely to interrupt its recovery.
+            await self.cluster.restart_replica(replica)
+        await asyncio.sleep(self.rng.uniform(0, 0.3))
+        await self.cluster.restart_replica(replicas[-1])  # Likely to interrupt its recovery.
         return True
 
     async def _pause_replica(self) -> bool:
-        self._target.send_signal(signal.SIGSTOP)
-        await self._sleep_interval(DETECTION_TIME_S)
-        await self._cluster.resume_replica(self._target)
+        self.target.send_signal(signal.SIGSTOP)
+        await self.sleep_interval(DETECTION_TIME_S)
+        await self.cluster.resume_replica(self.target)
         return True
 
     async def _compact_logs(self) -> bool:
         """Does not wait for the end, so that compaction overlaps the next faults."""
-        await asyncio.gather(*map(self._cluster.start_compaction, self._cluster.replicas))
+        await asyncio.gather(*map(self.cluster.start_compaction, self.cluster.replicas))
         return True
 
     async def _interrupt_compaction(self) -> bool:
-        await self._cluster.start_compaction(self._target)
-        await asyncio.sleep(self._rng.uniform(0, self._interval_s))
-        has_fired = await cut_power([self._target]) if self._target.disk else True
-        await self._cluster.restart_replica(self._target)
+        await self.cluster.start_compaction(self.target)
+        await asyncio.sleep(self.rng.uniform(0, self._interval_s))
+        has_fired = await cut_power([self.target]) if self.target.disk else True
+        await self.cluster.restart_replica(self.target)
         return has_fired
 
     async def _rebuild_index(self) -> bool:
-        await self._cluster.post_until_accepted(self._target, "/v1/index/rebuild")
+        await self.cluster.post_until_accepted(self.target, "/v1/index/rebuild")
         return True
 
     async def _delete_data(self, subdirectory: str) -> bool:
-        await self._cluster.restart_without_data(self._target, subdirectory)
+        await self.cluster.restart_without_data(self.target, subdirectory)
         return True
 
     async def _restore_old_disk(self) -> bool:
-        await self._target.kill()
-        await self._target.save_copy()
-        await self._cluster.restart_replica(self._target)
-        await self._sleep_interval(1.0)
-        await self._target.kill()
-        await self._target.restore_copy()
-        await self._cluster.restart_replica(self._target)
+        await self.target.kill()
+        await self.target.save_copy()
+        await self.cluster.restart_replica(self.target)
+        await self.sleep_interval(1.0)
+        await self.target.kill()
+        await self.target.restore_copy()
+        await self.cluster.restart_replica(self.target)
         return True
 
     async def _flip_bit(self, subdirectory: str) -> bool:
-        self._damaged_replicas.add(self._target)
-        should_restart = self._rng.random() < 0.5
+        self._damaged_replicas.add(self.target)
+        should_restart = self.rng.random() < 0.5
 
         def try_flip() -> bool:
             # Damage to an entry that no other replica holds is outside the limits.
             is_log = subdirectory == "log"
             sizes = (
-                self._replicated_log_sizes if is_log else self._target.get_file_sizes(subdirectory)
+                self._replicated_log_sizes if is_log else self.target.get_file_sizes(subdirectory)
             )
-            return self._target.flip_bit(sizes, self._rng)
+            return self.target.flip_bit(sizes, self.rng)
 
-        await self._cluster.wait_until(f"file in {subdirectory}/ of {self._target.name}", try_flip)
+        await self.cluster.wait_until(f"file in {subdirectory}/ of {self.target.name}", try_flip)
         if should_restart:
-            await self._cluster.restart_replica(self._target)
+            await self.cluster.restart_replica(self.target)
         return True
 
     async def _cycle_power(self, affects_all: bool, should_wipe: bool) -> bool:
-        replicas = self._cluster.replicas if affects_all else [self._target]
+        replicas = self.cluster.replicas if affects_all else [self.target]
         has_dropped_data = await cut_power(replicas)
         if should_wipe:
             # An acknowledged write now survives only if both of its copies were synced.
-            await self._target.delete_data()
+            await self.target.delete_data()
         for replica in replicas:
-            await self._cluster.restart_replica(replica)
+            await self.cluster.restart_replica(replica)
         return has_dropped_data

@@ -16,6 +16,8 @@ RECENT_KEY_COUNT = 8
 MAX_KEY_LIFETIME_S = 2.5
 REQUEST_INTERVAL_S = 0.02
 LISTING_RATIO = 0.05
+# With more keys, listings become rarer, so that the history does not grow quadratically.
+FREQUENT_LISTING_KEY_COUNT = 200
 # The busiest assistants of the workload.
 ASSISTANTS = [*list_assistants("t000"), list_assistants("t001")[0]]
 PREFIXES = ("t00", "t000-", ASSISTANTS[0])
@@ -57,17 +59,21 @@ class KeyWorkload:
     def __init__(self, cluster: Cluster, seed: int) -> None:
         self._cluster = cluster
         self._seed = seed
-        self._replicas = [replica.name for replica in cluster.replicas]
         self._keys: list[Json] = []
         self._is_stopping = False
 
+    @property
+    def _replicas(self) -> list[str]:
+        return [replica.name for replica in self._cluster.replicas]
+
     async def run_during(self, schedule: Awaitable[None]) -> None:
-        self._cluster.has_key_workload = True
+        self._cluster.has_unlisted_entries = True
         async with asyncio.TaskGroup() as tasks:
             for index in range(CREATOR_COUNT):
                 tasks.create_task(self._change_keys(index))
-            for replica in self._replicas:
-                tasks.create_task(self._probe_replica(replica))
+            for index in range(len(self._replicas)):
+                tasks.create_task(self._probe_replica(index))
+            tasks.create_task(self._exceed_rate_limit())
             await schedule
             self._is_stopping = True
         # The listing tells the checkers which changes the second wait has replicated.
@@ -106,11 +112,25 @@ class KeyWorkload:
                     break
         return receipt
 
-    async def _probe_replica(self, replica: str) -> None:
-        rng = random.Random(f"{self._seed}/keys/{replica}")
+    async def _exceed_rate_limit(self) -> None:
+        rng = random.Random(f"{self._seed}/keys/limited")
+        body: Json = {"name": "limited", "role": "read", "rate_limit": rng.randint(2, 8)}
+        event = {"kind": "create_key", "name": body["name"], "body": body}
+        key: Json = {}
+        while not self._is_stopping:
+            if key := key or await self._send_change(rng, event, "POST", "/v1/keys"):
+                replica, count = rng.choice(self._replicas), rng.randint(1, 3 * body["rate_limit"])
+                probes = (self._send_probe(replica, key, STATUS_PROBE) for _ in range(count))
+                await asyncio.gather(*probes)
+            await asyncio.sleep(rng.uniform(0, 0.5))
+
+    async def _probe_replica(self, index: int) -> None:
+        rng = random.Random(f"{self._seed}/keys/{self._replicas[index]}")
         while not self._is_stopping:
             await asyncio.sleep(REQUEST_INTERVAL_S)
-            if not self._keys or rng.random() < LISTING_RATIO:
+            replica = self._replicas[index % len(self._replicas)]
+            listing_ratio = LISTING_RATIO / max(1, len(self._keys) / FREQUENT_LISTING_KEY_COUNT)
+            if not self._keys or rng.random() < listing_ratio:
                 await self._list_keys(replica)
                 continue
             key = rng.choice(self._keys[-RECENT_KEY_COUNT:] if rng.random() < 0.75 else self._keys)

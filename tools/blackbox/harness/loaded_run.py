@@ -36,17 +36,19 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
 
     async with observe_cluster(directory, options.cluster) as cluster:
         context = multiprocessing.get_context("spawn")
-        stop_receiver, stop_sender = context.Pipe(duplex=False)
+        pipes = [context.Pipe(duplex=False) for _ in range(options.client_count)]
+        cluster.url_listeners += [sender.send for _, sender in pipes]
         clients = []
-        for index in range(options.client_count):
+        for index, (url_receiver, _) in enumerate(pipes):
             recorder = Recorder(cluster.recorder.directory, f"client{index}")
-            arguments = (cluster.transport.endpoints, recorder, options, stop_receiver)
+            arguments = (cluster.transport.endpoints, recorder, options, url_receiver)
             clients.append(context.Process(target=run_client, args=arguments, daemon=True))
             clients[-1].start()
         try:
             await run_schedule(cluster)
         finally:
-            stop_sender.close()
+            for _, sender in pipes:
+                sender.close()
             for client in clients:
                 await asyncio.to_thread(client.join)
         if any(exit_codes := [client.exitcode for client in clients]):
@@ -54,16 +56,17 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
 
 
 def run_client(
-    endpoints: Endpoints, recorder: Recorder, options: RunOptions, stop_receiver: Connection
+    endpoints: Endpoints, recorder: Recorder, options: RunOptions, url_receiver: Connection
 ) -> None:
     """Runs until the parent closes the pipe or exits."""
 
     async def run_workload() -> None:
-        async with (
-            contextlib.aclosing(Transport(endpoints)) as transport,
-            options.workload_type(transport, recorder, options.workload).run_in_background(),
-        ):
-            await asyncio.to_thread(stop_receiver.poll, None)
+        transport = Transport(endpoints)
+        workload = options.workload_type(transport, recorder, options.workload)
+        async with contextlib.aclosing(transport), workload.run_in_background():
+            with contextlib.suppress(EOFError):
+                while True:
+                    workload.set_members(await asyncio.to_thread(url_receiver.recv))
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     with contextlib.closing(recorder):

@@ -26,6 +26,7 @@ class LinkState(ctypes.Structure):
         ("is_reset", ctypes.c_bool),
         ("forwarded_bytes", ctypes.c_int64),
         ("blocked_count", ctypes.c_int64),
+        ("delay_s", ctypes.c_double),
     )
 
 
@@ -35,13 +36,13 @@ class Proxy:
 
     listener: socket.socket
     target_port: int
-    delay_s: float
     outbound_index: int
     inbound_index: int
 
 
 class Network:
-    def __init__(self, peer_ports: Mapping[str, int], delays_s: Mapping[Link, float]) -> None:
+    def __init__(self, peer_ports: Mapping[str, int]) -> None:
+        self.peer_ports = dict(peer_ports)
         # The two directions of a pair are adjacent, so that one process updates their counters.
         pairs = itertools.combinations(peer_ports, 2)
         self.links: list[Link] = [link for a, b in pairs for link in ((a, b), (b, a))]
@@ -54,7 +55,7 @@ class Network:
         for index, link in enumerate(self.links):
             listener = socket.create_server((LOOPBACK, 0))
             self.proxy_ports[link] = listener.getsockname()[1]
-            proxies.append(Proxy(listener, peer_ports[link[1]], delays_s[link], index, index ^ 1))
+            proxies.append(Proxy(listener, peer_ports[link[1]], index, index ^ 1))
         self._processes = []
         for index in range(0, len(proxies), PROXIES_PER_PROCESS):
             arguments = (proxies[index : index + PROXIES_PER_PROCESS], states)
@@ -62,6 +63,17 @@ class Network:
             self._processes[-1].start()
         for proxy in proxies:
             proxy.listener.close()
+
+    def set_delay(self, link: Link, delay_s: float) -> None:
+        self._states[link].delay_s = delay_s
+
+    def rename_endpoint(self, old_name: str, new_name: str) -> None:
+        """Assigns the peer port and the proxies of `old_name` to `new_name`."""
+        names = {old_name: new_name}
+        self.links = [(names.get(a, a), names.get(b, b)) for a, b in self.links]
+        self._states = dict(zip(self.links, self._states.values(), strict=True))
+        self.proxy_ports = dict(zip(self.links, self.proxy_ports.values(), strict=True))
+        self.peer_ports[new_name] = self.peer_ports.pop(old_name)
 
     def silence_links(self, links: Iterable[Link], after_bytes: int = 0) -> None:
         """Holds data and closes until the heal, as TCP does when packets are dropped."""
@@ -129,7 +141,7 @@ async def proxy_connection(
                 (target_reader, dialer_writer, inbound),
             ):
                 queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(maxsize=256)
-                tasks.create_task(receive_chunks(reader, queue, proxy.delay_s))
+                tasks.create_task(receive_chunks(reader, queue, state.delay_s))
                 tasks.create_task(send_chunks(queue, writer, state))
     except* OSError:
         pass

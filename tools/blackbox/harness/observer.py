@@ -13,6 +13,7 @@ import orjson
 
 from tools.blackbox.embeddings import BUILTIN_TEXTS
 from tools.blackbox.harness.cluster import Cluster, ClusterOptions, start_cluster
+from tools.blackbox.harness.file_scan import find_leaks
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.session import Session, Write
 from tools.blackbox.recording import LOG_STREAM, Json, get_tenant, is_covered
@@ -37,8 +38,17 @@ class LogFollower:
         self.assistants: set[str] = set()
         self._cluster = cluster
 
-    async def follow_replica(self, replica: Replica) -> None:
-        while True:
+    async def follow_members(self) -> None:
+        followed: set[Replica] = set()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for replica in set(self._cluster.replicas) - followed:
+                    followed.add(replica)
+                    tasks.create_task(self._follow_replica(replica))
+                await asyncio.sleep(LOG_POLL_INTERVAL_S)
+
+    async def _follow_replica(self, replica: Replica) -> None:
+        while replica in self._cluster.replicas:
             status = await self._cluster.fetch_status(replica)
             for origin, sequence in status.get("watermark", {}).items():
                 while (cursor := self.cursors.get(origin, 0)) < sequence:
@@ -46,14 +56,14 @@ class LogFollower:
                     if not page:
                         break
                     if not page["entries"]:
-                        await self._skip_key_entries(replica, status, origin)
+                        await self._skip_unlisted_entries(replica, status, origin)
                         break
                     self._record_entries(origin, page["entries"])
             await asyncio.sleep(LOG_POLL_INTERVAL_S)
 
-    async def _skip_key_entries(self, replica: Replica, status: Json, origin: str) -> None:
+    async def _skip_unlisted_entries(self, replica: Replica, status: Json, origin: str) -> None:
         """Call after an empty page. `check_logs` accounts for the skipped sequences."""
-        if not self._cluster.has_key_workload:
+        if not self._cluster.has_unlisted_entries:
             return
         # A process that started after `status` may have served the page from an older disk.
         if (await self._cluster.fetch_status(replica)).get("origin") == status["origin"]:
@@ -143,6 +153,8 @@ async def record_final_state(cluster: Cluster, replica: Replica, assistants: lis
         replica.name, "POST", "/v1/audit", timeout_s=10 * cluster.options.timeout_s
     )
     keys = (await cluster.send_until_accepted(replica, "GET", KEY_LIST_PATH))["keys"]
+    leaks = await asyncio.to_thread(find_leaks, replica, cluster.transport.endpoints.api_key)
+    cluster.recorder.record_control("output_scan", replica=replica.name, leaks=leaks)
     cluster.recorder.record_control(
         "final", replica=replica.name, watermark=watermark, audit=audit, keys=keys
     )
@@ -153,7 +165,7 @@ async def observe_cluster(directory: Path, options: ClusterOptions) -> AsyncIter
     """Runs a cluster and completes its history on exit. All clients must have stopped by then."""
     async with start_cluster(directory, options) as cluster, asyncio.TaskGroup() as tasks:
         follower = LogFollower(cluster)
-        followers = [tasks.create_task(follower.follow_replica(each)) for each in cluster.replicas]
+        follower_task = tasks.create_task(follower.follow_members())
         await record_builtin_embeddings(cluster)
         yield cluster
 
@@ -168,8 +180,7 @@ async def observe_cluster(directory: Path, options: ClusterOptions) -> AsyncIter
         cluster.recorder.record_control("converged", duration_s=time.monotonic() - start_time)
         watermark = (await cluster.wait_until_ready(cluster.replicas[0]))["watermark"]
         await cluster.wait_until("complete log", lambda: is_covered(watermark, follower.cursors))
-        for task in followers:
-            task.cancel()
+        follower_task.cancel()
         cluster.recorder.record_control("recorded", watermark=follower.cursors)
         for replica in cluster.replicas:
             tasks.create_task(record_final_state(cluster, replica, sorted(follower.assistants)))

@@ -24,21 +24,23 @@ class Replica:
     def __init__(self, binary: Path, directory: Path, region: str, recorder: Recorder) -> None:
         self.name = directory.name
         self.region = region
-        self._config_path = directory / "replica.toml"
+        self.directory = directory
+        self.config_path = directory / "replica.toml"
         self.data_directory = directory / DATA_DIRECTORY
         self.disk: LoopDisk | None = None
         self._binary = binary
         self._copy_directory = directory / "old-data"
-        self._output_path = directory.parent.parent / f"{self.name}.log"
+        self.output_path = directory.parent.parent / f"{self.name}.log"
         self._recorder = recorder
         self._process: subprocess.Popen[bytes] | None = None
+        self._is_killed = False
 
     @contextlib.contextmanager
     def edit_config(self) -> Iterator[Json]:
         """Changes apply at the next start."""
-        config = tomllib.loads(self._config_path.read_text())
+        config = tomllib.loads(self.config_path.read_text())
         yield config
-        self._config_path.write_text(tomli_w.dumps(config))
+        self.config_path.write_text(tomli_w.dumps(config))
 
     def set_tuning(self, tuning: Json) -> None:
         with self.edit_config() as config:
@@ -46,14 +48,16 @@ class Replica:
 
     def start(self) -> None:
         assert self._process is None, f"{self.name} is already running"
+        self._is_killed = False
         self._recorder.record_control("start", replica=self.name)
-        with self._output_path.open("ab") as output:
-            command = [str(self._binary), "serve", "--config", str(self._config_path)]
+        with self.output_path.open("ab") as output:
+            command = [str(self._binary), "serve", "--config", str(self.config_path)]
             self._process = subprocess.Popen(command, stdout=output, stderr=output)
 
     def send_signal(self, number: signal.Signals) -> None:
         assert self._process is not None, f"{self.name} is not running"
         self._process.send_signal(number)
+        self._is_killed |= number == signal.SIGKILL
 
     def get_resident_bytes(self) -> int:
         """Leaves out mapped files, whose pages the kernel can reclaim."""
@@ -63,8 +67,10 @@ class Replica:
         return int(kibibytes) << 10
 
     def raise_if_exited(self) -> None:
-        if self._process is not None and (exit_code := self._process.poll()) is not None:
-            raise RuntimeError(f"{self.name} exited with {exit_code}; see {self._output_path}")
+        if self._process is None or self._is_killed:
+            return
+        if (exit_code := self._process.poll()) is not None:
+            raise RuntimeError(f"{self.name} exited with {exit_code}; see {self.output_path}")
 
     async def kill(self) -> None:
         process, self._process = self._process, None
@@ -105,14 +111,14 @@ class Replica:
                 continue  # A merge removed the file after the listing.
         return sizes
 
-    def find_files(self, pattern: bytes) -> list[str]:
-        """Returns the names of the data and output files that contain `pattern`."""
-        names = []
-        for path in (self._output_path, *self.data_directory.rglob("*")):
+    def read_files(self) -> Iterator[tuple[str, bytes]]:
+        """Yields the name and content of the output file and of each data file."""
+        for path in (self.output_path, *self.data_directory.rglob("*")):
             with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-                if pattern in path.read_bytes():
-                    names.append(f"{path.parent.name}/{path.name}")
-        return names
+                yield f"{path.parent.name}/{path.name}", path.read_bytes()
+
+    def find_files(self, pattern: bytes) -> list[str]:
+        return [name for name, content in self.read_files() if pattern in content]
 
     def flip_bit(self, file_sizes: dict[Path, int], rng: random.Random) -> bool:
         """Flips a uniformly drawn bit. Returns False if its byte no longer exists."""

@@ -56,6 +56,11 @@ class Workload:
         self._result_counts: Counter[tuple[str, str, str]] = Counter()
         self._is_stopping = False
 
+    def set_members(self, urls: dict[str, str]) -> None:
+        """A session keeps its home replica, also if that was removed."""
+        self._transport.endpoints.urls.update(urls)
+        self.replicas = tuple(urls)
+
     def count_results(self, event_type: str, code: str, replica: str | None = None) -> int:
         replicas = [replica] if replica else self.replicas
         return sum(self._result_counts[name, event_type, code] for name in replicas)
@@ -104,7 +109,8 @@ class Client:
         self._tenant = rng.draw_zipf(list_tenant_names(workload.options.tenant_count))
         self._home_replica = rng.choice(workload.replicas)
 
-    async def run_operation(self, key: str) -> None:
+    async def run_operation(self, name: str) -> None:
+        key = f"{self._tenant}:{name}"
         kind = self._rng.draw_weighted(self._workload.options.weights)
         if kind in READ_WEIGHTS:
             await self._run_read(kind)

@@ -37,6 +37,9 @@ class PythonWorkload(Workload):
         asyncio.get_running_loop().set_default_executor(executor)
         self._clients = {replica: self._create_clients(replica) for replica in self.replicas}
 
+    def set_members(self, urls: dict[str, str]) -> None:
+        """The product's clients do not discover members."""
+
     def _create_clients(self, replica: str) -> list[AnyClient]:
         endpoints, index = self._transport.endpoints, self.replicas.index(replica)
         urls = [endpoints.urls[each] for each in self.replicas[index:] + self.replicas[:index]]

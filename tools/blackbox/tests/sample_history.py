@@ -31,7 +31,7 @@ def create_operation(op, memory_id, seed):
         "op": op,
         "id": memory_id,
         "text": f"text {seed}",
-        "metadata": {"n": seed},
+        "metadata": {"n": seed, "marker": f"marker {seed}"},
         "embedding": seed,
     }
 
@@ -66,6 +66,8 @@ class SampleHistory:
         self.add_control("replicated", watermark=dict(self._watermark))
         self._add_reads()
         self._add_key_requests()
+        self._add_operations()
+        self._add_restores()
         self._add_final_state()
 
     def _add_writes(self):
@@ -75,10 +77,7 @@ class SampleHistory:
         self.add_write("batch", "batch", [create_operation("put", *item) for item in seeds.items()])
         self.add_write("delete", "delete", [{"op": "delete", "id": "d"}])
         for name, base_name, seed in (("patch", "batch", 3), ("second patch", "patch", 4)):
-            base = self.commits[base_name][0]
-            operations = [create_operation("update", "a", seed)]
-            self.add_write(name, "patch", operations, base=[FIRST, base["sequence"]])
-            self.commits[name][0]["generation"] = base["generation"]
+            self.add_patch(name, self.commits[base_name][0], seed=seed)
         for name, origin in (("abandoned", SECOND), ("retry", FIRST)):
             self.add_write(
                 name, "add", [create_operation("add", "z", 6)], origin, key="add", not_after=100_000
@@ -91,17 +90,17 @@ class SampleHistory:
     def _add_reads(self):
         a, z = self.create_memory("second patch"), self.create_memory("abandoned")
         b, c, e = (self.create_memory("batch", index) for index in (1, 2, 4))
-        self._add_read("get", "get", {"id": "a"}, a)
+        self.add_read("get", "get", {"id": "a"}, a)
         embedding = generate_embedding(4, DIMENSION).tolist()
-        self._add_read("get_embedding", "get_embedding", {"id": "a"}, a | {"embedding": embedding})
+        self.add_read("get_embedding", "get_embedding", {"id": "a"}, a | {"embedding": embedding})
         for order, memories in (("id", [a, b, c, e]), ("newest", [z, a, b, c])):
             page = {"memories": list(map(dict, memories)), "next_cursor": "cursor"}
-            self._add_read(f"list {order}", "list", {"limit": 4, "order": order}, page)
+            self.add_read(f"list {order}", "list", {"limit": 4, "order": order}, page)
         trace = {"current": self.commits["delete"][0], "history": [self.commits["batch"][3]]}
-        self._add_read("trace", "trace", {"id": "d"}, trace)
+        self.add_read("trace", "trace", {"id": "d"}, trace)
         for name, replica in (("search", "r1-1"), ("remote search", "r2-1")):
             results = [memory | {"score": compute_cosine(1, 1)} for memory in (b, c)]
-            self._add_read(
+            self.add_read(
                 name,
                 "search",
                 {"embedding": 1, "k": 2},
@@ -133,14 +132,55 @@ class SampleHistory:
         return request
 
     def use_key(self, key_id, replica, status=200, **access):
-        code = {401: "unauthorized", 403: "forbidden"}.get(status)
-        response = create_error(code, is_retryable=False) if code else {}
+        code = {401: "unauthorized", 403: "forbidden", 429: "rate_limited"}.get(status)
+        response = create_error(code, is_retryable=status == 429) if code else {}
         fields = {"id": key_id, "status": status, "access": {"role": "read"} | access}
         return self.add_key_request("use_key", replica, response, **fields)
 
     def list_keys(self, replica):
         response = {"keys": create_key_list(), "watermark": dict(self._watermark)}
         return self.add_key_request("list_keys", replica, response)["response"]
+
+    def _add_operations(self):
+        self.add_control(
+            "overload", replica="r1-1", code="disk_full", result_counts={"disk_full": 1}
+        )
+        self.add_control(
+            "cluster_audit", replica="r1-1", audit={"state": "passed", "finding_count": 0}
+        )
+        self.add_control("output_scan", replica="r1-1", leaks=[])
+        certificates = dict.fromkeys(("presented_certificate", "expected_certificate"), "new")
+        self.add_control("handshake", replica="r1-1", alert="unknown CA", **certificates)
+        change = {"replica": "added", "start": 0, "status": 200, "response": {}, "is_unsafe": False}
+        for kind, name in (("add", "added"), ("add", "drained"), ("drain", "drained")):
+            self.add_control("member_change", kind=kind, name=name, region="r1", **change)
+        members = {"r1-1": "r1", "r2-1": "r2", "added": "r1"}
+        self.add_control("members", replica="r1-1", members=members, removed=["drained"])
+        # The erasure started before the delete of the memory with marker 5.
+        self.file_scan = {
+            "type": "file_scan",
+            "replica": "r1-1",
+            "watermark": dict(self.get_last_control("replicated")["watermark"]),
+            "files": {"log/1": ["marker 1", "marker 4", "marker 5", "marker 6"]},
+        }
+
+    def _add_restores(self):
+        """The backup ends with the batch, and the export has the delete of its memory "d"."""
+        state = {"digest": "b", "watermark": {FIRST: self.commits["batch"][-1]["sequence"]}}
+        summaries = dict.fromkeys(("created", "verified"), state | {"memory_count": 5})
+        self.add_control("backup", name="backup", minimum_watermark={FIRST: 1}, **summaries)
+        watermark = {FIRST: self.commits["delete"][0]["sequence"]}
+        bounds = {"minimum_watermark": watermark, "maximum_watermark": watermark, "end": 0}
+        self.restores, self.restored_pages = {}, {}
+        for name, export, indexes in (
+            ("plain", None, range(5)),
+            ("with deletions", bounds, (0, 1, 2, 4)),
+        ):
+            audits = [state | {"ok": True, "row_count": len(indexes)}]
+            self.add_control("restore", name=name, backup="backup", export=export, audits=audits)
+            self.restores[name] = self.get_last_control("restore")
+            memories = [self.create_memory("batch", index) for index in indexes]
+            self.restored_pages[name] = {"type": "restored", "name": name, "memories": memories}
 
     def _add_final_state(self):
         self.add_control("plan", faults=["kill"])
@@ -179,6 +219,11 @@ class SampleHistory:
         request.update(type="write", assistant=ASSISTANT, key=name, durability="replica")
         request.update(fields, operations=operations)
 
+    def add_patch(self, name, base, origin=FIRST, seed=30):
+        operations = [create_operation("update", base["id"], seed)]
+        self.add_write(name, "patch", operations, origin, base=[base["origin"], base["sequence"]])
+        self.commits[name][0]["generation"] = base["generation"]
+
     def create_memory(self, commit_name, index=0):
         entry = self.commits[commit_name][index]
         time = datetime.fromtimestamp(entry["timestamp"] / 1e9, UTC).isoformat()
@@ -204,7 +249,12 @@ class SampleHistory:
             CONTROL_STREAM: self.control,
             LOG_STREAM: self.log_pages,
             KEY_STREAM: self.key_requests,
-            "t": itertools.chain(self.requests.values(), *self.commits.values()),
+            "t": itertools.chain(
+                self.requests.values(),
+                self.restored_pages.values(),
+                [self.file_scan],
+                *self.commits.values(),
+            ),
         }
         with contextlib.closing(Recorder(directory, "test")) as recorder:
             for stream, events in streams.items():
@@ -215,7 +265,7 @@ class SampleHistory:
     def add_control(self, event_type, **fields):
         self.control.append({"type": event_type, "time": next(self._clock), **fields})
 
-    def _add_read(self, name, kind, query, response, replica="r1-1"):
+    def add_read(self, name, kind, query, response, replica="r1-1"):
         request = self._add_request(
             name, kind, replica, response | {"watermark": dict(self._watermark)}
         )

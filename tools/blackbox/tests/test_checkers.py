@@ -5,7 +5,17 @@ from collections import Counter
 
 import pytest
 
-from tools.blackbox.checks import cluster, keys, ordering, reads, writes
+from tools.blackbox.checks import (
+    backups,
+    cluster,
+    erasure,
+    held_versions,
+    keys,
+    members,
+    ordering,
+    reads,
+    writes,
+)
 from tools.blackbox.checks.promises import PROMISES
 from tools.blackbox.checks.report import REQUIRED_KEY_RESULTS, check_key_progress, check_progress
 from tools.blackbox.tests.sample_history import (
@@ -36,9 +46,8 @@ def lose_acknowledged_write(history):
 
 @detected_by(writes.check_second_copy)
 def acknowledge_without_a_peer(history):
-    history.control.append(
-        {"type": "partition", "links": [["r2-1", "r1-1"]], "start": 0, "time": 99}
-    )
+    regions = history.get_last_control("cluster")["regions"]
+    history.add_control("partition", links=[["r2-1", "r1-1"]], start=0, time=99, regions=regions)
 
 
 @detected_by(writes.check_commit_sources, reads.check_memory_contents, reads.check_exact_reads)
@@ -456,6 +465,190 @@ def commit_refused_creation(history):
 @detected_by(keys.check_key_sources, keys.check_active_keys)
 def commit_refused_revocation(history):
     history.revocation.update(status=503, response=create_error("no_peer"))
+
+
+@detected_by(held_versions.check_held_versions, held_versions.check_accepted_preconditions)
+def update_version_that_an_unread_put_replaced(history):
+    history.add_write("unread", "put", [create_operation("put", "b", 20)], session="other")
+    history.requests["unread"].update(status=0, response={})
+    history.add_patch("stale", history.commits["batch"][1])
+
+
+@detected_by(held_versions.check_held_versions)
+def update_version_that_an_unread_erase_hid(history):
+    history.add_write("unread", "erase", [{"op": "erase"}], session="other")
+    history.requests["unread"].update(status=0, response={})
+    history.add_patch("stale", history.commits["batch"][1])
+
+
+@detected_by(held_versions.check_accepted_preconditions)
+def accept_etag_that_a_replicated_update_outdated(history):
+    history.add_patch("remote", history.commits["batch"][1], SECOND)
+    history.add_read("other id", "get", {"id": "absent"}, {})
+    history.add_patch("stale", history.commits["batch"][1])
+
+
+@detected_by(held_versions.check_refused_preconditions)
+def refuse_current_etag(history):
+    history.add_patch("refused", history.commits["batch"][1])
+    del history.commits["refused"]
+    error = create_error("precondition_failed", is_retryable=False)
+    history.requests["refused"].update(status=412, response=error)
+
+
+def send_limited_requests(history, statuses, interval_s=0.01):
+    history.key_requests[0]["body"]["rate_limit"] = 2
+    update_final_key(history, 0, rate_limit=2)
+    for index, status in enumerate(statuses):
+        start = 1000 + index * interval_s
+        history.use_key("active", "r1-1", status).update(start=start, end=start + 0.001)
+
+
+@detected_by(keys.check_rate_limits)
+def admit_more_than_the_burst(history):
+    send_limited_requests(history, [200] * 3)
+
+
+@detected_by(keys.check_rate_limits)
+def admit_more_than_the_rate(history):
+    send_limited_requests(history, [200] * 10, interval_s=0.4)
+
+
+@detected_by(keys.check_rate_limits)
+def refuse_within_the_burst(history):
+    send_limited_requests(history, [200, 429])
+
+
+@detected_by(keys.check_rate_limits)
+def limit_key_without_a_rate_limit(history):
+    history.use_key("active", "r1-1", 429)
+
+
+@detected_by(cluster.check_refusals)
+def queue_writes_without_a_bound(history):
+    history.get_last_control("overload")["result_counts"] = {"no_response": 800}
+
+
+@detected_by(cluster.check_cluster_audits)
+def report_difference_between_equal_replicas(history):
+    history.get_last_control("cluster_audit")["audit"]["finding_count"] = 1
+
+
+@detected_by(erasure.check_erased_content)
+def keep_deleted_content(history):
+    history.file_scan["files"]["index/1"] = ["marker 2"]
+
+
+@detected_by(erasure.check_erased_content)
+def keep_overwritten_content(history):
+    history.file_scan["files"]["index/1"] = ["marker 3"]
+
+
+@detected_by(erasure.check_erased_content)
+def keep_content_of_erased_assistant(history):
+    history.file_scan["files"]["index/1"] = ["marker 7"]
+
+
+@detected_by(erasure.check_erased_content)
+def store_content_of_refused_write(history):
+    refuse_current_etag(history)
+    history.file_scan["files"]["rows/1"] = ["marker 30"]
+
+
+@detected_by(erasure.check_output_files)
+def log_a_key(history):
+    history.get_last_control("output_scan")["leaks"] = ["rs_1_secret"]
+
+
+@detected_by(members.check_member_lists)
+def lose_addition(history):
+    del history.get_last_control("members")["members"]["added"]
+
+
+@detected_by(members.check_member_lists)
+def forget_removed_name(history):
+    history.get_last_control("members")["removed"] = []
+
+
+@detected_by(members.check_member_lists)
+def apply_refused_removal(history):
+    history.get_last_control("member_change").update(status=503, response=create_error("no_peer"))
+
+
+@detected_by(cluster.check_logs)
+def skip_more_sequences_than_member_changes(history):
+    history.add_control("start", replica="added")
+    history.get_last_control("recorded")["watermark"]["added.c"] = 4
+
+
+@detected_by(members.check_member_errors)
+def refuse_valid_change_as_invalid(history):
+    error = create_error("invalid_request", is_retryable=False)
+    history.get_last_control("member_change").update(status=400, response=error)
+
+
+@detected_by(members.check_drains)
+def drain_with_one_other_member(history):
+    history.get_last_control("member_change")["is_unsafe"] = True
+
+
+@detected_by(members.check_removed_replicas)
+def serve_after_removal(history):
+    history.add_control("member_excluded", replica="r2-1")
+    history.add_read("late", "get", {"id": "absent"}, {}, "r2-1")
+
+
+@detected_by(members.check_handshakes)
+def present_replaced_certificate(history):
+    history.get_last_control("handshake")["presented_certificate"] = "old"
+
+
+@detected_by(members.check_handshakes)
+def trust_removed_authority(history):
+    history.get_last_control("handshake")["alert"] = None
+
+
+@detected_by(backups.check_backup_summaries)
+def back_up_an_earlier_state(history):
+    history.get_last_control("backup")["minimum_watermark"] = {FIRST: 99}
+
+
+@detected_by(backups.check_backup_summaries)
+def restore_another_digest(history):
+    history.restores["plain"]["audits"][0]["digest"] = "other"
+
+
+@detected_by(backups.check_restored_memories)
+def lose_memory_in_restore(history):
+    del history.restored_pages["plain"]["memories"][0]
+
+
+@detected_by(backups.check_restored_memories)
+def lose_undeleted_memory_with_the_deletions(history):
+    del history.restored_pages["with deletions"]["memories"][0]
+
+
+@detected_by(backups.check_restored_memories)
+def ignore_exported_deletion(history):
+    history.restored_pages["with deletions"]["memories"].append(history.create_memory("batch", 3))
+
+
+@detected_by(backups.check_restored_memories)
+def back_up_part_of_a_batch(history):
+    history.get_last_control("backup")["created"]["watermark"][FIRST] -= 1
+    for page in history.restored_pages.values():
+        del page["memories"][-1]
+
+
+@detected_by(reads.check_vector_ids)
+def renumber_vector_in_restore(history):
+    history.restored_pages["plain"]["memories"][1]["vector_id"] = "renumbered"
+
+
+def test_rate_limit_admits_its_burst(tmp_path):
+    history = SampleHistory()
+    send_limited_requests(history, [200, 200, 429])
+    assert history.find_violations(tmp_path) == {}
 
 
 def test_each_key_change_may_leave_a_gap(tmp_path):

@@ -1,0 +1,30 @@
+"""Creates certificates with the commands of docs/security.md."""
+
+import asyncio
+from pathlib import Path
+
+from tools.blackbox.harness.disk import run_command
+from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.replica import Replica
+
+
+async def create_certificate(prefix: Path, common_name: str, *options: str | Path) -> None:
+    """Writes `PREFIX.key` and `PREFIX.crt`. Without `options`, they are a CA's."""
+    await asyncio.to_thread(
+        run_command,
+        *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"),
+        *("-noenc", "-days", "90", "-subj", f"/CN={common_name}"),
+        *("-keyout", f"{prefix}.key", "-out", f"{prefix}.crt", *options),
+    )
+
+
+async def issue_certificate(replica: Replica) -> None:
+    root = replica.directory.parent
+    await create_certificate(
+        replica.directory / "replica",
+        replica.name,
+        *("-CA", root / "ca.crt", "-CAkey", root / "ca.key"),
+        *("-addext", "basicConstraints=CA:FALSE"),
+        *("-addext", f"subjectAltName=DNS:{replica.name},IP:{LOOPBACK}"),
+        *("-addext", "extendedKeyUsage=serverAuth,clientAuth"),
+    )

@@ -1,0 +1,1 @@
+"""Operators' tasks and overload, which `run --operations` schedules among the faults."""

@@ -1,0 +1,115 @@
+"""Takes backups while other faults occur, and restores a cluster or one replica from them."""
+
+import asyncio
+import itertools
+import shutil
+import time
+from collections import defaultdict
+from dataclasses import replace
+from pathlib import Path
+
+import orjson
+
+from tools.blackbox.harness.cluster import Cluster, start_cluster
+from tools.blackbox.harness.disk import run_command
+from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.recording import Json, get_tenant
+
+PAGE_SIZE = 2000
+
+
+class Backups:
+    def __init__(self, injector: FaultInjector) -> None:
+        self._injector = injector
+        self._cluster = injector.cluster
+        self._paths = (self._cluster.directory / f"{index}.backup" for index in itertools.count())
+        self._latest_path: Path | None = None
+
+    async def restore_replica(self) -> bool:
+        """The previous backup is an old disk, which can predate compactions and members."""
+        target, cluster = self._injector.target, self._cluster
+        path = self._latest_path or await self._take_backup()
+        await target.kill()
+        await target.delete_data()
+        arguments = "restore", "replica", path, f"--config={target.config_path}"
+        await asyncio.to_thread(run_command, cluster.binary, *arguments)
+        await cluster.restart_replica(target)
+        await self._injector.run_disrupted(cluster.wait_until_ready(target), target)
+        return True
+
+    async def restore_cluster(self) -> bool:
+        path = await self._take_backup()
+        export = await self._export_deletions(path)
+        await self._record_restore(path, None)
+        await self._record_restore(path, export)
+        return True
+
+    async def _take_backup(self) -> Path:
+        cluster, path = self._cluster, next(self._paths)
+        source = self._injector.rng.choice(cluster.replicas)
+        minimum = (await cluster.wait_until_ready(source))["watermark"]
+        creation = cluster.run_until_success(source, "backup", "create", path, "--json")
+        created = await self._injector.run_disrupted(creation, source)
+        arguments = "backup", "verify", path, "--json"
+        verified = await asyncio.to_thread(run_command, cluster.binary, *arguments)
+        cluster.recorder.record_control(
+            "backup",
+            name=path.name,
+            minimum_watermark=minimum,
+            created=orjson.loads(created),
+            verified=orjson.loads(verified),
+        )
+        if self._latest_path:
+            self._latest_path.unlink()
+        self._latest_path = path
+        return path
+
+    async def _export_deletions(self, backup: Path) -> Json:
+        """Returns bounds of the watermark at which the second, incremental export ended."""
+        cluster = self._cluster
+        arguments = "export-deletions", backup.with_suffix(".deletions"), f"--since={backup}"
+        for source in self._injector.rng.choices(cluster.replicas, k=2):
+            await self._injector.sleep_interval()
+            minimum = (await cluster.wait_until_ready(source))["watermark"]
+            await cluster.run_until_success(source, "backup", *arguments)
+        end = time.monotonic()
+        await cluster.wait_until_replicated()
+        maximum = (await cluster.wait_until_ready(source))["watermark"]
+        return {"minimum_watermark": minimum, "maximum_watermark": maximum, "end": end}
+
+    async def _record_restore(self, backup: Path, export: Json | None) -> None:
+        recorder = self._cluster.recorder
+        directory = backup.with_suffix(".restored-with-deletions" if export else ".restored")
+        directory.mkdir()
+        options = replace(
+            self._cluster.options,
+            binary=self._cluster.binary,
+            region_count=1,
+            replicas_per_region=2,
+            loop_disk_bytes=None,
+            has_spare_endpoints=False,
+            backup=backup,
+            deletions=backup.with_suffix(".deletions") if export else None,
+        )
+        async with start_cluster(directory, options) as restored:
+            await self._record_memories(restored, directory.name)
+            audits = [
+                await restored.post_until_accepted(each, "/v1/audit") for each in restored.replicas
+            ]
+        recorder.record_control(
+            "restore", name=directory.name, backup=backup.name, export=export, audits=audits
+        )
+        shutil.rmtree(directory)
+
+    async def _record_memories(self, restored: Cluster, name: str) -> None:
+        replica = self._injector.rng.choice(restored.replicas)
+        query: Json = {"assistants": "all", "limit": PAGE_SIZE}
+        while query.get("cursor", True):
+            page = await restored.send_until_accepted(replica, "POST", "/v1/list", query)
+            query["cursor"] = page["next_cursor"]
+            tenants = defaultdict(list)
+            for memory in page["memories"]:
+                tenants[get_tenant(memory["assistant"])].append(memory)
+            for tenant, memories in tenants.items():
+                event = {"type": "restored", "name": name, "memories": memories}
+                self._cluster.recorder.record_event(tenant, event)

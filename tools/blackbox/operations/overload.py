@@ -1,0 +1,107 @@
+"""Sends one replica more than it can store. The usual checkers verify each recorded outcome."""
+
+import asyncio
+import contextlib
+import uuid
+from collections import Counter
+from collections.abc import AsyncIterator
+
+from tools.blackbox.harness.cluster import Cluster
+from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.replica import Replica
+from tools.blackbox.harness.session import Session, Write
+from tools.blackbox.recording import Json, get_result_code
+
+TENANT = "t9999"
+ASSISTANT = f"{TENANT}-overload"
+TEXT_BYTES = 60_000
+REFUSAL_COUNT = 10
+# Three times the memory budget of `fill_queue`, which no queue or backlog may exceed.
+MAX_REQUEST_COUNT = 800
+
+
+async def fill_queue(injector: FaultInjector) -> bool:
+    """The queue cannot advance while the disk is blocked, so a refusal did not wait for it."""
+    cluster, target = injector.cluster, await prepare_target(injector)
+    assert target.disk is not None
+    async with override_tuning(cluster, target, {"memory_budget_mb": 16, "tail_bytes": 16 << 20}):
+        with target.disk.block_writes():
+            await send_until_refused(cluster, target, "overloaded", concurrency=200)
+        await injector.sleep_interval(1.0)
+    return True
+
+
+async def starve_compaction(injector: FaultInjector) -> bool:
+    cluster, target = injector.cluster, await prepare_target(injector)
+    tuning = {"compaction_bytes_per_second": 1, "tail_bytes": 4 << 20}
+    async with override_tuning(cluster, target, tuning):
+        await send_until_refused(cluster, target, "index_backlog", concurrency=20)
+        await wait_for_read(cluster, target)
+        await injector.sleep_interval(1.0)
+    return True
+
+
+async def fill_disk(injector: FaultInjector) -> bool:
+    cluster, target = injector.cluster, await prepare_target(injector)
+    assert target.disk is not None
+    await asyncio.to_thread(target.disk.fill_free_space)
+    await send_until_refused(cluster, target, "disk_full", concurrency=10)
+    await wait_for_read(cluster, target)
+    await injector.sleep_interval(1.0)
+    await asyncio.to_thread(target.disk.release_space)
+    await wait_for_write(cluster, target)
+    return True
+
+
+async def prepare_target(injector: FaultInjector) -> Replica:
+    """A repair or a rebuild could not finish during the overload, and may refuse requests."""
+    await injector.wait_for_repairs()
+    await injector.cluster.wait_for_rebuild(injector.target)
+    return injector.target
+
+
+@contextlib.asynccontextmanager
+async def override_tuning(cluster: Cluster, replica: Replica, tuning: Json) -> AsyncIterator[None]:
+    replica.set_tuning(cluster.options.tuning | tuning)
+    await cluster.restart_replica(replica)
+    await wait_for_write(cluster, replica)
+    yield
+    replica.set_tuning(cluster.options.tuning)
+    await cluster.restart_replica(replica)
+
+
+async def send_until_refused(
+    cluster: Cluster, replica: Replica, code: str, concurrency: int
+) -> None:
+    counts: Counter[str] = Counter()
+    while counts[code] < REFUSAL_COUNT and counts.total() < MAX_REQUEST_COUNT:
+        puts = (send_put(cluster, replica, TEXT_BYTES) for _ in range(concurrency))
+        counts.update(await asyncio.gather(*puts))
+    cluster.recorder.record_control(
+        "overload", replica=replica.name, code=code, result_counts=counts
+    )
+
+
+async def send_put(cluster: Cluster, replica: Replica, text_bytes: int = 0) -> str:
+    key = f"{TENANT}:{uuid.uuid4().hex}"
+    text = f"Note {key} on ".ljust(text_bytes, ".")
+    operation = {"op": "put", "id": "m0", "text": text, "metadata": {}, "embedding": 1}
+    session = Session(key, cluster.transport, cluster.recorder)
+    event = await session.send_attempt(Write("put", ASSISTANT, key, [operation]), replica.name, {})
+    return get_result_code(event["status"], event["response"])
+
+
+async def wait_for_write(cluster: Cluster, replica: Replica) -> None:
+    async def is_acknowledged() -> bool:
+        return await send_put(cluster, replica) == "ok"
+
+    await cluster.wait_until(f"acknowledged write on {replica.name}", is_acknowledged)
+
+
+async def wait_for_read(cluster: Cluster, replica: Replica) -> None:
+    async def is_answered() -> bool:
+        session = Session(uuid.uuid4().hex, cluster.transport, cluster.recorder)
+        event = await session.send_read("list", replica.name, ["builtin-texts"], {"limit": 3})
+        return bool(event["status"] == 200)
+
+    await cluster.wait_until(f"answered read on {replica.name}", is_answered)
