@@ -10,6 +10,7 @@ from tools.blackbox.checks.events import Attempt, Entry, Sequences
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.model import list_entries_at
 from tools.blackbox.checks.ordering import iterate_held_watermarks
+from tools.blackbox.checks.reads import find_changed_ids
 from tools.blackbox.recording import Outcome
 
 
@@ -71,6 +72,34 @@ def check_accepted_preconditions(history: TenantHistory) -> Iterator[str]:
         # The attempts of one add share an ETag.
         if winner and winner.version > base.version and winner.op != "add":
             yield f"{attempt} matched {base}, although its process held {winner}"
+
+
+def check_repeated_updates(history: TenantHistory) -> Iterator[str]:
+    """After a later update, a repeat is executed again: its ETag fails, or else it must win."""
+    index = VersionIndex(history)
+    for attempt, held in iterate_commits(history):
+        for entry in attempt.commit:
+            if not (originals := history.list_originals(attempt, entry)):
+                continue
+            winner = index.find_winner(entry.assistant, entry.id, held)
+            if (
+                winner
+                and winner.op == "update"
+                and all(winner.version > original.version for original in originals)
+                and (entry.base or entry.version < winner.version)
+                and not is_removed_before(history, winner, entry.timestamp)
+            ):
+                yield f"{attempt} repeated {originals[0]}, although its process held {winner}"
+
+
+def is_removed_before(history: TenantHistory, update: Entry, timestamp: int) -> bool:
+    """If so, the process may have held a put, delete or erase to which a repeat rightly loses."""
+    changes = (
+        each
+        for each in history.entries.values()
+        if each.assistant == update.assistant and each.op != "update" and each.timestamp < timestamp
+    )
+    return bool(find_changed_ids([update], changes))
 
 
 def check_refused_preconditions(history: TenantHistory) -> Iterator[str]:

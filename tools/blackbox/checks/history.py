@@ -117,17 +117,22 @@ class TenantHistory:
         timestamps = self._commit_timestamps[entry.write_key]
         return [timestamp // 1000 for timestamp in timestamps if timestamp <= entry.timestamp]
 
-    def is_repeated_update(self, attempt: Attempt, entry: Entry) -> bool:
-        """Whether `entry` writes an earlier commit again, as `Recall-Replay-After` demands."""
+    def list_originals(self, attempt: Attempt, entry: Entry) -> list[Entry]:
+        """Returns the updates that `entry` may write again for `Recall-Replay-After`."""
         limit = attempt.fields.get("replay_after")
         if limit is None or entry.op != "update":
-            return False
-        return any(
-            (other.write_key, other.id, other.version[0])
-            == (entry.write_key, entry.id, entry.version[0])
+            return []
+        identity = entry.write_key, entry.id, entry.version[0]
+        return [
+            other
             for other in self.entries.values()
             if other.timestamp <= limit
-        )
+            and (other.write_key, other.id, other.version[0]) == identity
+        ]
+
+    def is_repeated_update(self, attempt: Attempt, entry: Entry) -> bool:
+        """If so, C2 and `If-Match` apply to the original, and `check_repeated_updates` to it."""
+        return bool(self.list_originals(attempt, entry))
 
     def get_update_time(self, entry: Entry) -> int:
         """Returns `updated_at_us`, or its least valid value if no response had this version."""

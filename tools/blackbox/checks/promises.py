@@ -86,7 +86,9 @@ PROMISES = [
         [ordering.check_idempotency, writes.check_generated_ids],
     ),
     Promise(
-        "T2", "An abandoned attempt never undoes a later write", [writes.check_abandoned_attempts]
+        "T2",
+        "An abandoned attempt never undoes a later write",
+        [writes.check_abandoned_attempts, held_versions.check_repeated_updates],
     ),
     Promise(
         "E2",

@@ -488,6 +488,16 @@ def accept_etag_that_a_replicated_update_outdated(history):
     history.add_patch("stale", history.commits["batch"][1])
 
 
+@detected_by(held_versions.check_repeated_updates)
+def overwrite_later_update_with_a_repeat(history):
+    history.add_patch("original", history.commits["batch"][1])
+    [original] = history.commits["original"]
+    history.add_patch("later", original, seed=31)
+    history.add_patch("repeat", history.commits["batch"][1])
+    history.requests["original"].update(status=0, response={})
+    history.requests["repeat"].update(key="original", replay_after=original["timestamp"])
+
+
 @detected_by(held_versions.check_refused_preconditions)
 def refuse_current_etag(history):
     history.add_patch("refused", history.commits["batch"][1])
