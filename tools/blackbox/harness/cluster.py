@@ -110,6 +110,11 @@ class Cluster:
             replica, "ready state", lambda status: status["state"] == "ready"
         )
 
+    async def fetch_synced_watermark(self, replica: Replica) -> Watermark:
+        """Returns the visible entries that `replica` also keeps through a power loss."""
+        status = await self.wait_until_ready(replica)
+        return combine_watermarks(min, [status["watermark"], status["durable"]])
+
     async def wait_for_ready_peers(self, replica: Replica) -> None:
         for peer in set(self.replicas) - {replica}:
             await self.wait_for_peer_state(replica, peer, "ready")

@@ -47,7 +47,7 @@ class Backups:
     async def _take_backup(self) -> Path:
         cluster, path = self._cluster, next(self._paths)
         source = self._injector.rng.choice(cluster.replicas)
-        minimum = (await cluster.wait_until_ready(source))["watermark"]
+        minimum = await cluster.fetch_synced_watermark(source)
         creation = cluster.run_until_success(source, "backup", "create", path, "--json")
         created = await self._injector.run_disrupted(creation, source)
         arguments = "backup", "verify", path, "--json"
@@ -70,7 +70,7 @@ class Backups:
         arguments = "export-deletions", backup.with_suffix(".deletions"), f"--since={backup}"
         for source in self._injector.rng.choices(cluster.replicas, k=2):
             await self._injector.sleep_interval()
-            minimum = (await cluster.wait_until_ready(source))["watermark"]
+            minimum = await cluster.fetch_synced_watermark(source)
             await cluster.run_until_success(source, "backup", *arguments)
         end = time.monotonic()
         await cluster.wait_until_replicated()

@@ -14,8 +14,8 @@ async def erase_content(injector: FaultInjector) -> bool:
     """Records which content each replica's files still have after `compact --wait`."""
     cluster, coordinator = injector.cluster, injector.target
     await injector.wait_for_repairs()  # A flipped bit can turn one marker into another.
-    statuses = [await cluster.wait_until_ready(replica) for replica in cluster.replicas]
-    start_watermark = combine_watermarks(max, [status["watermark"] for status in statuses])
+    watermarks = [await cluster.fetch_synced_watermark(replica) for replica in cluster.replicas]
+    start_watermark = combine_watermarks(max, watermarks)
     arguments = "compact", "--wait", f"--wait-timeout={cluster.options.timeout_s:.0f}"
     await injector.run_disrupted(cluster.run_until_success(coordinator, *arguments), coordinator)
     for replica in cluster.replicas:
