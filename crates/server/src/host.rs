@@ -3,13 +3,14 @@
 use std::io;
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::{Condvar, Mutex};
 use recallstore_model::Timestamp;
 use recallstore_replica::{
     Call, Channel, Host, Link, Message, Replica, StorageError, TICK_INTERVAL, Worker,
 };
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc};
 
 use crate::peer::LinkTable;
@@ -17,6 +18,15 @@ use crate::peer_calls::PeerCalls;
 
 /// A gap between ticks that may be a process pause. It is below the replica's own threshold.
 const SUSPECTED_STALL: Duration = Duration::from_millis(500);
+
+/// Unlike `Instant`, it advances while the machine is suspended, so that counts as a pause.
+pub(crate) fn read_uptime() -> Duration {
+    #[cfg(target_os = "linux")]
+    const CLOCK: ClockId = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: ClockId = ClockId::Monotonic;
+    clock_gettime(CLOCK).try_into().expect("the uptime is not negative")
+}
 
 /// Counts the wake-ups of one kind of worker that no thread has consumed yet. `parking_lot`
 /// makes no system call for an uncontended lock, or for a notification that has no waiter.
@@ -42,15 +52,15 @@ impl WakeSignal {
 }
 
 struct TickHistory {
-    last_tick: Instant,
-    last_stall_end: Instant,
+    last_tick: Duration,
+    last_stall_end: Duration,
 }
 
 pub(crate) struct ProcessHost {
     pub links: LinkTable,
     pub calls: PeerCalls,
     pub watermark_advanced: Notify,
-    start: Instant,
+    start: Duration,
     /// Indexed by `Worker as usize`.
     signals: [WakeSignal; Worker::ALL.len()],
     ticks: Mutex<TickHistory>,
@@ -58,7 +68,7 @@ pub(crate) struct ProcessHost {
 
 impl ProcessHost {
     pub fn new(core_count: usize) -> Self {
-        let start = Instant::now();
+        let start = read_uptime();
         Self {
             links: LinkTable::default(),
             calls: PeerCalls::new(),
@@ -73,10 +83,10 @@ impl ProcessHost {
         }
     }
 
-    /// Whether the process may have been paused at any time after `instant`.
-    pub fn has_stalled_since(&self, instant: Instant) -> bool {
+    /// Whether the process may have been paused at any time after `uptime`.
+    pub fn has_stalled_since(&self, uptime: Duration) -> bool {
         let ticks = self.ticks.lock();
-        ticks.last_stall_end > instant || ticks.last_tick.elapsed() >= SUSPECTED_STALL
+        ticks.last_stall_end > uptime || read_uptime() - ticks.last_tick >= SUSPECTED_STALL
     }
 
     /// Starts the threads, which run until the process exits. A worker's error goes to `failures`.
@@ -116,7 +126,7 @@ impl ProcessHost {
     fn run_ticks(&self, replica: &Replica) {
         loop {
             replica.handle_tick();
-            let (mut ticks, now) = (self.ticks.lock(), Instant::now());
+            let (mut ticks, now) = (self.ticks.lock(), read_uptime());
             if now - ticks.last_tick >= SUSPECTED_STALL {
                 ticks.last_stall_end = now;
             }
@@ -129,7 +139,7 @@ impl ProcessHost {
 
 impl Host for ProcessHost {
     fn get_monotonic_time(&self) -> Duration {
-        self.start.elapsed()
+        read_uptime() - self.start
     }
 
     fn get_wall_time(&self) -> Timestamp {

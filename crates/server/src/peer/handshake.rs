@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{
@@ -33,12 +33,12 @@ pub(super) struct Connection {
     pub peer: ReplicaName,
     pub channel: Channel,
     /// The peer sends messages only after a round trip that began after this instant.
-    pub handshake_start: Instant,
+    pub handshake_start: Duration,
     link_id: u64,
 }
 
 impl Connection {
-    fn new(mut stream: PeerStream, hello: &Hello, handshake_start: Instant) -> Self {
+    fn new(mut stream: PeerStream, hello: &Hello, handshake_start: Duration) -> Self {
         let limit = Some(WRITE_BUFFER_BYTES);
         match &mut stream {
             TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
@@ -98,7 +98,8 @@ impl Handshaker {
         let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.peer_address));
         let socket = socket.await.context("connect timeout")??;
         socket.set_nodelay(true)?;
-        let (socket, start) = (BufReader::with_capacity(READ_BUFFER_BYTES, socket), Instant::now());
+        let (socket, start) =
+            (BufReader::with_capacity(READ_BUFFER_BYTES, socket), crate::host::read_uptime());
         let handshake = async {
             let name = to_server_name(member.name)?;
             let connector = self.tls.borrow().peer_connector.clone();
@@ -113,7 +114,8 @@ impl Handshaker {
     }
 
     pub async fn accept_channel(&self, socket: TcpStream) -> Result<Connection> {
-        let (socket, start) = (BufReader::with_capacity(READ_BUFFER_BYTES, socket), Instant::now());
+        let (socket, start) =
+            (BufReader::with_capacity(READ_BUFFER_BYTES, socket), crate::host::read_uptime());
         let handshake = async {
             let acceptor = self.tls.borrow().peer_acceptor.clone();
             let mut stream = acceptor.accept(socket).await?.into();
