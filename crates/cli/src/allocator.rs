@@ -7,5 +7,4 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 /// jemalloc reads its options from this symbol. Few arenas let threads reuse each other's memory.
 #[cfg(target_os = "linux")]
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static OPTIONS: &u8 =
-    &c"narenas:2,thp:always,metadata_thp:auto,dirty_decay_ms:2000".to_bytes_with_nul()[0];
+static OPTIONS: &u8 = &c"narenas:2,dirty_decay_ms:2000".to_bytes_with_nul()[0];

@@ -60,7 +60,11 @@ impl DerivedBatch {
 
 impl Layout {
     pub fn start_tail(&mut self, start: LogPosition, config: &ReplicaConfig) {
-        self.row_tails.push(Arc::new(RowTail::new(start, config.hash_seed())));
+        let mut rows = RowTail::new(start, config.hash_seed());
+        if let Some(previous) = self.row_tails.last() {
+            rows.reserve_like(previous);
+        }
+        self.row_tails.push(Arc::new(rows));
         self.index_tails.push(Arc::new(IndexTail::new(
             start,
             config.dimension,

@@ -48,6 +48,13 @@ impl RowTail {
         Self { start, state: RwLock::new(state) }
     }
 
+    /// Reserves as many rows as `previous` has, because readers wait while the tables grow.
+    pub fn reserve_like(&mut self, previous: &Self) {
+        let (state, previous) = (self.state.get_mut(), previous.state.read());
+        state.nodes.reserve(previous.nodes.len() * 9 / 8);
+        state.newest_by_key.reserve(previous.newest_by_key.len());
+    }
+
     pub fn start(&self) -> LogPosition {
         self.start
     }
