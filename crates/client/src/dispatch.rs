@@ -300,7 +300,7 @@ impl<'a> Dispatch<'a> {
             Err(failure) => {
                 self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
                 has_budget = self.try_withdraw_retry(&failure);
-                // A replica's explanation is worth more than another's connection error.
+                // A replica's explanation is more useful than another's connection error.
                 let get_rank =
                     |failure: &Failure| (!failure.is_retryable(), failure.error_code().is_some());
                 if self.failure.as_ref().is_none_or(|kept| get_rank(kept) < get_rank(&failure)) {

@@ -1,6 +1,6 @@
 //! Single-threaded event loops for client connections, of which as few as possible are in use.
 //!
-//! A thread that sleeps between requests pays for each wake-up and runs on cold caches. So
+//! A thread that sleeps between requests spends time on each wake-up and has cold caches. So
 //! connections move to further loops only when the active ones are busy (journal/main-job-cost.md).
 
 use std::cell::Cell;

@@ -101,7 +101,7 @@ class Dispatcher:
             logger.debug("an attempt on %s failed with %s", address.url, outcome.code)
             if outcome.outcome != "refused":
                 attempts.latest_in_doubt = bounds
-            # A replica's explanation is worth more than another's connection error.
+            # A replica's explanation is more useful than another's connection error.
             if reported is None or outcome.code != UNAVAILABLE:
                 reported = outcome
             if not outcome.retryable:

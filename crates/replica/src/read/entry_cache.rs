@@ -75,7 +75,7 @@ impl EntryCache {
 
 struct Hit {
     entry: OwnedEntry,
-    /// An entry that is used shortly before its eviction gets another lap.
+    /// An entry that is used shortly before its eviction is inserted again.
     needs_insert: bool,
 }
 
@@ -179,7 +179,7 @@ mod tests {
     }
 
     #[test]
-    fn a_hit_is_the_inserted_entry_over_many_laps() {
+    fn a_hit_is_the_inserted_entry_after_many_evictions() {
         let (mut rng, mut cache) =
             (fastrand::Rng::with_seed(1), EntryCache::new(12_000, 4).0.into_inner());
         let entries: Vec<_> = (0..40).map(build_entry).collect();

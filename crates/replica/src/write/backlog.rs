@@ -12,7 +12,7 @@ const MAX_RUN_COUNT: usize = 64;
 /// Replays and rebuilds stop here, which reserves the remaining capacity for local writes.
 const BACKGROUND_LIMIT: f64 = 0.55;
 const DELAY_THRESHOLD: f64 = 0.7;
-/// Writes that give way have their full delay before the others have any.
+/// Low-priority writes have their full delay before the others have any.
 const EARLY_DELAY_THRESHOLD: f64 = 0.35;
 const MAX_DELAY: Duration = Duration::from_millis(200);
 
@@ -46,8 +46,8 @@ impl IndexBacklog {
         self.0 >= 1.0
     }
 
-    pub fn compute_write_delay(self, gives_way: bool) -> Duration {
-        let threshold = if gives_way { EARLY_DELAY_THRESHOLD } else { DELAY_THRESHOLD };
+    pub fn compute_write_delay(self, has_low_priority: bool) -> Duration {
+        let threshold = if has_low_priority { EARLY_DELAY_THRESHOLD } else { DELAY_THRESHOLD };
         MAX_DELAY.mul_f64(((self.0 - threshold) / (1.0 - DELAY_THRESHOLD)).clamp(0.0, 1.0))
     }
 

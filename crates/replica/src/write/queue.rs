@@ -15,13 +15,13 @@ use crate::snapshot::DerivedBatch;
 /// for each further request or message in the previous group (journal/main-job-cost.md).
 const DELAY_PER_ITEM: Duration = Duration::from_micros(1500);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(8);
-/// A group of this size is worth a commit at once.
+/// A group of this size is committed at once.
 const FULL_GROUP_BYTES: usize = 1 << 20;
 /// Larger writes are imports. No single memory with a usual text comes near it.
 const MAX_SMALL_WRITE_BYTES: usize = 128 << 10;
 /// Peers confirm in sequence order, so a small write also waits for the unconfirmed bytes before it.
 const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
-/// For this long after a small write, large ones give way (journal/isolation.md).
+/// For this long after a small write, large ones have low priority (journal/isolation.md).
 const PRIORITY_DURATION: Duration = Duration::from_millis(200);
 
 pub(crate) struct LocalWrite {
@@ -97,8 +97,8 @@ impl CommitQueue {
         if is_small(&write) {
             self.priority_end = now + PRIORITY_DURATION;
         }
-        let gives_way = !is_small(&write) && now < self.priority_end;
-        let due_at = now + backlog.compute_write_delay(gives_way);
+        let has_low_priority = !is_small(&write) && now < self.priority_end;
+        let due_at = now + backlog.compute_write_delay(has_low_priority);
         let queue = self.select_queue(&write);
         queue.byte_count += write.byte_count();
         queue.writes.push_back(LocalWrite { write, callback, submitted_at: now, due_at });
@@ -151,9 +151,10 @@ impl CommitQueue {
         let is_due = |local: &LocalWrite| local.due_at <= now;
         let mut writes = Vec::from_iter(std::iter::from_fn(|| self.small.pop_write(is_due)));
         while let Some(local) = self.large.pop_write(|local| {
-            // Giving way ends before the write would expire.
-            let gives_way = now < self.priority_end.min(local.submitted_at + STALL_THRESHOLD / 2);
-            is_due(local) && (!gives_way || unconfirmed_bytes < MAX_UNCONFIRMED_BYTES)
+            // The low priority ends before the write would expire.
+            let has_low_priority =
+                now < self.priority_end.min(local.submitted_at + STALL_THRESHOLD / 2);
+            is_due(local) && (!has_low_priority || unconfirmed_bytes < MAX_UNCONFIRMED_BYTES)
         }) {
             unconfirmed_bytes += local.write.byte_count();
             writes.push(local);
