@@ -30,11 +30,13 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::driver::{RecallstoreOptions, RecallstoreTarget};
 use crate::main_job::TrafficOptions;
 use crate::options::CommonOptions;
+use crate::scenario::backup::{BackupOptions, run_backup};
 use crate::scenario::catch_up::{CatchUpOptions, run_catch_up};
 use crate::scenario::disk_use::{DiskUseOptions, run_disk_use};
 use crate::scenario::disturbance::{RunOptions, run_scenarios};
 use crate::scenario::origins::{OriginsOptions, run_many_restarts};
 use crate::scenario::recovery::{RestartOptions, run_rebuild, run_restart};
+use crate::scenario::tombstones::{TombstoneOptions, run_tombstones};
 use crate::search_cost::{SearchCostOptions, run_search_cost};
 use crate::transfer::{TransferOptions, run_transfer};
 use crate::width::{WidthOptions, run_width};
@@ -63,6 +65,10 @@ enum Command {
     ManyRestarts(Arguments<OriginsOptions>),
     /// Report disk use and write amplification under sustained overwrites and deletes
     DiskUse(Arguments<DiskUseOptions>),
+    /// Report the space that a deleted id keeps. It needs a short history_retention_seconds
+    Tombstones(Arguments<TombstoneOptions>),
+    /// Time a backup, its verification and its restore
+    Backup(Arguments<BackupOptions>),
     #[cfg(feature = "peers")]
     #[command(flatten)]
     Peer(peer_command::PeerCommand),
@@ -114,6 +120,8 @@ fn main() -> Result<()> {
             arguments.with_proxies().run_benchmark(run_many_restarts)
         }
         Command::DiskUse(arguments) => arguments.run_benchmark(run_disk_use),
+        Command::Tombstones(arguments) => arguments.run_benchmark(run_tombstones),
+        Command::Backup(arguments) => arguments.run_benchmark(run_backup),
         #[cfg(feature = "peers")]
         Command::Peer(command) => command.run_benchmark(),
     }

@@ -76,7 +76,7 @@ pub fn run_transfer(
     Ok(())
 }
 
-fn measure_command(
+pub fn measure_command(
     label: &str,
     mut command: Command,
     target: &RecallstoreTarget,

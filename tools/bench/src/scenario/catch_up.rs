@@ -65,13 +65,17 @@ fn measure_heal(cluster: &Cluster, sender_count: usize) -> Result<Figures> {
     let (initial_link_bytes, meter) = (count_link_bytes(), BulkMeter::new(receiver));
     cluster.heal_network();
     let wait_for_backlog = || {
+        let initial_bytes = initial.counters.received_frame_bytes;
+        wait_for_status(receiver, |status| status.counters.received_frame_bytes > initial_bytes)?;
+        let first_entry_seconds = meter.start.elapsed().as_secs_f64();
         for replica in receivers {
             wait_for_status(replica, |status| {
                 expected.0.iter().all(|&(origin, last)| status.watermark.get(origin) >= Some(last))
             })?;
         }
         let entry_count = count_entries(&expected) - count_entries(&initial.durable);
-        anyhow::Ok(meter.read_figures("catch-up", entry_count))
+        let figures = meter.read_figures("catch-up", entry_count);
+        meter.measure_merges(receiver, figures.with("first_entry_seconds", first_entry_seconds))
     };
     let figures = thread::scope(|scope| {
         let waiter = scope.spawn(wait_for_backlog);

@@ -91,7 +91,9 @@ fn measure_recovery(
         Loss::Memory => Figures::new(label)
             .with("entries", entry_count)
             .with("unflushed_mb", status.index.unflushed_bytes as f64 / 1e6),
-        Loss::Index | Loss::Disk => meter.read_figures(label, entry_count),
+        Loss::Index | Loss::Disk => {
+            meter.measure_merges(replica, meter.read_figures(label, entry_count))?
+        }
     };
     let figures = figures.with("ready_seconds", ready_seconds);
     Ok(figures.with("first_search_ms", search_latency.as_secs_f64() * 1e3))
