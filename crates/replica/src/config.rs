@@ -38,6 +38,8 @@ pub struct Settings {
     pub tail_bytes: u64,
     /// Stored log bytes that one thread of a rebuild turns into one run; at least a segment.
     pub rebuild_piece_bytes: u64,
+    /// Index runs that a replay or rebuild may leave unmerged until it ends.
+    pub max_deferred_run_count: usize,
     /// Capacity of the caches of assistants' index data and of search results' entries.
     pub cache_bytes: u64,
     /// Bytes of local writes that may wait for a commit before more are refused as `overloaded`.
@@ -70,6 +72,8 @@ impl Settings {
             segment_bytes: get_share(8, 8 << 20, 128 << 20),
             tail_bytes: 0,
             rebuild_piece_bytes: get_share(16, 0, 1 << 30),
+            // With 320 B of RAM per memory, the whole log is about 200 tails.
+            max_deferred_run_count: 256,
             cache_bytes: budget_bytes * 2 / 3,
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
             backlog_commit_bytes: 0,

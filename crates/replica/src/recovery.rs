@@ -14,7 +14,7 @@ use recallstore_storage::{
 
 use crate::ReplicaConfig;
 use crate::keys::KeyTable;
-use crate::maintenance::derive_row_run;
+use crate::maintenance::{count_deferrable_runs, derive_row_run};
 use crate::read::entry_cache::EntryCache;
 use crate::snapshot::{DerivedBatch, Layout, Snapshot};
 use crate::write::IndexBacklog;
@@ -92,8 +92,10 @@ fn recover_layout(
             }
         }
     }
-    let mut layout =
-        Layout { row_runs, index_runs, row_tails: Vec::new(), index_tails: Vec::new() };
+    // The previous process may have stopped during a replay or rebuild.
+    let deferred_run_count = count_deferrable_runs(&index_runs, &config.settings);
+    let (row_tails, index_tails) = Default::default();
+    let mut layout = Layout { row_runs, index_runs, row_tails, index_tails, deferred_run_count };
     layout.start_tail(tail_start, config);
     for result in log.scan_frames(LogRange { start: tail_start, end: log.end() }) {
         let (position, frames) = result?;

@@ -44,6 +44,8 @@ pub(crate) struct Layout {
     /// Both lists have the same boundaries. Only the last tail of each grows.
     pub row_tails: Vec<Arc<RowTail>>,
     pub index_tails: Vec<Arc<IndexTail>>,
+    /// Index runs that a replay or rebuild left unmerged. They cause no backpressure.
+    pub deferred_run_count: usize,
 }
 
 /// The rows and index slots of some frames, computed before the frames reach the commit thread.

@@ -3,21 +3,41 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use recallstore_index::IndexRun;
 use recallstore_model::LogPosition;
 use recallstore_storage::{
     Directory, LogRange, Run, RunSet, RunWriter, StorageError, StorageResult, remove_run_file,
 };
 
 use crate::snapshot::Layout;
-use crate::{Replica, Worker};
+use crate::{Replica, Settings, Worker};
 
-/// During a replay or rebuild, merges wait for this many runs. They are then wider, so each byte is
-/// rewritten less often.
-const DEFERRED_RUN_COUNT: usize = 20;
+/// This many index runs are usual without a replay or rebuild, so they never count as deferred.
+const USUAL_RUN_COUNT: usize = 16;
+/// During a replay or rebuild, merges wait for this many runs beyond the deferred ones. They are
+/// then wider, so each byte is rewritten less often.
+const WIDE_MERGE_RUN_COUNT: usize = 20;
 /// Replays and rebuilds wait at a few runs more, so from here on every merge thread works.
 const URGENT_RUN_COUNT: usize = 30;
 
+pub(crate) fn count_deferrable_runs(runs: &RunSet<IndexRun>, settings: &Settings) -> usize {
+    runs.len().saturating_sub(USUAL_RUN_COUNT).min(settings.max_deferred_run_count)
+}
+
 impl Replica {
+    /// A replay or rebuild needs the whole disk, so index merges follow it (journal/catch-up.md).
+    /// Afterwards the count only falls, so writes that outpace the merges still meet backpressure.
+    pub(super) fn update_deferred_runs(&self, layout: &mut Layout) {
+        let count = count_deferrable_runs(&layout.index_runs, &self.config.settings);
+        if count < layout.deferred_run_count || self.is_bulk_load(&layout.index_runs, layout) {
+            layout.deferred_run_count = count;
+        }
+    }
+
+    fn is_bulk_load<R: Run>(&self, runs: &RunSet<R>, layout: &Layout) -> bool {
+        self.is_replaying() || !runs.list_gaps(layout.flushed_range()).is_empty()
+    }
+
     pub(crate) fn merge_runs(&self) -> StorageResult<bool> {
         let busy_ranges = &self.maintenance.busy_row_ranges;
         let rows = self.merge_in(Directory::Rows, busy_ranges, |layout| &mut layout.row_runs, None);
@@ -41,14 +61,14 @@ impl Replica {
         let Some((claim, inputs)) = self.claim_range(busy_ranges, |snapshot, busy| {
             let mut layout = Layout::clone(&snapshot.layout);
             let (runs, unavailable) = (select_runs(&mut layout), [busy, &damaged].concat());
-            let is_bulk_load =
-                self.is_replaying() || !runs.list_gaps(snapshot.layout.flushed_range()).is_empty();
+            let deferred_count =
+                if directory == Directory::Index { snapshot.layout.deferred_run_count } else { 0 };
             let idle_runs = runs
                 .iter()
                 .filter(|run| !busy.iter().any(|range| range.overlaps(run.file().range())));
-            let is_deferred = is_bulk_load
-                && idle_runs.count() < DEFERRED_RUN_COUNT
-                && runs.len() < URGENT_RUN_COUNT;
+            let is_deferred = self.is_bulk_load(runs, &snapshot.layout)
+                && idle_runs.count() < deferred_count + WIDE_MERGE_RUN_COUNT
+                && runs.len() < deferred_count + URGENT_RUN_COUNT;
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
                 None if is_deferred => return None,

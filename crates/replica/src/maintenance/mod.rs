@@ -20,6 +20,7 @@ use std::sync::atomic::AtomicU64;
 use parking_lot::Mutex;
 use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageResult, Volume};
 
+pub(crate) use merge::count_deferrable_runs;
 pub(crate) use rebuild::derive_row_run;
 
 use crate::snapshot::{Layout, Snapshot};
@@ -156,7 +157,9 @@ impl Replica {
     fn publish_layout(&self, update: impl FnOnce(&mut Layout)) {
         self.publish_snapshot(|next| {
             self.maintenance.retired_layouts.lock().push(next.layout.clone());
-            update(Arc::make_mut(&mut next.layout));
+            let layout = Arc::make_mut(&mut next.layout);
+            update(layout);
+            self.update_deferred_runs(layout);
         });
         for worker in
             [Worker::Commit, Worker::Merge, Worker::Rebuild, Worker::Compact, Worker::Scrub]

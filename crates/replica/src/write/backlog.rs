@@ -26,7 +26,8 @@ impl IndexBacklog {
         let unflushed_bytes = snapshot.log.end() - layout.flushed_range().end;
         let flush_backlog =
             unflushed_bytes as f64 / (MAX_UNFLUSHED_TAIL_COUNT * settings.tail_bytes) as f64;
-        let run_count = layout.row_runs.len().max(layout.index_runs.len());
+        let index_run_count = layout.index_runs.len() - layout.deferred_run_count;
+        let run_count = layout.row_runs.len().max(index_run_count);
         Self(flush_backlog.max(run_count as f64 / MAX_RUN_COUNT as f64))
     }
 
