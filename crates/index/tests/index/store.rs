@@ -101,6 +101,7 @@ impl Store {
             log_writer: Incarnation(1),
             rewriter: Default::default(),
             rewrite_number: 0,
+            stored_bytes: 0,
         };
         RunWriter::create(&self.volume, Directory::Index, coverage).unwrap()
     }

@@ -58,6 +58,10 @@ impl Replica {
         forced_end: Option<LogPosition>,
     ) -> StorageResult<bool> {
         let damaged = self.maintenance.damage.lock().list_damaged_runs(directory);
+        // A merge of all runs needs space for a second copy, so only one at a time frees garbage.
+        let mut full_merge_guard = self.maintenance.full_merge.try_lock();
+        let garbage_percent =
+            full_merge_guard.as_ref().map(|_| self.config.settings.garbage_percent);
         let Some((claim, inputs)) = self.claim_range(busy_ranges, |snapshot, busy| {
             let mut layout = Layout::clone(&snapshot.layout);
             let (runs, unavailable) = (select_runs(&mut layout), [busy, &damaged].concat());
@@ -72,16 +76,13 @@ impl Replica {
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
                 None if is_deferred => return None,
-                None => runs.plan_merge(
-                    &unavailable,
-                    &snapshot.log,
-                    self.config.settings.garbage_percent,
-                )?,
+                None => runs.plan_merge(&unavailable, &snapshot.log, garbage_percent)?,
             };
             Some((range, inputs.to_vec()))
         }) else {
             return Ok(false);
         };
+        full_merge_guard.take_if(|_| claim.range.start != LogPosition(0));
         let output = self.write_merged_run(directory, claim.range, &inputs)?;
         self.publish_layout(|layout| {
             let runs = select_runs(layout);

@@ -30,6 +30,8 @@ pub(crate) struct Maintenance {
     /// The ranges that running jobs will replace, in the row table and in the index.
     busy_row_ranges: Mutex<Vec<LogRange>>,
     busy_index_ranges: Mutex<Vec<LogRange>>,
+    /// Held during a merge that includes the oldest run. No thread waits for it.
+    full_merge: Mutex<()>,
     /// These wait for the next maintenance interval. A job wakes the other threads of its kind
     /// when it starts, so jobs that keep failing would otherwise repeat without a pause.
     pub failed_workers: Mutex<BTreeSet<Worker>>,
@@ -56,6 +58,7 @@ impl Maintenance {
         Ok(Self {
             busy_row_ranges: Mutex::default(),
             busy_index_ranges: Mutex::default(),
+            full_merge: Mutex::default(),
             failed_workers: Mutex::default(),
             damage: Mutex::new(damage::DamageRegistry::new(salvage.file_count())),
             scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),

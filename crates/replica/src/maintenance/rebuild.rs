@@ -35,13 +35,8 @@ impl Replica {
         let Some((claim, log)) =
             self.claim_range(&self.maintenance.busy_index_ranges, |snapshot, busy| {
                 // Each piece adds a run, and too many runs would make the replica refuse writes.
-                let garbage_percent = self.config.settings.garbage_percent;
                 let can_shrink = !busy.is_empty()
-                    || snapshot
-                        .layout
-                        .index_runs
-                        .plan_merge(busy, &snapshot.log, garbage_percent)
-                        .is_some();
+                    || snapshot.layout.index_runs.plan_merge(busy, &snapshot.log, None).is_some();
                 if can_shrink
                     && !IndexBacklog::measure(snapshot, &self.config.settings)
                         .allows_background_work()

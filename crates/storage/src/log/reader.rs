@@ -70,7 +70,8 @@ impl LogReader {
         let (_, log_writer) = writers[writers.partition_point(|(start, _)| *start < range.end) - 1];
         let latest = self.collect_rewrites(range).into_iter().max_by_key(|(_, number)| *number);
         let (rewriter, rewrite_number) = latest.unwrap_or_default();
-        Coverage { range, log_writer, rewriter, rewrite_number }
+        let stored_bytes = self.count_stored_bytes(range);
+        Coverage { range, log_writer, rewriter, rewrite_number, stored_bytes }
     }
 
     /// The number of each process's last rewrite that the segments of `range` descend from.

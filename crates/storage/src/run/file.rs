@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 
 use super::{Coverage, LogRange};
-use crate::{Damage, Directory, File, ReadMode, StorageError, StorageResult, Volume};
+use crate::{Damage, Directory, File, LogReader, ReadMode, StorageError, StorageResult, Volume};
 
 const PREFETCH_DISTANCE_BYTES: u64 = 512 << 10;
 
@@ -120,9 +120,17 @@ impl RunFile {
         self.verify_stored_blocks(&[self.read_trailer()?.footer])
     }
 
-    /// Fails unless `log` descends from the rewrite that this run reflects.
-    pub(super) fn check_lineage(&self, log: &crate::LogReader) -> StorageResult<()> {
-        let Coverage { rewriter, rewrite_number, range, .. } = self.read_trailer()?.coverage;
+    /// Assumes that the run has the same share of dead data as its range of the log had.
+    pub(super) fn estimate_dead_bytes(&self, log: &LogReader) -> f64 {
+        let Coverage { range, stored_bytes, .. } = self.coverage;
+        let removed_bytes = stored_bytes.saturating_sub(log.count_stored_bytes(range));
+        self.byte_count as f64 * removed_bytes as f64 / stored_bytes.max(1) as f64
+    }
+
+    /// Adopts the stored coverage. Fails unless `log` descends from the rewrite that it names.
+    pub(super) fn load_coverage(&mut self, log: &LogReader) -> StorageResult<()> {
+        self.coverage = self.read_trailer()?.coverage;
+        let Coverage { rewriter, rewrite_number, range, .. } = self.coverage;
         let last_number = log.collect_rewrites(range).get(&rewriter).copied().unwrap_or(0);
         if rewrite_number <= last_number { Ok(()) } else { Err(self.to_damage().into()) }
     }
@@ -134,8 +142,8 @@ impl RunFile {
     fn read_trailer(&self) -> StorageResult<Trailer> {
         let (mut trailer, offset) = (Trailer::zeroed(), self.get_trailer_offset());
         self.read_unverified(bytemuck::bytes_of_mut(&mut trailer), offset, ReadMode::Blocking)?;
-        let Coverage { rewriter, rewrite_number, .. } = trailer.coverage;
-        let expected = Coverage { rewriter, rewrite_number, ..self.coverage };
+        let Coverage { range, log_writer, .. } = self.coverage;
+        let expected = Coverage { range, log_writer, ..trailer.coverage };
         if trailer != Trailer::new(expected, trailer.footer) {
             return Err(self.to_damage().into());
         }

@@ -73,6 +73,9 @@ pub struct Coverage {
     /// matches only a log that descends from that rewrite, and not an older or diverged copy.
     pub rewriter: Incarnation,
     pub rewrite_number: u64,
+    /// The size of `range` in the log when the run was written. What compaction has removed from
+    /// the log since then is dead in the run too.
+    pub stored_bytes: u64,
 }
 
 /// What the maintenance jobs need from a run of either kind.

@@ -97,19 +97,19 @@ impl<R: Run> RunSet<R> {
 
     /// Chooses the adjacent runs that are cheapest to merge per run removed. The output must be
     /// 2.5 times the largest input, which bounds the rewrites of a byte by a logarithm.
-    /// Only a merge of all runs frees the oldest run's dead data, so if there is much, growth by
-    /// twice `garbage_percent` suffices for that merge.
+    /// Only a merge of all runs frees the oldest run's dead data, so that merge needs no growth
+    /// once the dead data exceeds `garbage_percent` of the rest.
     pub fn plan_merge(
         &self,
         busy_ranges: &[LogRange],
         log: &LogReader,
-        garbage_percent: u64,
+        garbage_percent: Option<u64>,
     ) -> Option<(LogRange, &[Arc<R>])> {
         let is_forced = self.len() > FORCED_MERGE_RUN_COUNT;
         let windows = (MIN_MERGE_INPUTS..=MAX_MERGE_INPUTS).flat_map(|count| self.windows(count));
         let full_merge = ((2..=MAX_MERGE_INPUTS).contains(&self.len())
-            && has_many_dead_entries(log))
-        .then_some((&self[..], 100 + 2 * garbage_percent));
+            && garbage_percent.is_some_and(|percent| self.exceeds_garbage_budget(log, percent)))
+        .then_some((&self[..], 0));
         let merges = windows.map(|inputs| (inputs, 250)).chain(full_merge);
         let candidates = merges.filter_map(|(inputs, growth_percent)| {
             let files = inputs.iter().map(|run| run.file());
@@ -122,11 +122,12 @@ impl<R: Run> RunSet<R> {
         });
         candidates.min_by_key(|(cost, ..)| *cost).map(|(_, range, inputs)| (range, inputs))
     }
-}
 
-/// Whether compaction has removed a tenth of the log.
-fn has_many_dead_entries(log: &LogReader) -> bool {
-    10 * log.count_stored_bytes(log.range()) < 9 * log.range().byte_count()
+    fn exceeds_garbage_budget(&self, log: &LogReader, garbage_percent: u64) -> bool {
+        let total_bytes: u64 = self.iter().map(|run| run.file().byte_count()).sum();
+        let dead_bytes: f64 = self.iter().map(|run| run.file().estimate_dead_bytes(log)).sum();
+        100.0 * dead_bytes > garbage_percent as f64 * (total_bytes as f64 - dead_bytes)
+    }
 }
 
 /// Returns the range of `inputs`, unless it has a gap or overlaps a busy range.
@@ -152,9 +153,9 @@ fn open_run<R: Run>(
         return Ok(None);
     }
     let (coverage, byte_count) = (log.get_coverage(range), file.get_length()?);
-    let file = RunFile { file, directory, coverage, byte_count };
+    let mut file = RunFile { file, directory, coverage, byte_count };
     match file
-        .check_lineage(log)
+        .load_coverage(log)
         .and_then(|()| file.read_footer())
         .and_then(|footer| R::from_file(file, &footer))
     {
