@@ -91,10 +91,10 @@ impl Settings {
     pub fn with_tail_bytes(mut self, tail_bytes: u64) -> Self {
         self.protocol.stream_window_bytes = tail_bytes.div_ceil(4).min(32 << 20);
         // Zero for small tails, where the window also bounds the size of a commit.
-        self.protocol.replay_window_bytes = tail_bytes.min(256 << 20).saturating_sub(8 << 20);
+        self.protocol.replay_window_bytes = (2 * tail_bytes.min(128 << 20)).saturating_sub(4 << 20);
         Self {
             tail_bytes,
-            backlog_commit_bytes: tail_bytes.div_ceil(4).min(8 << 20) as usize,
+            backlog_commit_bytes: tail_bytes.div_ceil(2).min(8 << 20) as usize,
             ..self
         }
     }

@@ -16,6 +16,8 @@ const REPLACEMENT_DURATION: Duration = Duration::from_secs(5);
 const MAX_STALL_DOUBLINGS: u32 = 7;
 /// After this many consecutive stalls, a source that holds the entries loses its link.
 const STALLS_BEFORE_RECONNECT: u32 = 3;
+/// Lets the last `replay_entry_count` entries of a backlog arrive before the deferred merges start.
+const REPLAY_EXTENSION: Duration = Duration::from_millis(300);
 
 pub(crate) struct Inbound {
     /// The last sequence that is committed or waiting for a commit.
@@ -138,23 +140,26 @@ impl Replicator {
         for origin in origins {
             self.update_subscription(origin, now);
         }
-        self.update_windows();
+        self.update_windows(now);
     }
 
-    /// Whether this replica was far behind a peer at the last tick.
+    /// Whether this replica was far behind a peer at a recent tick.
     pub fn is_replaying(&self) -> bool {
         self.is_replaying
     }
 
     /// A shared window lets one origin fill a long link, and bounds the memory of many.
-    fn update_windows(&mut self) {
+    fn update_windows(&mut self, now: Duration) {
         let count_missing = |&Origin { incarnation, .. }| {
             let held = self.iter_contacts().map(|peer| peer.durable.get(incarnation).0).max();
             held.unwrap_or(0).saturating_sub(self.durable.get(incarnation).0)
         };
         let missing_counts: Vec<u64> = self.inbound.keys().map(count_missing).collect();
         let total_count = missing_counts.iter().copied().fold(0, u64::saturating_add);
-        self.is_replaying = total_count > self.settings.replay_entry_count;
+        if total_count > self.settings.replay_entry_count {
+            self.replay_until = now + REPLAY_EXTENSION;
+        }
+        self.is_replaying = now < self.replay_until;
         let shared_bytes = if self.is_replaying { self.settings.replay_window_bytes } else { 0 };
         for (inbound, missing_count) in self.inbound.values_mut().zip(missing_counts) {
             let share = missing_count as f64 / total_count.max(1) as f64;

@@ -68,6 +68,7 @@ pub struct Replicator {
     pub(crate) inbound: BTreeMap<Origin, Inbound>,
     pub(crate) stream_count: u64,
     pub(crate) is_replaying: bool,
+    pub(crate) replay_until: Duration,
     pub(crate) recent: RecentFrames,
     pub(crate) actions: VecDeque<Action>,
     /// Whether the state, the contacts or the active origins changed since the last view.
@@ -109,6 +110,7 @@ impl Replicator {
             inbound: BTreeMap::new(),
             stream_count: 0,
             is_replaying: false,
+            replay_until: Duration::ZERO,
             recent: RecentFrames::default(),
             actions: VecDeque::new(),
             is_view_stale: true,

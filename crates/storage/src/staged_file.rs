@@ -77,7 +77,9 @@ impl StagedFile {
     }
 
     fn write_buffer(&mut self) -> StorageResult<()> {
-        if self.written_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES {
+        if self.cache_policy == CachePolicy::Cached
+            && self.written_bytes - self.synced_bytes >= SYNC_INTERVAL_BYTES
+        {
             self.file.sync_data()?;
             self.synced_bytes = self.written_bytes;
         }

@@ -66,7 +66,8 @@ impl Replica {
         self.host.wake_worker(Worker::Rebuild);
         self.remove_dropped_index_files();
         let (range, dimension) = (claim.range, self.config.dimension);
-        let writer = RunWriter::create(&self.volume, Directory::Index, log.get_coverage(range))?;
+        let writer = RunWriter::create(&self.volume, Directory::Index, log.get_coverage(range))?
+            .with_cache_policy(self.select_policy_for_size(log.count_stored_bytes(log.range())));
         let tail = IndexTail::new(range.start, dimension, self.config.hash_seed());
         for result in log.scan_frames(range) {
             let (position, frames) = result?;

@@ -160,6 +160,9 @@ impl LogReader {
         locations: &[LogLocation],
         mode: ReadMode,
     ) -> StorageResult<Vec<OwnedEntry>> {
+        if mode == ReadMode::Blocking {
+            self.prefetch_adjacent_entries(locations);
+        }
         read_overlapped(
             locations,
             mode,
@@ -263,6 +266,18 @@ impl LogReader {
 
     pub(super) fn count_rewrites(&self, range: LogRange) -> u64 {
         self.iter_maps(range).map(|map| map.rewrite_count).sum()
+    }
+
+    /// The entries of one batch are adjacent, so they need one device read instead of one per page.
+    fn prefetch_adjacent_entries(&self, locations: &[LogLocation]) {
+        let get_end = |location: &LogLocation| LogRange::from(*location).end;
+        for group in locations.chunk_by(|left, right| get_end(left) == right.position) {
+            if let [first, .., last] = group {
+                let (segment, offsets) =
+                    self.locate_bytes(LogRange { start: first.position, end: get_end(last) });
+                segment.file.prefetch_range(offsets.start, offsets.end - offsets.start);
+            }
+        }
     }
 
     fn iter_maps(&self, range: LogRange) -> impl Iterator<Item = &SegmentMap> {
