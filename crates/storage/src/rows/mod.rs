@@ -4,6 +4,7 @@
 //! read. `journal/row-engine.md` compares this table with general engines.
 
 mod bloom;
+mod page;
 mod row;
 mod run;
 mod table;

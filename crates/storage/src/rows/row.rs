@@ -1,6 +1,7 @@
 //! The fixed-size record of the row table, and its derivation from log entries.
 
 use std::cmp::{Ordering, Reverse};
+use std::mem::offset_of;
 
 use bytemuck::{Pod, Zeroable};
 use recallstore_model::{
@@ -12,6 +13,11 @@ use crate::StoredForm;
 const REQUEST_KIND: u8 = 0;
 /// Set in every key but that of the erases, which therefore precede an assistant's other rows.
 const NOT_ERASE_BIT: u64 = 1 << 63;
+/// The length of `Row::to_fields`, and the indexes of its timestamps.
+pub(super) const FIELD_COUNT: usize = size_of::<Row>() / size_of::<u64>();
+pub(super) const GENERATION_INDEX: usize = offset_of!(Row, version.generation) / size_of::<u64>();
+pub(super) const REVISION_INDEX: usize = offset_of!(Row, version.revision) / size_of::<u64>();
+pub(super) const CREATION_INDEX: usize = offset_of!(Row, creation) / size_of::<u64>();
 
 /// Names a memory, an assistant's erases, or a request. Keys of one assistant are adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
@@ -105,6 +111,27 @@ impl Row {
 
     pub fn is_request(&self) -> bool {
         self.kind == REQUEST_KIND
+    }
+
+    /// The last field joins those that are smaller than a word, so that its high bytes are zero.
+    #[inline]
+    pub(super) fn to_fields(self) -> [u64; FIELD_COUNT] {
+        let mut fields: [u64; FIELD_COUNT] = bytemuck::cast(self);
+        let flags = u16::from(self.kind << 2 | self.is_bare << 1) | self.ends_frame;
+        fields[FIELD_COUNT - 1] = u64::from(self.byte_count) << 8 | u64::from(flags);
+        fields
+    }
+
+    #[inline]
+    pub(super) fn from_fields(fields: [u64; FIELD_COUNT]) -> Self {
+        let last = fields[FIELD_COUNT - 1];
+        Self {
+            byte_count: (last >> 8) as u32,
+            kind: last as u8 >> 2,
+            is_bare: last as u8 >> 1 & 1,
+            ends_frame: last as u16 & 1,
+            ..bytemuck::cast(fields)
+        }
     }
 }
 

@@ -9,13 +9,15 @@ use itertools::Itertools;
 use recallstore_model::Timestamp;
 
 use super::bloom::{BloomBlock, BloomFilter};
+use super::page::{decode_page, encode_page};
 use super::{Row, RowKey};
 use crate::{
     BlockHandle, LogReader, LogSummary, ReadMode, Run, RunFile, RunWriter, StorageResult,
     StoredForm,
 };
 
-const PAGE_ROW_COUNT: usize = 4096 / size_of::<Row>();
+/// A lookup decodes one page, and each page costs 40 B of memory.
+const PAGE_ROW_COUNT: usize = 51;
 /// A scan doubles its read size up to this many pages.
 const MAX_SCAN_PAGE_COUNT: usize = 64;
 /// Twice the hour that is promised, because the age is measured with other replicas' clocks.
@@ -86,13 +88,14 @@ impl RowRun {
         let mut filter = BloomFilter::with_capacity(max_row_count);
         let mut pages = Vec::with_capacity(max_row_count.div_ceil(PAGE_ROW_COUNT));
         let mut page_rows = Vec::with_capacity(PAGE_ROW_COUNT);
-        let mut rows = rows.fuse();
+        let (mut rows, mut page) = (rows.fuse(), Vec::new());
         loop {
             for row in rows.by_ref().take(PAGE_ROW_COUNT) {
                 page_rows.push(row?);
             }
             let Some(last_key) = page_rows.last().map(|row| row.key) else { break };
-            let block = writer.append_block(&[bytemuck::cast_slice(&page_rows)])?;
+            encode_page(&page_rows, &mut page);
+            let block = writer.append_block(&[&page])?;
             pages.push(Page { last_key, block });
             page_rows.drain(..).for_each(|row| filter.insert(row.key.to_hash_bytes()));
         }
@@ -166,10 +169,7 @@ impl RowScan<'_> {
         if pages.len() == MAX_SCAN_PAGE_COUNT {
             self.file.prefetch_ahead(pages[0].block.offset, byte_count);
         }
-        self.rows.resize(byte_count / size_of::<Row>(), Row::zeroed());
-        let blocks = pages.iter().map(|page| page.block);
-        let buffer = bytemuck::cast_slice_mut(&mut self.rows);
-        let result = self.file.read_adjacent_blocks(blocks, buffer, self.mode);
+        let result = self.load_rows(pages, byte_count);
         if result.is_err() {
             self.rows.clear();
             if pages.len() > 1 {
@@ -182,6 +182,18 @@ impl RowScan<'_> {
         self.page_count = MAX_SCAN_PAGE_COUNT.min(2 * self.page_count);
         self.index = self.rows.partition_point(|row| row.key < self.start);
         result
+    }
+
+    fn load_rows(&mut self, pages: &[Page], byte_count: usize) -> StorageResult<()> {
+        let (mut blocks, mut buffer) = (pages.iter().map(|page| page.block), vec![0; byte_count]);
+        self.file.read_adjacent_blocks(blocks.clone(), &mut buffer, self.mode)?;
+        self.rows.clear();
+        self.rows.reserve(pages.len() * PAGE_ROW_COUNT);
+        let mut remaining = &buffer[..];
+        let decoded = blocks.try_for_each(|block| {
+            decode_page(remaining.split_off(..block.byte_count as usize)?, &mut self.rows)
+        });
+        Ok(decoded.ok_or(self.file.to_damage())?)
     }
 }
 

@@ -1,0 +1,79 @@
+//! The stored form of a page of rows, which is about half their size in memory.
+//!
+//! Each field is XORed with a value that it resembles, and loses its leading zero bytes. Two fields
+//! share one byte for their lengths.
+
+use super::Row;
+use super::row::{CREATION_INDEX, FIELD_COUNT, GENERATION_INDEX, REVISION_INDEX};
+
+const WORD_BYTES: usize = size_of::<u64>();
+
+/// `fields` belongs to the current row before `index`, and to the previous row from there on.
+#[inline]
+fn predict_field(fields: &[u64; FIELD_COUNT], index: usize) -> u64 {
+    match index {
+        REVISION_INDEX | CREATION_INDEX => fields[GENERATION_INDEX],
+        _ => fields[index],
+    }
+}
+
+/// Replaces the content of `page`.
+pub(super) fn encode_page(rows: &[Row], page: &mut Vec<u8>) {
+    page.clear();
+    let mut fields = [0; FIELD_COUNT];
+    for values in rows.iter().copied().map(Row::to_fields) {
+        for first_index in (0..FIELD_COUNT).step_by(2) {
+            let lengths_offset = page.len();
+            page.push(0);
+            for (index, shift) in [(first_index, 0), (first_index + 1, 4)] {
+                let difference = values[index] ^ predict_field(&fields, index);
+                let zero_count = difference.leading_zeros() as usize / 8;
+                page[lengths_offset] |= ((WORD_BYTES - zero_count) as u8) << shift;
+                page.extend(difference.to_le_bytes());
+                page.truncate(page.len() - zero_count);
+                fields[index] = values[index];
+            }
+        }
+    }
+    // Lets the decoder load a whole word for every field.
+    page.extend([0; WORD_BYTES]);
+}
+
+/// Appends the rows of `page` to `rows`. Returns `None` if it is malformed.
+pub(super) fn decode_page(mut page: &[u8], rows: &mut Vec<Row>) -> Option<()> {
+    let mut fields = [0; FIELD_COUNT];
+    loop {
+        for first_index in (0..FIELD_COUNT).step_by(2) {
+            let lengths = *page.split_off_first()?;
+            for (index, length) in [(first_index, lengths & 15), (first_index + 1, lengths >> 4)] {
+                let mask = !u64::MAX.unbounded_shl(8 * u32::from(length));
+                let difference = u64::from_le_bytes(*page.first_chunk()?) & mask;
+                fields[index] = difference ^ predict_field(&fields, index);
+                page = page.get(length.into()..)?;
+            }
+        }
+        rows.push(Row::from_fields(fields));
+        if page.len() == WORD_BYTES {
+            return Some(());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_with_fields_of_every_length_round_trip_and_a_truncated_page_fails() {
+        let (mut rng, mut page) = (fastrand::Rng::with_seed(1), Vec::new());
+        for row_count in 1..100 {
+            let mut draw_field = |_| rng.u64(..).unbounded_shr(rng.u32(..=64));
+            let draw_row = |_| Row::from_fields(std::array::from_fn(&mut draw_field));
+            let (expected, mut actual) = (Vec::from_iter((0..row_count).map(draw_row)), Vec::new());
+            encode_page(&expected, &mut page);
+            assert_eq!(decode_page(&page, &mut actual), Some(()));
+            assert_eq!(actual, expected);
+            assert_eq!(decode_page(&page[..page.len() - 1], &mut actual), None);
+        }
+    }
+}
