@@ -102,7 +102,7 @@ pub fn measure_command(
 }
 
 /// Returns `None` if the process has exited or the system is not Linux.
-fn read_peak_megabytes(process_id: u32) -> Option<f64> {
+pub fn read_peak_megabytes(process_id: u32) -> Option<f64> {
     let status = fs::read_to_string(format!("/proc/{process_id}/status")).ok()?;
     let kibibytes: f64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
     Some((kibibytes * 1024.0 / 1e6).round())

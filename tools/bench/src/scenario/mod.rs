@@ -22,6 +22,7 @@ use crate::disk::DiskMeter;
 use crate::driver::RecallstoreTarget;
 use crate::figures::Figures;
 use crate::threads::run_on_threads;
+use crate::transfer::read_peak_megabytes;
 
 const TIMEOUT: Duration = Duration::from_mins(30);
 /// With more index runs than this, the merges that a bulk load deferred are still running.
@@ -90,6 +91,7 @@ impl BulkMeter {
             .with("entries_per_second", entry_count / seconds)
             .with("cpu_us_per_entry", self.cpu.read_seconds().map(|cpu| cpu * 1e6 / entry_count))
             .with("merge_cores", merge_seconds.map(|(last, first)| (last - first) / seconds))
+            .with("peak_resident_mb", self.process_id.and_then(read_peak_megabytes))
             .with("read_mb_per_second", traffic.map(|disk| disk.read_bytes / 1e6 / seconds))
             .with("written_mb_per_second", traffic.map(|disk| disk.written_bytes / 1e6 / seconds))
     }

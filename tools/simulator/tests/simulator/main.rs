@@ -6,6 +6,7 @@ mod conflicts;
 mod damage;
 mod digests;
 mod membership;
+mod merges;
 mod readiness;
 mod retries;
 mod seeds;
