@@ -6,6 +6,7 @@ from collections import defaultdict
 from tools.blackbox.harness.cluster import combine_watermarks
 from tools.blackbox.harness.faults import FaultInjector
 from tools.blackbox.harness.file_scan import find_markers
+from tools.blackbox.operations.probes import wait_for_write
 
 AUDIT_PATH = "/v1/cluster/audit"
 
@@ -14,6 +15,9 @@ async def erase_content(injector: FaultInjector) -> bool:
     """Records which content each replica's files still have after `compact --wait`."""
     cluster, coordinator = injector.cluster, injector.target
     await injector.wait_for_repairs()  # A flipped bit can turn one marker into another.
+    # Even before the clients' first write, each scan then has a live marker to find.
+    await wait_for_write(cluster, coordinator)
+    await cluster.wait_until_replicated()
     watermarks = [await cluster.fetch_synced_watermark(replica) for replica in cluster.replicas]
     start_watermark = combine_watermarks(max, watermarks)
     arguments = "compact", "--wait", f"--wait-timeout={cluster.options.timeout_s:.0f}"
