@@ -37,8 +37,8 @@ pub struct ClientOptions {
     /// Hedges allowed in a burst; 0 disables them. It should cover the requests that one replica
     /// gets during `hedge_delay`. The sustained limit is one hedge per 20 requests.
     pub hedge_burst_count: u32,
-    /// Retries after `overloaded` or `index_backlog` allowed in a burst. Beyond one per 20 requests,
-    /// calls are then refused at once. A job with bounded concurrency may use `u32::MAX`.
+    /// Calls in a burst that may back off and retry when no replica has capacity. Beyond that and
+    /// one per 20 requests, they are refused. A job with bounded concurrency may use `u32::MAX`.
     pub overload_retry_count: u32,
     /// How long a failed or slow replica is avoided at first.
     pub avoidance_period: Duration,

@@ -20,9 +20,12 @@ struct LimitState {
 pub(crate) struct Permit<'a>(&'a ConcurrencyLimit);
 
 impl ConcurrencyLimit {
-    pub fn try_acquire(&self) -> Option<Permit<'_>> {
+    /// A request that another replica was too busy for (`is_displaced`) may use only half the limit.
+    /// It finds cold caches, so it must not replace this replica's own requests.
+    pub fn try_acquire(&self, is_displaced: bool) -> Option<Permit<'_>> {
         let mut state = self.0.lock();
-        state.limit.is_none_or(|limit| f64::from(state.in_flight_count + 1) <= limit).then(|| {
+        let required_limit = (state.in_flight_count + 1) * if is_displaced { 2 } else { 1 };
+        state.limit.is_none_or(|limit| limit >= required_limit.into()).then(|| {
             state.in_flight_count += 1;
             Permit(self)
         })
@@ -54,14 +57,15 @@ mod tests {
     #[test]
     fn refusals_lower_the_limit_and_answers_raise_it() {
         let limit = ConcurrencyLimit::default();
-        let acquire_permits = || Vec::from_iter((0..100).map_while(|_| limit.try_acquire()));
+        let acquire_permits = || Vec::from_iter((0..100).map_while(|_| limit.try_acquire(false)));
         let mut permits = acquire_permits();
         assert_eq!(permits.len(), 100);
         permits.drain(..30).for_each(Permit::record_refusal);
-        assert!(limit.try_acquire().is_none());
+        assert!(limit.try_acquire(false).is_none());
         permits.into_iter().for_each(Permit::record_answer);
         assert_eq!(acquire_permits().len(), 73);
         acquire_permits().into_iter().for_each(Permit::record_refusal);
         assert_eq!(acquire_permits().len(), 4);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| limit.try_acquire(true))).len(), 2);
     }
 }

@@ -72,9 +72,11 @@ async fn run_attempt(
     endpoint: &Endpoint,
     request: &Request,
     write_attempts: Option<&SharedAttempts>,
+    is_displaced: bool,
 ) -> AttemptResult {
-    let permit =
-        endpoint.concurrency_limits[request.class as usize].try_acquire().ok_or_else(|| {
+    let permit = endpoint.concurrency_limits[request.class as usize]
+        .try_acquire(is_displaced)
+        .ok_or_else(|| {
             let message =
                 format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
             Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
@@ -119,6 +121,8 @@ struct Dispatch<'a> {
     pending: SmallVec<[PendingAttempt<'a>; 2]>,
     /// Endpoints that failed in the current round.
     failed_indexes: Vec<usize>,
+    /// Whether one of those was overloaded or had an index backlog.
+    has_met_overload: bool,
     finished_round_count: u32,
     /// `None` if only the end of a pending attempt can lead to another one.
     next_attempt_at: Option<Instant>,
@@ -143,6 +147,7 @@ impl<'a> Dispatch<'a> {
             write_attempts,
             pending: SmallVec::new(),
             failed_indexes: Vec::new(),
+            has_met_overload: false,
             finished_round_count: 0,
             next_attempt_at: None,
             is_retry_due: true,
@@ -226,8 +231,13 @@ impl<'a> Dispatch<'a> {
             .find(|index| self.get_endpoint(*index).lock_health(class).try_admit_request(now))
             .unwrap_or(first_candidate);
         let endpoint = self.get_endpoint(endpoint_index);
-        let attempt =
-            run_attempt(&self.client.cluster, endpoint, self.request, self.write_attempts);
+        let attempt = run_attempt(
+            &self.client.cluster,
+            endpoint,
+            self.request,
+            self.write_attempts,
+            self.has_met_overload,
+        );
         let future = Box::pin(attempt);
         self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
         self.is_retry_due = false;
@@ -240,12 +250,20 @@ impl<'a> Dispatch<'a> {
     /// Makes the failed endpoints eligible again, and returns the backoff before the first one.
     fn start_round(&mut self) -> Option<Duration> {
         let is_last = self.finished_round_count + 1 >= self.client.cluster.options.max_round_count;
-        if is_last || self.failed_indexes.is_empty() {
+        if is_last || self.failed_indexes.is_empty() || !self.try_withdraw_round() {
             return None;
         }
         self.finished_round_count += 1;
         self.failed_indexes.clear();
         Some(self.draw_backoff())
+    }
+
+    /// Further rounds would multiply an overload. A write in doubt needs no budget, so that its
+    /// outcome becomes known.
+    fn try_withdraw_round(&mut self) -> bool {
+        !std::mem::take(&mut self.has_met_overload)
+            || self.write_attempts.is_some_and(|attempts| attempts.lock().is_in_doubt())
+            || self.client.cluster.retry_budget.try_withdraw_attempt()
     }
 
     fn draw_backoff(&mut self) -> Duration {
@@ -280,7 +298,6 @@ impl<'a> Dispatch<'a> {
         result: AttemptResult,
         now: Instant,
     ) -> Option<Bytes> {
-        let mut has_budget = true;
         match result {
             Ok(body) => {
                 let endpoint = self.get_endpoint(attempt.endpoint_index);
@@ -299,27 +316,23 @@ impl<'a> Dispatch<'a> {
             }
             Err(failure) => {
                 self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
-                has_budget = self.try_withdraw_retry(&failure);
+
                 // A replica's explanation is more useful than another's connection error.
                 let get_rank =
                     |failure: &Failure| (!failure.is_retryable(), failure.error_code().is_some());
-                if self.failure.as_ref().is_none_or(|kept| get_rank(kept) < get_rank(&failure)) {
+                if self.failure.as_ref().is_none_or(|kept| {
+                    get_rank(kept) < get_rank(&failure)
+                        || kept.error_code() == Some(ErrorCode::NotAfterExceeded)
+                            && failure.error_code().is_some()
+                }) {
                     self.failure = Some(failure);
                 }
             }
         }
         self.is_retry_due = true;
         let can_retry = self.failure.as_ref().is_none_or(Failure::is_retryable);
-        self.next_attempt_at = (can_retry && has_budget).then_some(now);
+        self.next_attempt_at = can_retry.then_some(now);
         self.write_attempts?.lock().take_final_receipt()
-    }
-
-    /// Retries would multiply an overload. A write in doubt needs no budget, so that its outcome
-    /// becomes known.
-    fn try_withdraw_retry(&self, failure: &Failure) -> bool {
-        !matches!(failure.error_code(), Some(ErrorCode::Overloaded | ErrorCode::IndexBacklog))
-            || self.write_attempts.is_some_and(|attempts| attempts.lock().is_in_doubt())
-            || self.client.cluster.retry_budget.try_withdraw_attempt()
     }
 
     /// Records what `failure` says about the endpoint.
@@ -349,5 +362,7 @@ impl<'a> Dispatch<'a> {
             }
         }
         self.failed_indexes.push(endpoint_index);
+        self.has_met_overload |=
+            matches!(failure.error_code(), Some(ErrorCode::Overloaded | ErrorCode::IndexBacklog));
     }
 }

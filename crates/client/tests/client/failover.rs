@@ -125,21 +125,25 @@ async fn rate_limited_request_is_repeated_on_the_same_replica() {
 }
 
 #[tokio::test]
-async fn overload_moves_no_other_request_and_is_refused_once_the_budget_is_empty() {
-    let options = ClientOptions { overload_retry_count: 2, ..build_untimed_options() };
+async fn overload_moves_only_the_refused_request_and_further_rounds_need_budget() {
+    let options = ClientOptions { overload_retry_count: 1, ..build_untimed_options() };
     let ([mut first, mut second], session) = start_replicas(options);
-    for _ in 0..2 {
+    for has_second_round in [false, false, true] {
         let search = spawn_search(&session);
         first.receive_request().await.send_error(ErrorCode::Overloaded);
-        second.receive_request().await.send_success("a");
+        if has_second_round {
+            second.receive_request().await.send_error(ErrorCode::Overloaded);
+        }
+        let answering = if has_second_round { &mut first } else { &mut second };
+        answering.receive_request().await.send_success("a");
         search.await.unwrap().unwrap();
     }
     for spawn_request in [spawn_search, spawn_write] {
         let request = spawn_request(&session);
         first.receive_request().await.send_error(ErrorCode::Overloaded);
+        second.receive_request().await.send_error(ErrorCode::Overloaded);
         assert!(matches!(request.await.unwrap(), Err(Error::Refused(_))));
     }
-    assert_eq!(second.count_requests(), 0);
 
     let write_in_doubt = spawn_write(&session);
     drop(first.receive_request().await);
