@@ -44,6 +44,8 @@ pub struct Settings {
     pub cache_bytes: u64,
     /// Bytes of local writes that may wait for a commit before more are refused as `overloaded`.
     pub write_queue_bytes: usize,
+    /// Larger writes, such as those of an import, have their own queue and a lower priority.
+    pub small_write_bytes: usize,
     /// Bytes of a backlog in one commit. It bounds the delay that a replay adds to local writes.
     pub backlog_commit_bytes: usize,
     /// Free disk space below which writes are refused. Flushes and merges may use it.
@@ -76,6 +78,7 @@ impl Settings {
             max_deferred_run_count: 256,
             cache_bytes: budget_bytes * 2 / 3,
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
+            small_write_bytes: 128 << 10,
             backlog_commit_bytes: 0,
             reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
             scrub_bytes_per_second: 4 << 20,

@@ -89,7 +89,7 @@ impl Replica {
         let core = Core {
             replicator,
             membership: MembershipState::default(),
-            queue: CommitQueue::default(),
+            queue: CommitQueue::new(settings.small_write_bytes),
             pending: PendingWrites::default(),
             ship_jobs: VecDeque::new(),
             counters: Counters::default(),

@@ -149,6 +149,7 @@ fn draw_settings(rng: &mut Rng) -> Settings {
         tail_bytes: rng.draw_item(&[1024, 4096, 16_384]),
         cache_bytes: rng.draw_item(&[1024, 8192, 1 << 20]),
         write_queue_bytes: rng.draw_item(&[512, 8192]),
+        small_write_bytes: 400,
         backlog_commit_bytes: rng.draw_item(&[256, 8192]),
         reserved_disk_bytes: rng.draw_item(&[0, 4096]),
         scrub_bytes_per_second: rng.draw_item(&[8 << 20, 32 << 20]),

@@ -17,10 +17,9 @@ const DELAY_PER_ITEM: Duration = Duration::from_micros(1500);
 const MAX_COMMIT_INTERVAL: Duration = Duration::from_millis(8);
 /// A group of this size is committed at once.
 const FULL_GROUP_BYTES: usize = 1 << 20;
-/// Larger writes are imports. No single memory with a usual text comes near it.
-const MAX_SMALL_WRITE_BYTES: usize = 128 << 10;
 /// Peers confirm in sequence order, so a small write also waits for the unconfirmed bytes before it.
-const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
+/// Their limit is this multiple of `small_write_bytes`.
+const UNCONFIRMED_BYTES_FACTOR: usize = 16;
 /// For this long after a small write, large ones have low priority (journal/isolation.md).
 const PRIORITY_DURATION: Duration = Duration::from_millis(200);
 
@@ -50,6 +49,7 @@ impl WriteQueue {
 
 #[derive(Default)]
 pub(crate) struct CommitQueue {
+    small_write_bytes: usize,
     small: WriteQueue,
     large: WriteQueue,
     priority_end: Duration,
@@ -61,6 +61,10 @@ pub(crate) struct CommitQueue {
 }
 
 impl CommitQueue {
+    pub fn new(small_write_bytes: usize) -> Self {
+        Self { small_write_bytes, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.small.writes.is_empty() && self.large.writes.is_empty() && self.foreign.is_empty()
     }
@@ -94,10 +98,10 @@ impl CommitQueue {
         backlog: IndexBacklog,
         now: Duration,
     ) {
-        if is_small(&write) {
+        if self.is_small(&write) {
             self.priority_end = now + PRIORITY_DURATION;
         }
-        let has_low_priority = !is_small(&write) && now < self.priority_end;
+        let has_low_priority = !self.is_small(&write) && now < self.priority_end;
         let due_at = now + backlog.compute_write_delay(has_low_priority);
         let queue = self.select_queue(&write);
         queue.byte_count += write.byte_count();
@@ -154,7 +158,9 @@ impl CommitQueue {
             // The low priority ends before the write would expire.
             let has_low_priority =
                 now < self.priority_end.min(local.submitted_at + STALL_THRESHOLD / 2);
-            is_due(local) && (!has_low_priority || unconfirmed_bytes < MAX_UNCONFIRMED_BYTES)
+            is_due(local)
+                && (!has_low_priority
+                    || unconfirmed_bytes < UNCONFIRMED_BYTES_FACTOR * self.small_write_bytes)
         }) {
             unconfirmed_bytes += local.write.byte_count();
             writes.push(local);
@@ -191,10 +197,10 @@ impl CommitQueue {
     }
 
     fn select_queue(&mut self, write: &PreparedWrite) -> &mut WriteQueue {
-        if is_small(write) { &mut self.small } else { &mut self.large }
+        if self.is_small(write) { &mut self.small } else { &mut self.large }
     }
-}
 
-fn is_small(write: &PreparedWrite) -> bool {
-    write.byte_count() <= MAX_SMALL_WRITE_BYTES
+    fn is_small(&self, write: &PreparedWrite) -> bool {
+        write.byte_count() <= self.small_write_bytes
+    }
 }
