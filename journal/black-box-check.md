@@ -102,10 +102,10 @@ update it is slightly weak, since it accepts `created_at` from one of the update
 ## Not covered
 
 - Wrong clocks, torn sectors, failed syncs and malformed input.
-- Erasure of a vector's 8-bit codes, whose bytes are undocumented, and the exact erasure deadline. Only the scenarios
-  search the files; a random run does not.
+- Erasure of a vector's 8-bit codes, whose bytes are undocumented, and the exact erasure deadline. A random run
+  searches the files only for text and metadata.
 - The built-in embedder: the model takes its vectors from the product.
-- Filters on timestamps, `GET /v1/assistants`, and whether a 412 or 422 was justified.
+- Filters on timestamps, `GET /v1/assistants`, and whether a 422, or a 412 without an ETag, was justified.
 - Ordering promises (S2, S3, C2) across tenants, and S3 for deletes by filter, which have no receipt.
 - That a delete by filter skips a match which another origin changed just before the commit.
 
@@ -141,3 +141,42 @@ an original or an ordinary retry that loses is still caught.
 ## Runs after both fixes
 
 Seed 13 passed with 185,828 verified reads. So did seed 21 with `--keys` (183,357), and the story with seed 22 (130,509), each on 3 x 4 replicas.
+
+## Operators' tasks under random faults
+
+A model that had not read the implementation listed the promises again from the brief and the manual; the tool's README has the list.
+Membership, backups, erasure, certificates and overload had only fixed scenarios, in which nothing else failed. Rate limits, the cluster audit
+and the content of the logs had no black-box check. `run --operations` now schedules 13 such tasks among the 19 faults. It is an option so that
+existing seeds keep their schedules.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a fault meet a task? | Each step starts together with a kill, pause, partition or power loss, from 0.5 s before to 0.3 s after, mostly on a participant. The step repeats until it succeeds. | An independent schedule: most steps take milliseconds, and a wipe during a removal is outside the limits. |
+| How is an added member cut off? | Its address is in the log, so all dialers would share one proxy. Each addition therefore has the lowest name and does the dialing itself. Two sets of spare proxies alternate. | Identifying a dialer through `/proc`. The price is that only a run's first replacement removes an initial member. |
+| What must an erasure have removed? | Every body has a unique marker. All files are searched, and the model says which markers were dead when the command started, or belong to refused writes. | A few planted memories, which miss conflict losers, retries, torn tails and texts that a patch inherited. |
+| Is a restore right? | Every restored memory is compared with the model at the backup's watermark. | Only the digest, which the product computes on both sides. |
+| Which deletions does an export have? | It reports no watermark, so the source's watermarks before and after it bound the result. | |
+| Is a drain safe? | It must not be acknowledged while a partition leaves the replica one peer. | Counting copies after it, which replication has made by then anyway. |
+
+### Checkers that accepted too much
+
+| Check | What passed wrongly | Now |
+|---|---|---|
+| C2 | A write had to supersede only the versions that a response had shown. | It supersedes all that its process held: its origin's earlier entries, and every watermark that it had reported. |
+| `If-Match` | Only two updates of one version on one origin failed. An ETag that another origin's update had outdated passed. | No greater version may be held. |
+| 412 | It was never questioned. | It is wrong if the process held the version, and nothing that may have committed supersedes it. |
+| Repeated updates | Each was exempt from C2 on its process and from `If-Match`, so it could overwrite a later update. The manual listed that as a limit until the product changed. | After a later update that the process held, its ETag must fail, and without an ETag it must win. |
+
+### Runs
+
+Debug builds on 2 shared cores, at 40 to 350 operations a second.
+
+- `interrupt_refill` on the build that still counted a partly refilled disk as non-empty failed R4, as that limit predicted. The cut-off region also
+  accepted revoked keys, which the limit did not mention. Builds without the limit pass.
+- Harness bug: on 3 x 4 replicas, an erasure ended before the clients' first write. The scan found no marker, which counts as a fault that did not fire.
+  The task now writes a live marker first. All other checks of that run, with all 13 tasks, passed.
+- Corrected by reasoning: a backup was required to cover its source's earlier watermark, but S2 lets a restart lower that. The bound is now what was also synced.
+- 2 x 2 replicas with all 32 faults and `--keys` passed, with 13,492 verified reads.
+
+One false alarm remains possible and has not been seen. The model lets an update descend from the add attempt that its client read. If another attempt
+of that add wins on the update's replica, and an erase has a timestamp between the two, the model and the product disagree on whether it is hidden.
