@@ -40,7 +40,10 @@ class Replica:
         """Changes apply at the next start."""
         config = tomllib.loads(self.config_path.read_text())
         yield config
-        self.config_path.write_text(tomli_w.dumps(config))
+        # A process that has just started may be reading the file.
+        temporary_path = self.config_path.with_suffix(".partial")
+        temporary_path.write_text(tomli_w.dumps(config))
+        temporary_path.replace(self.config_path)
 
     def set_tuning(self, tuning: Json) -> None:
         with self.edit_config() as config:
