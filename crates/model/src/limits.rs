@@ -12,8 +12,12 @@ pub const MAX_BATCH_OPERATIONS: usize = 1000;
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 pub const MAX_K: usize = 1000;
 pub const MAX_LIST_LIMIT: usize = 10_000;
+/// A page of a list ends before its stored entries exceed this.
+pub const MAX_PAGE_BYTES: usize = 32 << 20;
 pub const MAX_DELETE_MATCHES: usize = 10_000;
 pub const MAX_NAMED_ASSISTANTS: usize = 100;
+/// A decoded operand takes up to 25 times the size of its JSON.
+pub const MAX_FILTER_BYTES: usize = 2 << 20;
 pub const MAX_FILTER_CONDITIONS: usize = 1000;
 pub const MAX_FILTER_VALUES: usize = 10_000;
 pub const MAX_FILTER_DEPTH: usize = 16;

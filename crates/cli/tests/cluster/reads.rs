@@ -80,6 +80,37 @@ fn search_by_text_finds_shared_words_and_defaults_apply() {
 }
 
 #[test]
+fn large_memories_end_a_page_early_but_not_a_delete_by_filter() {
+    let cluster = start_pair();
+    let replica = &cluster["r1-1"];
+    let ids: Vec<_> = (0..600).map(|index| format!("{index:03}")).collect();
+    let text = "x".repeat(65_536);
+    let build_put = |id| {
+        json!({
+            "op": "put", "id": id, "text": text, "metadata": {"a": 1}, "embedding": null,
+            "updated_at": "2024-01-01T00:00:00Z",
+        })
+    };
+    for batch in ids.chunks(10) {
+        let operations = Vec::from_iter(batch.iter().map(build_put));
+        replica.send_json("POST A/batch", json!({"operations": operations})).expect_ok();
+    }
+    for order in ["id", "newest"] {
+        let mut body = json!({"limit": 10_000, "order": order});
+        let pages = [(); 2].map(|()| {
+            let page = replica.send_json("POST A/list", &body).expect_ok();
+            body["cursor"] = page["next_cursor"].clone();
+            let memories = page["memories"].as_array().unwrap().iter();
+            Vec::from_iter(memories.map(|memory| memory["id"].as_str().unwrap().to_owned()))
+        });
+        assert!((500..512).contains(&pages[0].len()), "{}", pages[0].len());
+        assert_eq!((&pages.concat(), &body["cursor"]), (&ids, &Value::Null));
+    }
+    let deletion = replica.send_json("POST A/delete", json!({"filter": {"a": 1}})).expect_ok();
+    assert_eq!((&deletion["deleted_count"], &deletion["has_more"]), (&json!(600), &json!(false)));
+}
+
+#[test]
 fn list_pages_in_both_orders() {
     let cluster = start_pair();
     let replica = &cluster["r1-1"];

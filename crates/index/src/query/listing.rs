@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Filter};
+use recallstore_model::limits::MAX_PAGE_BYTES;
 use recallstore_model::{DateTime, LogLocation, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageResult};
 
@@ -55,8 +56,10 @@ pub struct Listing<'a> {
     cursor: Option<SortKey<'a>>,
     limit: usize,
     matcher: Matcher<'a>,
-    /// The first `limit + 1` matches, each with its entry if the filter needed it.
+    /// The matches of the page and the next one, each with its entry if the filter needed it.
     matches: BTreeMap<OwnedSortKey, (LogLocation, Option<OwnedEntry>)>,
+    /// The size of the entries of `matches`.
+    byte_count: usize,
 }
 
 impl<'a> Listing<'a> {
@@ -73,13 +76,29 @@ impl<'a> Listing<'a> {
             (order.get_date_key(*updated_at), assistant.as_str(), id.as_bytes())
         });
         let matcher = Matcher::new(filter, source, mode);
-        Self { order, cursor, limit, matcher, matches: BTreeMap::new() }
+        Self { order, cursor, limit, matcher, matches: BTreeMap::new(), byte_count: 0 }
     }
 
-    /// Whether more than `limit` matches were seen. In id order, later assistants then cannot
-    /// change the page.
+    /// Whether more matches were seen than fit the page. In id order, later assistants then
+    /// cannot change the page.
     pub fn is_full(&self) -> bool {
-        self.matches.len() > self.limit
+        self.exceeds_page(self.matches.len(), self.byte_count)
+    }
+
+    fn exceeds_page(&self, match_count: usize, byte_count: usize) -> bool {
+        match_count > self.limit || byte_count > MAX_PAGE_BYTES
+    }
+
+    /// Keeps only the first match after the page.
+    fn drop_excess_matches(&mut self) {
+        while let Some((_, (location, _))) = self.matches.last_key_value() {
+            let remaining_bytes = self.byte_count - location.byte_count as usize;
+            if !self.exceeds_page(self.matches.len() - 1, remaining_bytes) {
+                break;
+            }
+            self.matches.pop_last();
+            self.byte_count = remaining_bytes;
+        }
     }
 
     /// Call it once per assistant, in any order. After an error, discard the listing.
@@ -95,7 +114,8 @@ impl<'a> Listing<'a> {
 
     pub fn finish(mut self) -> StorageResult<ListPage> {
         let has_next_page = self.is_full();
-        let matches: Vec<_> = self.matches.into_values().take(self.limit).collect();
+        let page_length = self.matches.len() - usize::from(has_next_page);
+        let matches: Vec<_> = self.matches.into_values().take(page_length).collect();
         let unread = matches.iter().filter(|(_, entry)| entry.is_none());
         let unread: Vec<_> = unread.map(|(location, _)| *location).collect();
         let mut loaded = self.matcher.read_entries(&unread)?.into_iter();
@@ -193,10 +213,9 @@ impl<'a> Listing<'a> {
                 return Ok(true);
             }
         }
-        if self.is_full() {
-            self.matches.pop_last();
-        }
         self.matches.insert((date_key, view.assistant().clone(), id.into()), (location, entry));
+        self.byte_count += location.byte_count as usize;
+        self.drop_excess_matches();
         self.matcher.budget.record_work(Work::ProcessRecords(1)).map(|()| true)
     }
 }

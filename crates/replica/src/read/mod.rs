@@ -6,7 +6,7 @@ pub(crate) mod request;
 mod scan;
 
 use recallstore_model::{
-    ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Token,
+    ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Token, Version,
 };
 use recallstore_storage::{Damage, Directory, StorageError};
 
@@ -91,8 +91,12 @@ pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
 impl ReadContext {
     /// Adds the entries that the read returns to its token.
     fn record_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a OwnedEntry>) {
-        (entries.into_iter())
-            .filter_map(|entry| ReadPosition::from_version(entry.as_entry().version()))
+        self.record_versions(entries.into_iter().map(|entry| entry.as_entry().version()));
+    }
+
+    fn record_versions(&mut self, versions: impl Iterator<Item = Version>) {
+        versions
+            .filter_map(ReadPosition::from_version)
             .filter(|read| self.cluster.is_replicating(read))
             .for_each(|read| self.token.record_read(read));
     }

@@ -10,7 +10,9 @@ use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
     check_assistant, check_embedding, check_range,
 };
-use recallstore_model::{EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, StoreError, Token};
+use recallstore_model::{
+    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, StoreError, Token, Version,
+};
 use recallstore_storage::{ReadMode, StorageResult};
 use recallstore_vector::{Query, embed_text};
 
@@ -26,6 +28,8 @@ use crate::{
 const NAME_PAGE_SIZE: usize = 1024;
 /// Longer pages are exports, which must not evict the entries that searches use.
 const MAX_CACHED_PAGE_LENGTH: usize = 200;
+
+type MemoryVersions = Vec<(String, Version)>;
 /// A prefix scan reads at most this much log to find the assistants in index gaps.
 const MAX_GAP_SCAN_BYTES: u64 = 256 << 20;
 
@@ -72,25 +76,57 @@ impl Replica {
         token: &Token,
         mode: ReadMode,
     ) -> RequestResult<ReadResponse<ListPage>> {
-        let ListRequest { scope, filter, limit, order, cursor } = request;
-        check_scope(scope)?;
-        check_range("limit", *limit, 1, MAX_LIST_LIMIT)?;
-        let is_by_id = matches!(order, ListOrder::Id);
-        let start = cursor.as_ref().filter(|_| is_by_id).map(|cursor| cursor.assistant.as_str());
-        let mut response = self.execute_read(token, |attempt| {
-            let is_cached = *limit <= MAX_CACHED_PAGE_LENGTH && matches!(scope, Scope::Named(_));
-            let entries: &dyn EntrySource =
-                if is_cached { &CachedEntries(attempt.snapshot) } else { attempt.snapshot };
-            let mut listing =
-                Listing::new(*order, cursor.as_ref(), *limit, filter.as_ref(), entries, mode);
-            self.visit_views(attempt, scope, start, mode, |_, view| {
-                listing.scan_view(view)?;
-                Ok(stop_if(is_by_id && listing.is_full()))
-            })?;
-            Ok(listing.finish()?)
-        })?;
+        check_scope(&request.scope)?;
+        check_range("limit", request.limit, 1, MAX_LIST_LIMIT)?;
+        let mut response =
+            self.execute_read(token, |attempt| self.read_page(attempt, request, mode))?;
         response.context.record_entries(&response.value.entries);
         Ok(response)
+    }
+
+    /// Returns the ids and versions of the first `request.limit` matches of one snapshot, whatever
+    /// their size, and whether more follow. It holds one page of entries at a time, and blocks.
+    pub(crate) fn list_versions(
+        &self,
+        request: &ListRequest,
+        token: &Token,
+    ) -> RequestResult<ReadResponse<(MemoryVersions, bool)>> {
+        check_scope(&request.scope)?;
+        let mut response = self.execute_read(token, |attempt| {
+            let (mut remainder, mut versions) = (request.clone(), Vec::new());
+            loop {
+                let page = self.read_page(attempt, &remainder, ReadMode::Blocking)?;
+                let entries = page.entries.iter().map(|entry| entry.as_entry());
+                versions.extend(entries.map(|entry| (entry.id().to_owned(), entry.version())));
+                remainder.limit -= page.entries.len();
+                remainder.cursor = page.next_cursor;
+                if remainder.limit == 0 || remainder.cursor.is_none() {
+                    return Ok((versions, remainder.cursor.is_some()));
+                }
+            }
+        })?;
+        response.context.record_versions(response.value.0.iter().map(|(_, version)| *version));
+        Ok(response)
+    }
+
+    fn read_page(
+        &self,
+        attempt: ReadAttempt<'_>,
+        ListRequest { scope, filter, limit, order, cursor }: &ListRequest,
+        mode: ReadMode,
+    ) -> Result<ListPage, Failure> {
+        let is_by_id = matches!(order, ListOrder::Id);
+        let start = cursor.as_ref().filter(|_| is_by_id).map(|cursor| cursor.assistant.as_str());
+        let is_cached = *limit <= MAX_CACHED_PAGE_LENGTH && matches!(scope, Scope::Named(_));
+        let entries: &dyn EntrySource =
+            if is_cached { &CachedEntries(attempt.snapshot) } else { attempt.snapshot };
+        let mut listing =
+            Listing::new(*order, cursor.as_ref(), *limit, filter.as_ref(), entries, mode);
+        self.visit_views(attempt, scope, start, mode, |_, view| {
+            listing.scan_view(view)?;
+            Ok(stop_if(is_by_id && listing.is_full()))
+        })?;
+        Ok(listing.finish()?)
     }
 
     /// Lists the assistants that have a live memory, in ascending order.

@@ -274,14 +274,9 @@ impl Replica {
             order: ListOrder::Id,
             cursor: None,
         };
-        let page = self.list_memories(&list, &request.options.token, ReadMode::Blocking)?;
-        let entries = page.value.entries.iter().map(|entry| entry.as_entry());
-        Ok(FilterMatches {
-            versions: entries.map(|entry| (entry.id().to_owned(), entry.version())).collect(),
-            has_more: page.value.next_cursor.is_some(),
-            context: page.context,
-            earlier_attempt: None,
-        })
+        let response = self.list_versions(&list, &request.options.token)?;
+        let (versions, has_more) = response.value;
+        Ok(FilterMatches { versions, has_more, context: response.context, earlier_attempt: None })
     }
 }
 

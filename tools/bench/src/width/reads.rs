@@ -26,8 +26,17 @@ impl Fixture<'_> {
                     ..ListRequest::default()
                 };
                 let list_memories = async |_| {
-                    let page = self.session.list_memories(&self.assistant, &request).await?;
-                    check_count(page.memories.len(), self.size.min(limit))
+                    let (mut request, mut listed_count) = (request.clone(), 0);
+                    // Large embeddings end a page early.
+                    loop {
+                        let page = self.session.list_memories(&self.assistant, &request).await?;
+                        listed_count += page.memories.len();
+                        if listed_count >= limit as usize || page.next_cursor.is_none() {
+                            return check_count(listed_count, self.size.min(limit));
+                        }
+                        request.limit = Some(limit as usize - listed_count);
+                        request.cursor = page.next_cursor;
+                    }
                 };
                 self.measure_reads(&format!("{name} {limit}"), list_memories).await?;
             }
