@@ -20,6 +20,7 @@ INEXPRESSIBLE_REFUSALS = {
     r"embedding is all zero|must be a finite f32": "It depends on the bits of the f32 values.",
     r"filter has no condition": "It depends on all levels of a recursive schema.",
     r"(0000-01-01|9999-12-3).*expected an RFC 3339": "A date-time format has no range.",
+    r"_at\W+ is .*, but must be an RFC 3339": "All fields of a filter share one condition schema.",
     r"length in bytes is [1-9]": "maxLength counts characters, not bytes.",
 }
 IDEMPOTENCY_KEYS = itertools.count(time.time_ns())

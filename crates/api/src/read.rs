@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use recallstore_model::limits::MAX_NAMED_ASSISTANTS;
 use recallstore_model::{Origin, ReplicaName, Sequence, VersionVector};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
@@ -10,7 +11,9 @@ use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::schema::Filter;
-use crate::serde_adapters::{Integer, Text, deserialize_optional_integer, is_false};
+use crate::serde_adapters::{
+    Integer, Text, deserialize_bounded, deserialize_optional_integer, is_false,
+};
 use crate::{Embedding, LogEntry, Memory};
 
 pub const DEFAULT_K: usize = 10;
@@ -108,7 +111,8 @@ impl<'de> Visitor<'de> for SelectionVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, names: A) -> Result<Self::Value, A::Error> {
-        Vec::deserialize(SeqAccessDeserializer::new(names)).map(AssistantSelection::Named)
+        deserialize_bounded::<_, _, MAX_NAMED_ASSISTANTS>(SeqAccessDeserializer::new(names))
+            .map(AssistantSelection::Named)
     }
 }
 

@@ -1,9 +1,10 @@
 //! JSON representations that differ from a type's own serde implementation.
 
-use std::fmt::Display;
+use std::fmt::{self, Display};
+use std::marker::PhantomData;
 
 use recallstore_model::{DateTime, EntityTag, KeyId, Origin, Timestamp, VectorId};
-use serde::de::{Error, Unexpected};
+use serde::de::{Error, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A type whose JSON form is the string that `Display` writes.
@@ -121,6 +122,41 @@ pub fn deserialize_optional_integer<'de, T: TryFrom<u64>, D: Deserializer<'de>>(
     input: D,
 ) -> Result<Option<T>, D::Error> {
     Ok(Option::<Integer<T>>::deserialize(input)?.map(|integer| integer.0))
+}
+
+/// Stops at the first excess element, because decoded elements are much larger than their JSON.
+pub(crate) fn deserialize_bounded<
+    'de,
+    T: Deserialize<'de>,
+    D: Deserializer<'de>,
+    const MAX_COUNT: usize,
+>(
+    input: D,
+) -> Result<Vec<T>, D::Error> {
+    input.deserialize_seq(BoundedVisitor::<T, MAX_COUNT>(PhantomData))
+}
+
+struct BoundedVisitor<T, const MAX_COUNT: usize>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>, const MAX_COUNT: usize> Visitor<'de>
+    for BoundedVisitor<T, MAX_COUNT>
+{
+    type Value = Vec<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut sequence: A) -> Result<Vec<T>, A::Error> {
+        let mut elements = Vec::new();
+        while let Some(element) = sequence.next_element()? {
+            if elements.len() == MAX_COUNT {
+                return Err(Error::custom(format!("the array has more than {MAX_COUNT} elements")));
+            }
+            elements.push(element);
+        }
+        Ok(elements)
+    }
 }
 
 pub(crate) fn is_false(value: &bool) -> bool {

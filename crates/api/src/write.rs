@@ -2,13 +2,16 @@
 
 use std::borrow::Cow;
 
+use recallstore_model::limits::MAX_BATCH_OPERATIONS;
 use recallstore_model::{DateTime, EntityTag, Origin, Sequence};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
 
 use crate::schema::{Filter, Metadata};
-use crate::serde_adapters::{deserialize_present, is_false, optional_text, text};
+use crate::serde_adapters::{
+    deserialize_bounded, deserialize_present, is_false, optional_text, text,
+};
 use crate::{Embedding, ReadFields};
 
 /// The body of `POST A/memories` and `PUT A/memories/{id}`.
@@ -49,6 +52,7 @@ pub struct MemoryPatch {
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
+    #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_BATCH_OPERATIONS>")]
     pub operations: Vec<BatchOperation>,
 }
 

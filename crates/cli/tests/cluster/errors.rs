@@ -129,6 +129,15 @@ fn each_limit_is_accepted_and_one_more_is_refused() {
             json!({"assistants": Vec::from_iter((1..=count).map(build_text))}),
         )
     });
+
+    // These arrays are never closed, so the message shows that parsing stopped at the limit.
+    for (route, field, element, message) in [
+        ("POST A/batch", "operations", r#"{"op":"add"},"#, "more than 1000 elements"),
+        ("POST /v1/list", "assistants", r#""a","#, "more than 100 elements"),
+    ] {
+        let body = format!(r#"{{"{field}":[{}"#, element.repeat(2000));
+        assert_error(&replica.send_json(route, body), 400, "invalid_request", message);
+    }
 }
 
 #[test]

@@ -8,8 +8,8 @@ use super::value::{Kind, Value};
 use super::{ColumnName, Condition, Expression, Field, Filter};
 use crate::StoreError;
 use crate::limits::{
-    MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES, MAX_METADATA_BYTES,
-    MAX_METADATA_DEPTH, check_range,
+    MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES,
+    MAX_METADATA_BYTES, MAX_METADATA_DEPTH, check_range,
 };
 use crate::metadata::{abbreviate_text, build_type_error, measure_depth};
 
@@ -20,6 +20,7 @@ const MAX_FILTER_OBJECTS: usize = MAX_FILTER_CONDITIONS * MAX_FILTER_DEPTH;
 
 pub(super) fn parse_filter(json: &str) -> ParseResult<Filter> {
     let json = json.trim_ascii();
+    check_range("filter size in bytes", json.len(), 0, MAX_FILTER_BYTES)?;
     measure_depth("filter", json.as_bytes())?;
     let mut parser = Parser::default();
     let root = parser.parse_object("filter", json.as_bytes(), 1, false)?;
@@ -156,6 +157,11 @@ impl Operand<'_> {
 
     fn parse_comparison(self, direction: Ordering, is_inclusive: bool) -> ParseResult<Predicate> {
         let operand = self.decode_value()?;
+        if matches!(self.name, "$created_at" | "$updated_at") && !is_date_bound(&operand) {
+            return Err(self.build_type_error(
+                "an RFC 3339 timestamp with Z or an offset, or a UTC date as YYYY[-MM[-DD]]",
+            ));
+        }
         if operand.kind() == Kind::Null || operand.kind().is_container() {
             return Err(self.build_type_error("a number, a string or a boolean"));
         }
@@ -166,6 +172,13 @@ impl Operand<'_> {
         let [operator, name] = [self.operator, self.name.as_bytes()].map(abbreviate_text);
         build_type_error(&format!("{operator} of filter field {name:?}"), self.json, expected)
     }
+}
+
+/// Any other operand, such as Unix seconds or `2024-05-01 12:00`, would not order as its instant.
+fn is_date_bound(operand: &Value<'_>) -> bool {
+    let Value::String(text) = operand else { return operand.kind() == Kind::Instant };
+    let pattern = text.iter().map(|byte| if byte.is_ascii_digit() { b'0' } else { *byte });
+    ["0000", "0000-00", "0000-00-00"].iter().any(|valid| pattern.clone().eq(valid.bytes()))
 }
 
 fn parse_field_name(name: &str) -> ParseResult<Field> {

@@ -61,7 +61,13 @@ fn generate_value(rng: &mut Rng, depth: usize) -> String {
     }
 }
 
-fn generate_test(rng: &mut Rng) -> String {
+fn generate_date_bound(rng: &mut Rng) -> String {
+    let bounds = [&INSTANTS[..], &["2024", "2024-01", "2024-01-01", "2023-12-31"]].concat();
+    format!("\"{}\"", rng.choice(bounds).unwrap())
+}
+
+fn generate_test(rng: &mut Rng, field: &str) -> String {
+    let generate_bound = if field.ends_with("_at") { generate_date_bound } else { generate_scalar };
     let operators = "$eq $ne $gt $gte $lt $lte $in $nin $exists $contains $icontains";
     let operator = choose_item(rng, operators, ' ');
     let operand = match operator.as_str() {
@@ -71,15 +77,16 @@ fn generate_test(rng: &mut Rng) -> String {
         "$exists" => rng.bool().to_string(),
         "$icontains" => generate_string(rng),
         "$gt" if rng.bool() => {
-            format!("{},\"$lte\":{}", generate_scalar(rng), generate_scalar(rng))
+            format!("{},\"$lte\":{}", generate_bound(rng), generate_bound(rng))
         }
-        _ => generate_scalar(rng),
+        _ => generate_bound(rng),
     };
     format!("{{\"{operator}\":{operand}}}")
 }
 
 fn generate_filter(rng: &mut Rng, depth: usize) -> String {
-    let condition = format!("\"{}\":{}", rng.choice(FIELDS).unwrap(), generate_test(rng));
+    let field = rng.choice(FIELDS).unwrap();
+    let condition = format!("\"{field}\":{}", generate_test(rng, field));
     let generate_list = |rng: &mut Rng| join_items(rng, 3, |rng| generate_filter(rng, depth - 1));
     let nested = match rng.usize(..5) {
         0 if depth > 0 => format!("\"$not\":{}", generate_filter(rng, depth - 1)),

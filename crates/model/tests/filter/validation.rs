@@ -19,6 +19,9 @@ fn filter_errors_name_the_field_and_the_value() {
         (r#"{"a": {"$gt": [1]}}"#, r#"$gt of filter field "a" is [1]"#),
         (r#"{"a": {"$exists": 1}}"#, r#"$exists of filter field "a" is 1"#),
         (r#"{"a": {"$icontains": 1}}"#, r#"$icontains of filter field "a" is 1"#),
+        (r#"{"$created_at": {"$gt": 1700000000}}"#, "is 1700000000, but must be an RFC 3339"),
+        (r#"{"$updated_at": {"$lt": "2024-05-01 12:00:00"}}"#, "must be an RFC 3339"),
+        (r#"{"$updated_at": {"$gte": "05/01/2024"}}"#, "must be an RFC 3339"),
         (r#"{"$or": {"a": 1}}"#, r#"filter $or is {"a": 1}"#),
         (r#"{"$and": [7]}"#, "an element of filter $and is 7"),
         (r#"{"$not": []}"#, "filter $not is []"),
@@ -41,6 +44,11 @@ fn filter_limits_are_exact() {
     check_limit(10_000, |count| format!(r#"{{"a":{{"$in":[{}]}}}}"#, vec!["1"; count].join(",")));
     check_limit(16, |depth| nest_text(r#"{"$and":["#, r#"{"a":1}"#, "]}", depth - 1));
     check_limit(16, |depth| format!(r#"{{"a":{}}}"#, nest_text("[", "", "]", depth)));
+
+    let build_sized = |byte_count: usize| format!(r#"{{"a":"{}"}}"#, "x".repeat(byte_count - 8));
+    Filter::parse(&build_sized(2 << 20)).unwrap();
+    let message = Filter::parse(&build_sized((2 << 20) + 1)).unwrap_err().message;
+    assert!(message.starts_with("filter size in bytes is 2097153"), "{message}");
 }
 
 #[test]
