@@ -83,7 +83,9 @@ async fn fetch_pages(
     loop {
         let response = session.list_across_assistants(&request).await?;
         if !has_warned && !response.read.unreached_replicas.is_empty() {
-            progress.suspend(|| warn_about_unreached(&response.read));
+            progress.suspend(|| {
+                warn_about_unreached(response.read.replica, &response.read.unreached_replicas)
+            });
             has_warned = true;
         }
         let (memory_count, memories) = (response.memories.len(), response.memories);

@@ -4,8 +4,9 @@ use anyhow::{Context, Result};
 use clap::Args;
 use recallstore_client::DateTime;
 use recallstore_client::api::{
-    DEFAULT_K, Embedding, ListOrder, ListRequest, Memory, ReadFields, SearchRequest,
+    DEFAULT_K, Embedding, ListOrder, ListRequest, Memory, SearchRequest,
 };
+use recallstore_model::ReplicaName;
 use serde_json::value::RawValue;
 
 use crate::connection::ClientArguments;
@@ -103,7 +104,7 @@ pub async fn run_get(arguments: GetArguments) -> Result<()> {
     if client.json {
         return print_json(&response);
     }
-    warn_about_unreached(&response.read);
+    warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     let memory = response.memory;
     let mut fields = vec![
         ("id", memory.id.into_owned()),
@@ -136,7 +137,7 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     if client.json {
         return print_json(&response);
     }
-    warn_about_unreached(&response.read);
+    warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     if response.skipped_count > 0 {
         print_diagnostic(&format!(
             "warning: {} memories were skipped, because built-in embeddings and clients' \
@@ -165,7 +166,7 @@ pub async fn run_list(arguments: ListArguments) -> Result<()> {
     if client.json {
         return print_json(&response);
     }
-    warn_about_unreached(&response.read);
+    warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     print_memories("UPDATED", &response.memories, |memory| format!("{:.0}", memory.updated_at))?;
     print_cursor(response.next_cursor);
     Ok(())
@@ -176,7 +177,7 @@ async fn list_assistants(cursor: Option<&str>, client: &ClientArguments) -> Resu
     if client.json {
         return print_json(&response);
     }
-    warn_about_unreached(&response.read);
+    warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     print_table(["ASSISTANT"], response.assistants.into_iter().map(|name| [name]))?;
     print_cursor(response.next_cursor);
     Ok(())
@@ -189,7 +190,7 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
     if arguments.client.json {
         return print_json(&response);
     }
-    warn_about_unreached(&response.read);
+    warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     if response.history_truncated {
         print_diagnostic("warning: the history has older entries that are not shown");
     }
@@ -239,12 +240,11 @@ fn print_cursor(cursor: Option<String>) {
     }
 }
 
-pub fn warn_about_unreached(read: &ReadFields) {
-    if !read.unreached_replicas.is_empty() {
+pub fn warn_about_unreached(replica: ReplicaName, unreached_replicas: &[ReplicaName]) {
+    if !unreached_replicas.is_empty() {
         print_diagnostic(&format!(
-            "warning: {} cannot reach {}, so writes made there may be missing",
-            read.replica,
-            join_values(&read.unreached_replicas)
+            "warning: {replica} cannot reach {}, so writes made there may be missing",
+            join_values(unreached_replicas)
         ));
     }
 }

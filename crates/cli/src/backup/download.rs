@@ -5,14 +5,16 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::StreamExt;
-use recallstore_client::api::{OpenBackupRequest, OpenBackupResponse, Watermark};
+use futures_util::future::join_all;
+use recallstore_client::api::{OpenBackupRequest, OpenBackupResponse, PeerState, Watermark};
 use recallstore_client::{Error, Failure, ReplicaClient};
-use recallstore_model::Entries;
+use recallstore_model::{Entries, ReplicaName};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::archive::{FrameParser, check_format_version};
 use super::create_progress_bar;
 use crate::output::print_diagnostic;
+use crate::read::warn_about_unreached;
 use crate::transfer::TransferArguments;
 
 /// Overlaps the replica's disk, the network and the local disk. It also bounds the memory.
@@ -37,16 +39,25 @@ pub struct Download {
 }
 
 impl Download {
-    /// Opens a backup on the first replica that can serve one.
+    /// Opens a backup on the best connected replica that can serve one.
     pub async fn open(arguments: &SourceArguments, since: Watermark) -> Result<Self> {
         let request = OpenBackupRequest { since, allow_stale: arguments.allow_stale };
-        let mut replicas = arguments.transfer.client.create_client()?.list_replicas().into_iter();
+        let replicas = arguments.transfer.client.create_client()?.list_replicas();
+        let unreached_peers = join_all(replicas.iter().map(fetch_unreached_peers)).await;
+        let mut replicas = Vec::from_iter(replicas.into_iter().zip(unreached_peers));
+        // A cut-off replica stays ready, but lacks every write since the cut.
+        replicas.sort_by_key(|(_, unreached)| unreached.as_ref().map_or(usize::MAX, Vec::len));
+        let mut replicas = replicas.into_iter();
         loop {
-            let replica = replicas.next().expect("a client has at least one URL");
+            let (replica, unreached) = replicas.next().expect("a client has at least one URL");
             let result = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await;
             match result.unwrap_or(Err(Error::Unavailable(Failure::Timeout(CONTROL_TIMEOUT)))) {
                 Ok(backup) => {
                     check_format_version(backup.source.format_version)?;
+                    warn_about_unreached(
+                        backup.source.origin.replica,
+                        &unreached.unwrap_or_default(),
+                    );
                     return Ok(Self { backup, replica });
                 }
                 Err(error) if error.is_retryable() && replicas.len() > 0 => {
@@ -83,6 +94,13 @@ impl Download {
         }
         parser.check_end().with_context(describe_damage)
     }
+}
+
+/// Returns `None` if `replica` does not answer.
+async fn fetch_unreached_peers(replica: &ReplicaClient) -> Option<Vec<ReplicaName>> {
+    let peers = timeout(CONTROL_TIMEOUT, replica.get_status()).await.ok()?.ok()?.peers;
+    let unreached = peers.iter().filter(|peer| peer.state == PeerState::Unreachable);
+    Some(unreached.map(|peer| peer.name).collect())
 }
 
 async fn fetch_page(replica: ReplicaClient, id: u32, index: usize) -> Result<Bytes, Error> {

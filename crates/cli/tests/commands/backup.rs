@@ -200,6 +200,24 @@ fn a_replica_is_restored_only_from_an_intact_backup_into_an_empty_directory() {
 }
 
 #[test]
+fn a_backup_avoids_a_cut_off_replica_and_names_it() {
+    let cluster = configure_pair().with_topology(3, 1).with_proxies().start().unwrap();
+    let run_on_cluster = |line: &str| run_line(&cluster, cluster.directory(), line);
+    for peer in ["r2-1", "r3-1"] {
+        cluster.partition_links("r1-1", peer);
+    }
+    wait_until("all replicas have noticed the partition", || {
+        let count_unreached =
+            |name| cluster[name].get_status()["peers"].to_string().matches("unreachable").count();
+        ["r1-1", "r2-1", "r3-1"].map(count_unreached) == [2, 1, 1]
+    });
+    run_on_cluster("add ada note --replica r2-1").expect_success();
+    let output = run_on_cluster("backup create full --json");
+    assert!(output.stderr.contains("cannot reach r1-1"), "{output:?}");
+    assert_eq!(output.expect_json()["memory_count"], 1);
+}
+
+#[test]
 fn a_restored_cluster_does_not_serve_until_it_has_the_restored_data() {
     let source = configure_pair().start().unwrap();
     for line in ["add ada note --id m", "backup create full"] {
