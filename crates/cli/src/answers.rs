@@ -47,7 +47,11 @@ pub fn print_answers<T: Serialize, const N: usize>(
     }
     let rows = answers.iter().map(|Answer { url, result }| match result {
         Ok(response) => format_row(url.clone(), response),
-        Err(_) => std::array::from_fn(|index| [url, "no answer", "-"][index.min(2)].to_owned()),
+        Err(error) => {
+            let is_refusal = matches!(error.downcast_ref(), Some(Error::Refused(_)));
+            let state = if is_refusal { "refused" } else { "no answer" };
+            std::array::from_fn(|index| [url, state, "-"][index.min(2)].to_owned())
+        }
     });
     print_table(header, rows)
 }

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{self, Write};
-use std::net::Ipv6Addr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -13,6 +13,7 @@ use recallstore_model::{ClusterId, DateTime, Member, ReplicaName};
 use crate::authority::CertificateAuthority;
 use crate::config::{ServerConfig, Tuning, check_member_count, check_new_member, read_file};
 use crate::random::generate_random_bytes;
+use crate::tls::is_issuer_listed;
 
 const SECRET_MODE: u32 = 0o600;
 const PUBLIC_MODE: u32 = 0o644;
@@ -75,6 +76,11 @@ pub fn plan_cluster(
         (root.join("ca.crt"), identity.certificate.clone(), PUBLIC_MODE),
     ];
     files.iter().try_for_each(|(path, ..)| check_absent(path))?;
+    // The directory is often in a Git work tree, where `git add` would commit secrets and memories.
+    let ignore_path = root.join(".gitignore");
+    if !ignore_path.exists() {
+        files.push((ignore_path, "/.gitignore\n/*.key\n/ca.crt\n".to_owned(), PUBLIC_MODE));
+    }
     for member in &template.members {
         let token_key = format!("{token_key}\n");
         files.extend(build_replica_files(
@@ -89,7 +95,7 @@ pub fn plan_cluster(
     Ok(ClusterPlan(files))
 }
 
-/// Writes the directory of a new `member` under `root`, which holds `ca.crt` and `ca.key`.
+/// Writes the directory of a new `member` under `root`, which holds `ca.key`.
 /// `existing` is the configuration of any member. After an invalid argument it writes nothing.
 pub fn init_replica(
     root: &Path,
@@ -110,16 +116,19 @@ pub fn init_replica(
     let template =
         ServerConfig { restored_watermark: existing.restored_watermark.clone(), ..template };
     template.validate_fields().map_err(|error| error.cause)?;
-    let trusted = read_file(&existing.ca_certificate_file)?;
+    let authority = CertificateAuthority::from_private_key(&read_file(&root.join("ca.key"))?)
+        .context("ca.key is invalid")?;
     ensure!(
-        trusted.contains(read_file(&root.join("ca.crt"))?.trim()),
-        "{} does not contain the generated ca.crt; write {}/replica.toml with a certificate of \
+        is_issuer_listed(
+            &authority.issue_identity(member)?.certificate,
+            &existing.ca_certificate_file
+        )?,
+        "{} does not contain the generated CA; write {}/replica.toml with a certificate of \
          your own authority, then repeat the command",
         existing.ca_certificate_file.display(),
         root.join(member.name.as_str()).display()
     );
-    let authority = CertificateAuthority::from_private_key(&read_file(&root.join("ca.key"))?)
-        .context("ca.key is invalid")?;
+    let trusted = read_file(&existing.ca_certificate_file)?;
     let token_key = read_file(&existing.token_key_file)?;
     let files = build_replica_files(root, &template, member, &authority, trusted, token_key)?;
     ClusterPlan(files.into()).write_files()
@@ -160,12 +169,19 @@ fn build_replica_files(
     authority: &CertificateAuthority,
     trusted_certificates: String,
     token_key: String,
-) -> Result<[NewFile; 5]> {
+) -> Result<[NewFile; 6]> {
     let directory = root.join(member.name.as_str());
     check_absent(&directory)?;
+    ensure!(
+        !member.peer_address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()),
+        "the host of {} must be an address that others can connect to; to listen on all \
+         interfaces, set listen_address in replica.toml",
+        member.url
+    );
     let config = ServerConfig { name: member.name, ..template.clone() };
     let identity = authority.issue_identity(member)?;
     Ok([
+        (directory.join(".gitignore"), "*\n".to_owned(), PUBLIC_MODE),
         (directory.join(&config.ca_certificate_file), trusted_certificates, PUBLIC_MODE),
         (directory.join(&config.certificate_file), identity.certificate, PUBLIC_MODE),
         (directory.join(&config.private_key_file), identity.private_key, SECRET_MODE),
@@ -309,6 +325,7 @@ mod tests {
             ClusterOptions { base_port: 65_530, ..valid() },
             ClusterOptions { dimension: 4097, ..valid() },
             ClusterOptions { hosts: vec!["not a host".to_owned()], ..valid() },
+            ClusterOptions { hosts: vec!["0.0.0.0".to_owned()], ..valid() },
         ] {
             assert!(init_cluster(&options).is_err(), "{options:?}");
             assert_eq!(directory.path().read_dir().unwrap().count(), 0);

@@ -82,6 +82,14 @@ fn reload_changed_files(
     }
 }
 
+/// Whether the file at `authorities_path` has a CA with the name of the certificate's issuer.
+pub(crate) fn is_issuer_listed(certificate_pem: &str, authorities_path: &Path) -> Result<bool> {
+    let certificate = CertificateDer::from_pem_slice(certificate_pem.as_bytes())?;
+    let issuer = CertificateFields::parse(&certificate)?.issuer;
+    let authorities = PemFile::read(authorities_path)?.parse_fields()?;
+    Ok(authorities.iter().any(|authority| authority.subject == issuer))
+}
+
 #[derive(Clone, PartialEq)]
 struct TlsFiles {
     authorities: PemFile,

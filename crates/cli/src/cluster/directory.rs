@@ -58,7 +58,9 @@ impl LocalCluster {
     }
 
     pub fn read_admin_key(&self) -> Result<String> {
-        Ok(read_file(&self.admin_key_path)?.trim().to_owned())
+        let key = read_file(&self.admin_key_path)?.trim().to_owned();
+        ensure!(!key.is_empty(), "{} is empty", self.admin_key_path.display());
+        Ok(key)
     }
 
     pub fn has_url(&self, url: &str) -> bool {

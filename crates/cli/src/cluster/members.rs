@@ -68,12 +68,13 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
         format!("there is no cluster in {}; pass the --dir of `cluster init`", root.display())
     })?;
     let client = arguments.client.create_client()?;
-    let mut others = client.list_members().await?.members;
+    let MembersResponse { members: mut others, removed } = client.list_members().await?;
     ensure!(
         others.iter().any(|member| cluster.has_url(&member.url)),
         "--url belongs to another cluster than the one in {}",
         root.display()
     );
+    ensure!(!removed.contains(&name), "{name} was removed, and names are never reused");
     others.retain(|member| member.name != name);
     // A repeat of the command finds the files of its first run.
     let existing = cluster.replicas.iter().find(|replica| replica.config.name == name);

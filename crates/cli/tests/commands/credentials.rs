@@ -18,6 +18,18 @@ fn admin_key_is_sent_only_to_members() {
 }
 
 #[test]
+fn wrong_or_empty_admin_key_is_named_as_the_cause() {
+    let cluster = build_pair().start().unwrap();
+    let run_status = |key| {
+        std::fs::write(cluster.directory().join("admin.key"), key).unwrap();
+        run_command(cluster.directory(), &["status"])
+    };
+    let output = run_status("wrong");
+    assert_eq!(output.stdout.matches("refused").count(), 2, "{output:?}");
+    run_status("\n").expect_failure(1, "admin.key is empty");
+}
+
+#[test]
 fn local_certificate_authority_is_trusted_for_members() {
     let cluster = build_pair().create_stopped().unwrap();
     let url = cluster["r1-1"].url.replace("http", "https");
@@ -26,4 +38,17 @@ fn local_certificate_authority_is_trusted_for_members() {
     recallstore_testkit::wait_until("the status is readable over TLS", || {
         run_command(cluster.directory(), &["status", "--url", &url]).exit_code == Some(0)
     });
+}
+
+#[test]
+fn git_ignores_the_secrets_and_the_data() {
+    let cluster = build_pair().start().unwrap();
+    std::fs::write(cluster.directory().join("notes.txt"), "").unwrap();
+    let run_git = |arguments: &[&str]| {
+        let mut command = std::process::Command::new("git");
+        CommandOutput::capture(command.current_dir(cluster.directory()).args(arguments))
+            .expect_success()
+    };
+    run_git(&["init"]);
+    assert_eq!(run_git(&["ls-files", "--others", "--exclude-standard"]), "notes.txt\n");
 }

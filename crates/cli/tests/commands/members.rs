@@ -180,6 +180,13 @@ fn a_refused_change_leaves_no_file_and_no_member() {
         run_command(cluster.directory(), &Vec::from_iter(line.split(' ')))
             .expect_failure(1, message);
     }
+    // After a replacement of the CA, no member would accept a certificate from `ca.key`.
+    let other = crate::support::build_pair().create_stopped().unwrap();
+    for name in ["ca.crt", "r1-1/ca.crt"] {
+        std::fs::copy(other.directory().join("ca.crt"), cluster.directory().join(name)).unwrap();
+    }
+    run_command(cluster.directory(), &["cluster", "add", "r1-2", "--region", "r1"])
+        .expect_failure(1, "does not contain the generated CA");
     assert!(!cluster.directory().join("r1-2").exists());
     wait_until_connected(&[&cluster["r1-1"], &cluster["r2-1"]]);
 }
