@@ -206,7 +206,7 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
         ]
     });
     print_table(["STATE", "OPERATION", "ORIGIN", "SEQUENCE", "TIMESTAMP", "TEXT"], rows)?;
-    print_line(&format!("Held by {}", join_values(&response.held_by)))
+    print_line(&format!("Held by at least {}", join_values(&response.held_by)))
 }
 
 /// Prints a table whose first column is the value that the memories are ordered by.

@@ -103,7 +103,7 @@ fn demo_shows_a_turn_and_stops_its_cluster_on_the_first_run_and_the_second() {
         let stdout = output.expect_success();
         let top_result = stdout.lines().skip_while(|line| !line.starts_with("SCORE")).nth(1);
         assert!(top_result.unwrap().contains("window seat"), "{stdout}");
-        assert!(stdout.contains("Held by"), "{stdout}");
+        assert!(stdout.contains("Held by at least"), "{stdout}");
         assert!(!has_listening_replica(&cluster));
     }
 }
