@@ -223,3 +223,10 @@ start a dead member on an empty disk 61 times in 200 seeds, against 118 in 500 b
 
 The reads of scenarios did not pass through the S3 checker either, which a planted bug showed. The same bug showed that one new scenario passed for the
 wrong reason: damage to the very first entry leaves an empty log, which is not ready anyway.
+
+## A member list that no operator can get
+
+Seed 9539857, one of 40,000, never acknowledged a drain. The member had written its own removal behind a partition. The simulated operator
+then configured a new member from that replica's list, which omits itself, and the two members that knew it died. Nobody was left to contact it.
+The product refuses `GET /v1/members` on a leaving replica, so the fault was in the simulated operator. Its list now always has its source. Lists
+from replicas that are catching up are still used, although the route refuses those too.

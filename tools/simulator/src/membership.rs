@@ -41,6 +41,11 @@ impl Simulation {
         let member = build_member(region, self.nodes.len());
         let mut node = Node::new(member.clone(), self.parameters.disk, self.rng.fork());
         node.configured_members = self.call_replica(coordinator, Replica::list_members);
+        // The HTTP route lists members only on a ready replica, which never omits itself.
+        let source = &self.nodes[coordinator].member;
+        if !node.configured_members.contains(source) {
+            node.configured_members.push(source.clone());
+        }
         node.configured_members.push(member);
         node.was_added = true;
         self.nodes.push(node);
