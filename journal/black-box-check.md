@@ -176,6 +176,7 @@ Debug builds on 2 shared cores, at 40 to 350 operations a second.
 - Harness bug: on 3 x 4 replicas, an erasure ended before the clients' first write. The scan found no marker, which counts as a fault that did not fire.
   The task now writes a live marker first. All other checks of that run, with all 13 tasks, passed.
 - Harness bug: a starting replica read an empty `replica.toml` while its member list was being rewritten. The file is now replaced atomically.
+- Unresolved: 3 x 4 replicas with a 40 ms delay twice did not become ready within 120 s of their first start, on saturated cores. Peer handshakes kept timing out.
 - Corrected by reasoning: a backup was required to cover its source's earlier watermark, but S2 lets a restart lower that. The bound is now what was also synced.
 - 2 x 2 replicas with all 32 faults and `--keys` passed, with 13,492 verified reads. So did 3 x 2 with three replacements in a row, and a run through the Python client.
 
