@@ -1,11 +1,15 @@
 //! Limits the attempts in flight to a replica that has answered `overloaded`. A refusal costs a
 //! replica almost half as much as an answer, so the excess must not be sent (journal/overload.md).
 
+use std::time::{Duration, Instant};
+
 use parking_lot::Mutex;
 
 /// Each refusal lowers the limit by one, and this many answers raise it by one.
 const ANSWERS_PER_REFUSAL: f64 = 20.0;
 const MIN_LIMIT: f64 = 4.0;
+/// A limit ends this long after the last refusal, or it would refuse later bursts to an idle replica.
+const LIMIT_DURATION: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct ConcurrencyLimit(Mutex<LimitState>);
@@ -13,8 +17,9 @@ pub(crate) struct ConcurrencyLimit(Mutex<LimitState>);
 #[derive(Default)]
 struct LimitState {
     in_flight_count: u32,
-    /// `None` until the first refusal.
+    /// Both are `None` without a recent refusal.
     limit: Option<f64>,
+    expires_at: Option<Instant>,
 }
 
 pub(crate) struct Permit<'a>(&'a ConcurrencyLimit);
@@ -24,6 +29,9 @@ impl ConcurrencyLimit {
     /// It finds cold caches, so it must not replace this replica's own requests.
     pub fn try_acquire(&self, is_displaced: bool) -> Option<Permit<'_>> {
         let mut state = self.0.lock();
+        if state.expires_at.take_if(|time| Instant::now() >= *time).is_some() {
+            state.limit = None;
+        }
         let required_limit = (state.in_flight_count + 1) * if is_displaced { 2 } else { 1 };
         state.limit.is_none_or(|limit| limit >= required_limit.into()).then(|| {
             state.in_flight_count += 1;
@@ -41,6 +49,7 @@ impl Permit<'_> {
         let mut state = self.0.0.lock();
         let used_limit = state.limit.unwrap_or(f64::INFINITY).min(state.in_flight_count.into());
         state.limit = Some(MIN_LIMIT.max(used_limit - 1.0));
+        state.expires_at = Some(Instant::now() + LIMIT_DURATION);
     }
 }
 
@@ -67,5 +76,15 @@ mod tests {
         acquire_permits().into_iter().for_each(Permit::record_refusal);
         assert_eq!(acquire_permits().len(), 4);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| limit.try_acquire(true))).len(), 2);
+    }
+
+    #[test]
+    fn an_old_refusal_does_not_limit_a_burst() {
+        let limit = ConcurrencyLimit::default();
+        let acquire_permits = || Vec::from_iter((0..100).map_while(|_| limit.try_acquire(false)));
+        limit.try_acquire(false).unwrap().record_refusal();
+        assert_eq!(acquire_permits().len(), 4);
+        *limit.0.lock().expires_at.as_mut().unwrap() -= LIMIT_DURATION;
+        assert_eq!(acquire_permits().len(), 100);
     }
 }
