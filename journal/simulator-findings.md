@@ -230,3 +230,8 @@ Seed 9539857, one of 40,000, never acknowledged a drain. The member had written 
 then configured a new member from that replica's list, which omits itself, and the two members that knew it died. Nobody was left to contact it.
 The product refuses `GET /v1/members` on a leaving replica, so the fault was in the simulated operator. Its list now always has its source. Lists
 from replicas that are catching up are still used, although the route refuses those too.
+
+A review found that the end state is still reachable with valid lists: a ready peer that holds the unconfirmed removal also omits the name. If that peer and
+all other older members are then lost, a repeat gets `not_found`. The drained replica serves nothing and no write is lost, which a scenario now checks.
+It is a documented limit, and a random seed can still report it. Accepting the removal of an unknown name would hide a mistyped one, and could remove a running member
+without a drain.

@@ -317,3 +317,34 @@ fn a_new_member_that_copied_an_old_disk_stops_serving_at_a_skip() {
     cluster.check_recovery();
     assert_eq!(cluster.get_text(added, "drink").unwrap(), "new");
 }
+
+/// Each list comes from a ready replica, so the commands can reach this state too.
+#[test]
+fn an_unconfirmed_drain_loses_nothing_when_no_remaining_member_knows_the_name() {
+    let mut cluster = Simulation::start_cluster(&[2, 1]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.starve_worker(2, Worker::Commit, UNTIL_HEALED);
+    assert_eq!(execute_request(&mut cluster, Drain, 0, 1), Err(ReplicationTimeout));
+    cluster.run_for(SECOND);
+    cluster.get_replica(1).check_ready().unwrap();
+    let added = cluster.create_node(1, "b");
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.retire_node(1);
+    cluster.crash_process(2, Crash::Kill);
+    [2, added].into_iter().for_each(|node| cluster.start_process(node));
+    cluster.run_for(3 * SECOND);
+    execute_request(&mut cluster, Add, added, 2).unwrap();
+    add_node(&mut cluster, added, "b");
+    cluster.run_for(3 * SECOND);
+    cluster.retire_node(2);
+    cluster.heal_network();
+    cluster.run_for(3 * SECOND);
+    for dead in [1, 2] {
+        execute_request(&mut cluster, Force, dead, added).unwrap();
+    }
+    assert_eq!(execute_request(&mut cluster, Drain, 0, added), Err(NotFound));
+    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    assert_eq!(cluster.get_text(added, "drink").unwrap(), "tea");
+    assert_eq!(cluster.put_memory(added, "drink", "coffee"), Ok(()));
+}
