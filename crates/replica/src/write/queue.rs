@@ -29,6 +29,7 @@ pub(crate) struct LocalWrite {
     pub submitted_at: Duration,
     /// Later than `submitted_at` while the index backlog slows writes down.
     pub due_at: Duration,
+    was_deferred: bool,
 }
 
 pub(super) type DerivedSpan = (FrameSpan, DerivedBatch);
@@ -105,7 +106,13 @@ impl CommitQueue {
         let due_at = now + backlog.compute_write_delay(has_low_priority);
         let queue = self.select_queue(&write);
         queue.byte_count += write.byte_count();
-        queue.writes.push_back(LocalWrite { write, callback, submitted_at: now, due_at });
+        queue.writes.push_back(LocalWrite {
+            write,
+            callback,
+            submitted_at: now,
+            due_at,
+            was_deferred: false,
+        });
     }
 
     pub fn push_foreign_span(&mut self, span: FrameSpan, derived: DerivedBatch) {
@@ -117,7 +124,7 @@ impl CommitQueue {
         for local in local.into_iter().rev() {
             let queue = self.select_queue(&local.write);
             queue.byte_count += local.write.byte_count();
-            queue.writes.push_front(local);
+            queue.writes.push_front(LocalWrite { was_deferred: true, ..local });
         }
         for item in foreign.into_iter().rev() {
             self.foreign.entry(item.0.origin()).or_default().push_front(item);
@@ -165,6 +172,10 @@ impl CommitQueue {
             unconfirmed_bytes += local.write.byte_count();
             writes.push(local);
         }
+        // The oldest deferred write comes first, or small writes could defer a large one in every group.
+        writes.sort_by_key(
+            |local| if local.was_deferred { local.submitted_at } else { Duration::MAX },
+        );
         writes
     }
 

@@ -1,7 +1,7 @@
 //! W5: starved flushes and a full disk cause refusals that end unaided.
 
 use recallstore_model::ErrorCode::{DiskFull, IndexBacklog};
-use recallstore_replica::Worker;
+use recallstore_replica::{MemoryChanges, Operation, Precondition, Worker};
 use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, put_memories};
@@ -93,4 +93,27 @@ fn large_writes_wait_for_confirmations_while_small_ones_arrive() {
     let is_stored = ["a", "b", "c", "d"].map(|id| cluster.get_text(0, id).is_ok());
     assert_eq!(is_stored, [true, true, false, true]);
     cluster.check_recovery();
+}
+
+/// Small writes came first in each group, so a stream of them deferred a large update until it expired.
+#[test]
+fn small_writes_to_one_memory_do_not_starve_a_large_update() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.small_write_bytes = 400;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "water").unwrap();
+    cluster.starve_worker(0, Worker::Commit, SECOND / 10);
+    for text in [&"x".repeat(500), "tea", "milk", "coffee"] {
+        let changes = MemoryChanges { text: Some(text.to_owned()), ..MemoryChanges::default() };
+        let (session, precondition) = (cluster.create_session(), Precondition::Exists);
+        let update = Operation::Update { id: "drink".to_owned(), precondition, changes };
+        let write = cluster.begin_write(session, update);
+        let attempt = cluster.create_attempt(write, 0);
+        cluster.deliver_attempt(attempt, 0);
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.run_for(SECOND);
+    assert_eq!(get_count("operation: Update"), 4);
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
 }
