@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use recallstore_storage::{ReadMode, StorageResult};
+use recallstore_storage::{CachePolicy, RunWriter, StorageResult};
 use smallvec::SmallVec;
 
 use super::{IndexRun, RunBuilder};
@@ -14,11 +14,10 @@ const READ_BYTES: u64 = 256 << 10;
 /// With more inputs than this, merging an assistant allocates.
 const INLINE_INPUT_COUNT: usize = 16;
 
-pub(super) fn merge_runs(
-    inputs: &[Arc<IndexRun>],
-    mut builder: RunBuilder,
-) -> StorageResult<IndexRun> {
-    let mut readers: Vec<_> = inputs.iter().map(|run| RunReader::new(run)).collect();
+pub(super) fn merge_runs(inputs: &[Arc<IndexRun>], writer: RunWriter) -> StorageResult<IndexRun> {
+    let mut readers: Vec<_> =
+        inputs.iter().map(|run| RunReader::new(run, writer.cache_policy())).collect();
+    let mut builder = RunBuilder::new(writer);
     while let Some(assistant) = readers.iter().filter_map(RunReader::peek_assistant).min() {
         let mut sources = SmallVec::<[_; INLINE_INPUT_COUNT]>::new();
         for reader in &mut readers {
@@ -74,8 +73,8 @@ struct RunReader<'a> {
 }
 
 impl<'a> RunReader<'a> {
-    fn new(run: &'a IndexRun) -> Self {
-        let buffer = ReadBuffer::default();
+    fn new(run: &'a IndexRun, cache_policy: CachePolicy) -> Self {
+        let buffer = ReadBuffer { cache_policy, ..ReadBuffer::default() };
         Self { run, next_assistant: 0, pending_blocks: 0..0, slot_index: 0, buffer }
     }
 
@@ -130,6 +129,7 @@ impl ChunkCursor<'_> {
 
 #[derive(Default)]
 struct ReadBuffer {
+    cache_policy: CachePolicy,
     bytes: BlockBuffer,
     block_indexes: Range<usize>,
 }
@@ -145,13 +145,8 @@ impl ReadBuffer {
             if self.bytes.as_bytes().len() < byte_count {
                 self.bytes = BlockBuffer::new(byte_count);
             }
-            run.file.prefetch_ahead(blocks[index].offset, byte_count);
             let buffer = &mut self.bytes.as_bytes_mut()[..byte_count];
-            run.file.read_adjacent_blocks(
-                blocks[index..end].iter().copied(),
-                buffer,
-                ReadMode::Blocking,
-            )?;
+            run.file.scan_blocks(&blocks[index..end], buffer, self.cache_policy)?;
             self.block_indexes = index..end;
         }
         let start = (blocks[index].offset - blocks[self.block_indexes.start].offset) as usize;

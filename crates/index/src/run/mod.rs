@@ -70,7 +70,7 @@ impl Run for IndexRun {
         _log: &LogReader,
         _retention_start: Timestamp,
     ) -> StorageResult<Self> {
-        merge::merge_runs(inputs, RunBuilder::new(writer))
+        merge::merge_runs(inputs, writer)
     }
 
     fn get_block(&self, index: usize) -> Option<BlockHandle> {

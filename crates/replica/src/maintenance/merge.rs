@@ -6,7 +6,8 @@ use parking_lot::Mutex;
 use recallstore_index::IndexRun;
 use recallstore_model::LogPosition;
 use recallstore_storage::{
-    Directory, LogRange, Run, RunSet, RunWriter, StorageError, StorageResult, remove_run_file,
+    CachePolicy, Directory, LogRange, Run, RunSet, RunWriter, StorageError, StorageResult,
+    remove_run_file,
 };
 
 use crate::snapshot::Layout;
@@ -19,6 +20,8 @@ const USUAL_RUN_COUNT: usize = 16;
 const WIDE_MERGE_RUN_COUNT: usize = 20;
 /// Replays and rebuilds wait at a few runs more, so from here on every merge thread works.
 const URGENT_RUN_COUNT: usize = 30;
+/// Deferred merges are limited by the disk, so further threads only delay the reads of searches.
+const DEFERRED_MERGE_THREAD_COUNT: usize = 2;
 
 pub(crate) fn count_deferrable_runs(runs: &RunSet<IndexRun>, settings: &Settings) -> usize {
     runs.len().saturating_sub(USUAL_RUN_COUNT).min(settings.max_deferred_run_count)
@@ -70,9 +73,12 @@ impl Replica {
             let idle_runs = runs
                 .iter()
                 .filter(|run| !busy.iter().any(|range| range.overlaps(run.file().range())));
-            let is_deferred = self.is_bulk_load(runs, &snapshot.layout)
-                && idle_runs.count() < deferred_count + WIDE_MERGE_RUN_COUNT
-                && runs.len() < deferred_count + URGENT_RUN_COUNT;
+            let should_wait = if self.is_bulk_load(runs, &snapshot.layout) {
+                idle_runs.count() < deferred_count + WIDE_MERGE_RUN_COUNT
+            } else {
+                deferred_count > 0 && busy.len() >= DEFERRED_MERGE_THREAD_COUNT
+            };
+            let is_deferred = should_wait && runs.len() < deferred_count + URGENT_RUN_COUNT;
             let (range, inputs) = match forced_end {
                 Some(end) => runs.plan_prefix_merge(end, &unavailable)?,
                 None if is_deferred => return None,
@@ -107,6 +113,10 @@ impl Replica {
         self.host.wake_worker(Worker::Merge);
         self.remove_dropped_index_files();
         let cache_policy = match directory {
+            // Deferred runs were written without the page cache, and together exceed it.
+            Directory::Index if self.snapshot.load().layout.deferred_run_count > 0 => {
+                CachePolicy::Uncached
+            }
             Directory::Index => self.select_policy_for_size(input_bytes),
             _ => self.select_cache_policy(),
         };

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 
 use super::{Coverage, LogRange};
-use crate::{Damage, Directory, File, LogReader, ReadMode, StorageError, StorageResult, Volume};
+use crate::{
+    CachePolicy, Damage, Directory, File, LogReader, ReadMode, StorageError, StorageResult, Volume,
+};
 
 const PREFETCH_DISTANCE_BYTES: u64 = 512 << 10;
 
@@ -75,9 +77,40 @@ impl RunFile {
         let mut blocks = blocks.into_iter().peekable();
         let Some(&BlockHandle { offset, .. }) = blocks.peek() else { return Ok(()) };
         self.read_unverified(buffer, offset, mode)?;
+        self.verify_blocks(blocks, buffer)
+    }
+
+    /// Like `read_adjacent_blocks`, for at least one block of a sequential scan.
+    pub fn scan_blocks(
+        &self,
+        blocks: &[BlockHandle],
+        buffer: &mut [u8],
+        cache_policy: CachePolicy,
+    ) -> StorageResult<()> {
+        let offset = blocks[0].offset;
+        match cache_policy {
+            CachePolicy::Cached => {
+                self.prefetch_ahead(offset, buffer.len());
+                self.read_unverified(buffer, offset, ReadMode::Blocking)?;
+            }
+            CachePolicy::Uncached => {
+                let result = self.file.read_uncached_at(offset, buffer.len());
+                let bytes =
+                    result.map_err(|error| StorageError::from_read(error, self.to_damage()))?;
+                buffer.copy_from_slice(&bytes);
+            }
+        }
+        self.verify_blocks(blocks.iter().copied(), buffer)
+    }
+
+    fn verify_blocks(
+        &self,
+        mut blocks: impl Iterator<Item = BlockHandle>,
+        mut bytes: &[u8],
+    ) -> StorageResult<()> {
         let is_intact = blocks.all(|block| {
-            let bytes = &buffer[(block.offset - offset) as usize..][..block.byte_count as usize];
-            crc32fast::hash(bytes) == block.checksum
+            bytes.split_off(..block.byte_count as usize).map(crc32fast::hash)
+                == Some(block.checksum)
         });
         if is_intact { Ok(()) } else { Err(self.to_damage().into()) }
     }

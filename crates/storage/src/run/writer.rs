@@ -30,6 +30,10 @@ impl RunWriter {
         self
     }
 
+    pub fn cache_policy(&self) -> CachePolicy {
+        self.staged.cache_policy
+    }
+
     /// Appends the concatenation of `parts` as one block.
     pub fn append_block(&mut self, parts: &[&[u8]]) -> StorageResult<BlockHandle> {
         let offset = self.staged.byte_count();
