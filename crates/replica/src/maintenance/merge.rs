@@ -32,7 +32,10 @@ impl Replica {
     /// Afterwards the count only falls, so writes that outpace the merges still meet backpressure.
     pub(super) fn update_deferred_runs(&self, layout: &mut Layout) {
         let count = count_deferrable_runs(&layout.index_runs, &self.config.settings);
-        if count < layout.deferred_run_count || self.is_bulk_load(&layout.index_runs, layout) {
+        // A refilled replica would otherwise start to serve with empty caches and the most runs.
+        let can_defer = self.is_replaying() && self.check_ready().is_ok()
+            || !layout.list_index_gaps().is_empty();
+        if count < layout.deferred_run_count || can_defer {
             layout.deferred_run_count = count;
         }
     }
