@@ -105,3 +105,8 @@ merges after the load are both candidates; they were not separated.
 **Speculative candidates.** A search's first batch takes k candidates, plus up to 16 whose bound exceeds the estimated k-th score, so that
 one round of reads usually suffices. The first version read 26 entries instead of 10 among identical vectors, so a batch now ends at an equal
 bound. The gain was not measured by itself, nor was that of raising the caches from half of the budget to two thirds.
+
+**The tail comes mostly from the device.** Beside the replica with 1 million memories, an independent process made one direct 4 KB read every 2 ms. While the replica read
+29,000 to 34,000 times a second (220 to 240 MB/s), that read had a p50 of 0.2 to 0.3 ms and a p99 of 1.4 to 3.3 ms. A cold search waits for the slowest of several
+reads in each of two or more rounds. Its p99 was 8.6, 10.8 and 20 ms, with huge pages still on. Views of over about 6,000 memories are loaded by a thread,
+and 100,000 memories are 45 MB, which takes 24 ms at the disk's bandwidth.

@@ -96,3 +96,41 @@ fewer system calls than requests (multiplexed clients), and fewer than twelve du
 Alternating with the baseline on a busy AVX2 host gave 4,764, 4,700 and 4,585 per core, against 3,228, 3,288 and 3,357. That ratio of 1.43 is
 **below** the 1.55 that the first round had on another host (4,638 against 2,989). So the gains above, each measured under a memory limit, do not
 show in this comparison without one. Keys, metrics and new compaction policies arrived in between. The two rounds' builds were not timed against each other.
+
+## Third round: concurrent comparisons
+
+Single runs could not resolve less than 15%. So this round ran **two 12-replica clusters at the same time** on one machine, with the same seed and
+18,000 or 22,000 operations a second each. Both see the same host, and identical builds differed by 0.5%. The hosts were busy, and costs that follow commits weigh more
+at this rate than at the peak. `experiments/main-job-cost/tuning-variables.patch` has the variants.
+
+| Change | Operations/s per core | Kept |
+|---|---|---|
+| Cache hits share their block instead of being copied; measured together with the overload check and its scheduler | +0.5%, -0.1% | yes |
+| No huge pages | -0.3% | yes, see below |
+| Profile-guided optimization, with a profile that was stale for a few functions | +3.6%, +4.6% | no; it needs two builds and a training run |
+| Freed memory is returned after 10 or 20 s instead of 2 | +5.7%, +3.4% | no; it uses the margin under a RAM limit |
+| Merges of at least 8 runs instead of 4 | +4.9% | no; a cold search reads every run |
+| One eager peer, with the commit interval held at 8 ms. Write p50 21 to 24 ms | +4.6% | no; one slow peer then delays writes |
+| Commits up to 5 ms apart. Write p50 16 to 11 ms | -4.9% | no |
+| Streams between regions are batched for 60 ms instead of 20 | +2.4% | no; it delays region durability |
+| Peer threads wake at most every 1 or 2 ms | -1.9%, +2.8% | no |
+| Event loops wake at most every 0.5 or 1.5 ms. The sleep counted as load, so more loops started | -14%, -7% | no |
+| Every 1 ms, with one loop | +4.4% | no |
+| Direct writes of all index runs | +6.0%, -2.1% | no |
+| Views are repacked from four segments on | 0% | no |
+
+Pinning each replica to two virtual CPUs, in a run by itself, lowered 4,832 to 3,680 and could not hold 40,000 a second.
+
+**No change gains more than 6%, and all together would not reach 8,000.** Two profiles say why:
+
+- A sequential search of 100 memories costs 80 µs. Our handler, from parsing to rendering, has 25% of the samples. The interrupt that wakes the client has 27%,
+  going to sleep 16%, and the rest of the kernel about 23%. So waking and sleeping alone take the whole target of 35 µs on these virtual machines.
+- In the main job the same handler takes about 115 µs instead of 20. Its assistants are somewhat larger and change between searches, but even the scan runs at an estimated
+  5 GB/s instead of 21. Profile-guided optimization barely helps, so the time goes to memory and not to instructions. Twelve replicas and the generator share what the machine reports as one 32 MB cache.
+
+With two replicas at the same load per replica, the figure is 7,200 to 8,900 per core.
+
+**Huge pages caused the 10 ms tail.** Lightly loaded replicas often had a search p99 of 9 to 10 ms. A trace of event loops that were busy for over 4 ms
+found them in page faults, or waiting for the row tail while the commit thread grew its tables. Touching 2 MB for the first time takes about 15 ms here.
+Without huge pages, and with tails that are reserved in advance, three replicas had 25 such periods in 4 s instead of 76, and the p99 of two replicas
+fell from 9.6 to 1.7 ms. Each pair of figures comes from two machines.

@@ -54,3 +54,17 @@ No verified answer was wrong. Disks were not the limit: none wrote more than 74 
 2.0 to 2.5 cores in the replica, while others used 0.4 to 1.1, and the saturated ones changed every ten seconds. That suggests that clients
 fail over together and pay for a TLS handshake with each abandoned attempt. It is not confirmed, since no profile was taken. The server
 bounds its queues for threads, disk reads and commits, but not the work that waits for an event loop.
+
+### The second run
+
+After refusals were added (`overload.md`), the question was whether the collapse had gone. The replicas had 6 cores each. With four generators, 66,700 of 85,000 and 73,700
+of 170,000 operations a second completed, but the generators' threads were saturated and started requests seconds late. So the first run had probably measured them too. With ten:
+
+| Offered operations/s | Completed | Search p50 | Cores per replica |
+|---|---|---|---|
+| 40,000 | 39,000 | 3 to 4 ms | 0.7 to 1.2 |
+| 85,000 | 70,200 | 7 to 16 ms | 2.1 to 2.6 |
+| 170,000 | 108,700 | 21 to 53 ms | 2.9 to 3.3 |
+
+Load is now even, and throughput rises with it. The latency limits are still missed: hosts withheld up to a fifth of a machine's CPU time, the tunnels used over a core,
+and even at 40,000 the generators started 1% of their requests 57 to 332 ms late. These machines cannot confirm a p99 of 5 ms.

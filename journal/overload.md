@@ -1,0 +1,47 @@
+# Overload of the CPUs
+
+## Problem
+
+Twelve machines completed 39,600 operations a second when offered 40,000, and 22,000 to 28,000 when offered 85,000, with latencies over 10 s.
+The queues for threads, disk reads and commits had bounds. Requests that waited for an event loop had none.
+
+One machine reproduced it. Offered 150,000, it completed 40,000, refused almost nothing as `overloaded`, and accepted 3,900 connections a second.
+Late answers made clients hedge and avoid their replica. Each replica then served more assistants, so the profile shifted to cache misses.
+**The guess that reconnections were the cause was at best partial:** this run had no TLS, and accepting did not show in its profile.
+
+## Method
+
+Four replicas with one event loop each, so that the generator is not the limit. One run of 3 s for each cell.
+
+```sh
+recallstore-bench run --regions 1 --replicas-per-region 4 --tuning worker_threads=1 --memory-limit-mb 2000 --threads 12 \
+    --seconds 3 --warmup-seconds 2 --verify-one-in 50 --rate 25000,50000,100000,20000
+```
+
+## Attempts
+
+| Completed per second, on one machine, when offered | 25,000 | 50,000 | 100,000 |
+|---|---|---|---|
+| No refusals. Search p50 is 1.8 s and 6.1 s in the last two | 24,958 | 27,997 | 26,089 |
+| 1. Refuse every request that waited over 50 ms (with 12,000 in flight instead of 4,096, and no RAM limit) | 24,928 | 9,587 | 349 |
+| 2. Refuse every second one, and limit the client's attempts in flight | 24,900 | 38,572 | 40,758 |
+| 3. The same with free failover, on a machine half as fast (chosen) | 21,001 | 23,944 | 23,190 |
+
+**Refusals alone made it far worse.** Reading a request and writing any response costs about 40 µs here, against about 110 µs for an answer.
+At four times the capacity, the loops did nothing but refuse. So the server always answers half, and the client must not send the excess.
+
+The client's limit counts attempts in flight and not a rate, so its feedback needs no clock and no window. Each refusal lowers it by one and 20 answers
+raise it by one, which leaves about 5% of refusals on the wire.
+
+**Attempt 2 charged each failover to a budget of 5%.** On twelve machines it completed 70,200 of 85,000 and 108,700 of 170,000, but it also refused
+1.8% at 40,000. Some machines lost a fifth of their CPU time to their host, and the likely cause is that their excess used up the budget.
+An attempt that is not sent costs nothing, so failover is now free, and only a further round needs budget. A displaced request may use half of another
+replica's limit, so under general overload requests stay where their caches are warm. Attempt 3 was not run on twelve machines.
+
+## Choices that were not measured
+
+- The threshold is 50 ms and not the usual 5 ms. Clients that keep a few hundred requests in flight form a stable queue of tens of milliseconds,
+  and should get no errors.
+- Delay runs from a task's wake-up to its poll. tokio's multi-threaded scheduler runs the last woken task first, which would hide a standing queue,
+  so the loops use its single-threaded one.
+- The Python client has no such limit. It backs off exponentially.
