@@ -98,3 +98,39 @@ A sender reads all origins' entries to ship one origin's, so each of the two rea
 therefore read 1.4 GB/s during a heal at the target rate.
 
 The full 45 million entries were not run: they need 117 GB for each of three replicas, and the machine has 80 GB of disk and 128 GB of RAM.
+
+## Under a RAM limit
+
+With 401 MiB, 0.8 million entries arrived at 225,000 a second although the disk was not throttled. Timers in the commit and flush threads showed
+three causes. A tail is 9.5 MB there, so the backlog makes 135 runs, and the replay waited for their merges. The last 100,000 entries no longer counted as a
+replay, so all merges started then. And the window and the commit were both 2.4 MB, so receiving and committing alternated.
+
+| One run each, on one machine | Entries/s | Until the runs are merged, s |
+|---|---|---|
+| All changes (372,000 to 400,000 on three other machines) | 419,000 | 2.9 |
+| Index merges not deferred | 309,000 | 2.6 |
+| The replay ends at 100,000 missing entries, not 300 ms later | 313,000 | 2.7 |
+| The earlier window and commit size | 291,000 | 3.3 |
+
+Up to 256 index runs now wait until the replay ends, and cause no backpressure. The merges are postponed, not saved. Uncached runs
+are also synced once instead of every 8 MiB, which was not measured alone.
+
+| Rejected (`experiments/catch-up`) | Result |
+|---|---|
+| Tails four times as large, with their window | The replica exited, presumably at its RAM limit. |
+| Commits of 16 MiB | 607,000 against 558,000 for 2 million entries, where equal runs gave 534,000 to 616,000. |
+| Direct writes of 512 KiB, to shorten the first copy | 381,000 against 372,000. |
+| Deferring during a refill too | 286,000 against 264,000 to 284,000, but the replica became ready with 188 runs and empty caches. |
+
+**A wrong guess** was that cold searches take the device from the replay: with almost no traffic the rates were only 5% higher.
+
+The disk is what remains. The commit thread is busy throughout:
+
+| Entries | Limit, MiB | Seconds | Of those, in direct writes and syncs | Written MB/s | `dd` MB/s |
+|---|---|---|---|---|---|
+| 0.8 million | 401 | 2.05 | 1.31 | 1,007 | 1,800, synced every 4 MiB |
+| 2 million | 3,148 | 3.77 | 2.66 | 1,330 | 1,500, likewise |
+| 9.8 million | 3,148 | 38.0 | 32.4 | 675 | 917 for 26 GB, on another machine |
+
+The rest is mostly the copy of each commit's first 2 MiB. 9.8 million entries now write 26 GB instead of 31, but take 38 to 41 s as before, which is not explained.
+750,000 a second need 1.9 GB/s of synced writes.

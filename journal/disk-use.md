@@ -63,11 +63,33 @@ data exceeds the caches.
 With the default budget of a large machine, a tail of up to 1 GiB could exceed a small store, and no pass reaches it. A tail is now flushed
 early when its history has expired and exceeds a quarter of the garbage budget. The mean there is 2.06.
 
+## Tombstones
+
+`recallstore-bench tombstones` deletes a random half of 200,000 memories, one request each. Ids have 32 B.
+
+| Bytes per deleted id | Log | Rows | Index | Total |
+|---|---|---|---|---|
+| At first, after background compaction | 577 | 239 | 698 | 1,515 |
+| At first, after an erasure | 254 | 239 | 121 | 614 |
+| With both changes, after background compaction | 543 | 101 | 121 | 764 |
+| With both changes, after an erasure | 259 | 101 | 121 | 481 |
+
+- **The index kept the codes of deleted memories.** A merge of all runs started after growth in bytes, and tombstones add few. A run now records the size of its
+  range of the log, and that merge starts when compaction has removed `garbage_percent` of it. The rows and the index no longer do so at the same time.
+- A row's fields are stored as differences without their leading zero bytes.
+
+The log keeps a header of 112 B, the names, and on average half a skip with its map entries. Shorter headers for deletes and skips would save 60 B (computed),
+at the price of a variable layout in every accessor. The index slot has no code, but must stay to defeat a late update. The row of the idempotency key goes after two
+hours; dropping it with the retention would let a retried delete remove a concurrent put. The id alone, in the log and the index, takes 64 B of the target's 100 B.
+
 ## What remains
 
-On the disk at 25,000 writes a second and 320 B of RAM per memory, the mean is 2.17 with 400,000 memories and 1.98 with 4 million,
-history and tombstones included. **The peaks, 2.63 and 2.41, miss the target.** A merge of the whole index holds a second copy, 0.33 of the live data, so
-no budget tried keeps the peak under 2. Index runs that are divided by assistant and merged one part at a time would. That changes the
-rule that a run's name is its log range, on which recovery rests, and was not built.
+| 400,000 memories, on one machine | Mean / peak | Log | Rows | Index | Write amplification |
+|---|---|---|---|---|---|
+| Before those two changes | 2.25 / 2.64 | 1.54 | 0.22 | 0.49 | 6.2 |
+| With them | 2.07 / 2.46 | 1.51 | 0.10 | 0.45 | 6.1 |
+| Also a budget of 10% | 2.01 / 2.35 | 1.45 | 0.10 | 0.46 | 9.3 |
 
-A tombstone keeps its 112 B header, its names, a row and an index slot, and splits a skip: 0.4 to 0.7 KB (computed), not the 100 B of the target.
+**The peaks miss the target.** A merge of the whole index holds a second copy, 0.33 of the live data, which is nearly the whole distance
+from the mean to the peak. Index runs that are divided by assistant and merged one part at a time would leave a peak of about 2.05 (computed). That changes the
+rule that a run's name is its log range, on which recovery rests, and was not built.

@@ -24,7 +24,7 @@ and machine, so the cost of splitting in throughput is not isolated.
 
 ## Rebuild under a RAM limit
 
-With 320 B per memory the target is missed.
+With 320 B per memory the target was missed at first.
 
 | Entries | Limit, MiB | Merges | Entries/s | Read / written MB/s | Search p99 ms |
 |---|---|---|---|---|---|
@@ -36,6 +36,31 @@ With 320 B per memory the target is missed.
 The disk is saturated, but the log is only 21 GB of its 54 GB of traffic. A piece must fit the RAM, so there are 150 runs to merge, and the
 merges read from the device. Searches of assistants that are not rebuilt yet read each entry separately, about 10 GB (computed as the remainder). The guess
 that narrow merges were the cause was not confirmed, so nothing was changed. At full size a piece has 1 GiB, and 30 million vectors make 56 runs.
+
+## Merging after the rebuild
+
+A run never costs a search more than the gap that it replaces, so index merges now wait for the last piece. One run each, on one machine:
+
+| 1.06 million entries, 401 MiB | Entries/s | First search, ms | Search p99 until merged, ms |
+|---|---|---|---|
+| All changes | 541,000 | 30 | 96 |
+| Merges not deferred | 314,000 | 41 | 154 |
+| Runs written through the page cache | 438,000 | 29 | 410 |
+| A search reads adjacent entries separately | 589,000 | 53 | 194 |
+
+With 10 million entries the rate was 701,000 and 742,000. With 6 million, the search p99 during the rebuild fell from 249 to 32 ms.
+Reads of 256 KiB (`experiments/rebuild-and-restart`) gave 22 ms at 533,000 instead of 604,000 a second, and were rejected.
+
+**The merges afterwards were then the worst phase**, with a p99 of 70 to 159 ms over both phases. Two merge threads instead of four gave 137 ms,
+direct reads of the inputs 61 and 111 ms, and both together 28 ms, twice. Both were kept; the merges take half as long again.
+
+**The rate depends on how the memories were written.** Five rebuilds of one cluster fell from 615,000 to 347,000 a second while the main job
+added single writes, which also biases the comparisons above against the later runs. Until the rebuild ends, a search reads each
+such entry separately. With 1 million memories that were all written singly, the rate is 319,000 (311,000 without these changes), 373,000 with
+eight threads instead of five, and 674,000 with almost no searches. Sending searches to other replicas during a rebuild was not tried.
+
+Four later runs, with a client that also moves excess requests between replicas, gave 104,000 and 259,000 at 1 million entries, and 168,000 and 473,000 at 10 million.
+The host withheld 250 to 1,200 CPU-seconds in each, and searches failed in three. They were not repeated on a quiet host.
 
 ## Restart
 
