@@ -91,6 +91,10 @@ pub struct PeerStatus {
 }
 
 impl Replicator {
+    pub fn has_ready_peer_in_region(&self) -> bool {
+        self.peers.iter().any(|peer| peer.is_same_region && peer.is_ready())
+    }
+
     pub fn state(&self) -> ReplicaState {
         self.state
     }

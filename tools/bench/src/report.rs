@@ -43,6 +43,7 @@ impl RateReport {
         let figures = Figures::new(label)
             .with("operations", self.start_delay.success_count as f64)
             .with("failed_or_over_1s", slow_count as f64)
+            .with("refused", (searches.refused_count + writes.refused_count) as f64)
             .with("search_p99_ms", searches.p99_ms)
             .with("search_worst_second_ms", searches.worst_second_p99_ms)
             .with("write_p99_ms", writes.p99_ms)

@@ -71,8 +71,12 @@ impl Replica {
         let (local, foreign, is_filling) = self.update_core(|core, now| {
             let max_bytes = self.config.settings.backlog_commit_bytes;
             let foreign = core.queue.take_foreign_spans(&core.replicator, backlog, max_bytes);
+            // Between regions, unconfirmed bytes are on the link and not in a peer's queue.
+            let is_confirmed_locally = core.replicator.has_ready_peer_in_region();
+            let unconfirmed_bytes =
+                if is_confirmed_locally { core.pending.count_bytes() } else { 0 };
             (
-                core.queue.take_local_writes(core.pending.count_bytes(), now),
+                core.queue.take_local_writes(unconfirmed_bytes, now),
                 foreign,
                 core.replicator.is_filling(),
             )

@@ -76,23 +76,25 @@ fn a_replica_restarts_on_a_full_disk_with_full_tails() {
 
 /// An import's batches were committed at once, so each small write waited for all their copies.
 #[test]
-fn large_writes_wait_for_confirmations_while_small_ones_arrive() {
-    let mut parameters = Parameters::for_script(&[2]);
-    parameters.settings.tail_bytes = 1 << 20;
-    parameters.settings.small_write_bytes = 400;
-    let mut cluster = Simulation::new(parameters);
-    cluster.wait_for_convergence();
-    let large_text = "x".repeat(10_000);
-    cluster.starve_worker(1, Worker::Commit, UNTIL_HEALED);
-    for (id, text) in [("a", "tea"), ("b", &large_text), ("c", &large_text), ("d", "tea")] {
-        let write = cluster.begin_put(id, text);
-        let attempt = cluster.create_attempt(write, 0);
-        cluster.deliver_attempt(attempt, 0);
-        cluster.run_for(SECOND / 50);
+fn large_writes_wait_for_confirmations_within_a_region_while_small_ones_arrive() {
+    for (region_sizes, is_limited) in [(&[2][..], true), (&[1, 1], false)] {
+        let mut parameters = Parameters::for_script(region_sizes);
+        parameters.settings.tail_bytes = 1 << 20;
+        parameters.settings.small_write_bytes = 400;
+        let mut cluster = Simulation::new(parameters);
+        cluster.wait_for_convergence();
+        let large_text = "x".repeat(10_000);
+        cluster.starve_worker(1, Worker::Commit, UNTIL_HEALED);
+        for (id, text) in [("a", "tea"), ("b", &large_text), ("c", &large_text), ("d", "tea")] {
+            let write = cluster.begin_put(id, text);
+            let attempt = cluster.create_attempt(write, 0);
+            cluster.deliver_attempt(attempt, 0);
+            cluster.run_for(SECOND / 50);
+        }
+        let is_stored = ["a", "b", "c", "d"].map(|id| cluster.get_text(0, id).is_ok());
+        assert_eq!(is_stored, [true, true, !is_limited, true]);
+        cluster.check_recovery();
     }
-    let is_stored = ["a", "b", "c", "d"].map(|id| cluster.get_text(0, id).is_ok());
-    assert_eq!(is_stored, [true, true, false, true]);
-    cluster.check_recovery();
 }
 
 /// Small writes came first in each group, so a stream of them deferred a large update until it expired.
