@@ -182,3 +182,12 @@ Debug builds on 2 shared cores, at 40 to 350 operations a second.
 
 One false alarm remains possible and has not been seen. The model lets an update descend from the add attempt that its client read. If another attempt
 of that add wins on the update's replica, and an erase has a timestamp between the two, the model and the product disagree on whether it is hidden.
+
+## A ready peer with an outdated target
+
+Seed 103 on 12 replicas violated R4 in `interrupt_refill`. Four partly filled replicas restarted together, and each fixed its target from what the others held then.
+After the heal, one of them caught up and became ready. Its neighbour had now "heard from a ready peer" and had long met that peer's target, so it served
+a quarter of a second later, without acknowledged writes. A read without a token got `not_found` for them.
+
+A peer's target is now taken again when that peer becomes ready. The simulator had missed this in every seed, because its checker restates the same rule.
+The black-box check compares with what all replicas once held. `a_peer_that_becomes_ready_raises_the_target` is the smallest case.

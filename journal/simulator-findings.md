@@ -235,3 +235,12 @@ A review found that the end state is still reachable with valid lists: a ready p
 all other older members are then lost, a repeat gets `not_found`. The drained replica serves nothing and no write is lost, which a scenario now checks.
 It is a documented limit, and a random seed can still report it. Accepting the removal of an unknown name would hide a mistyped one, and could remove a running member
 without a drain.
+
+## A bare repeat hid a member change
+
+Seed 9637913, one of 50,000, violated M1. An addition had been repeated, so several entries had its id. A replica held a whole one, then
+received a greater one that its source had made bare, and restarted before the last repeat arrived. A start reads only the greatest version in each run,
+so it forgot the member. It could have forgotten a removal in the same way.
+
+Reading every version would not be enough, since the replica may compact its own whole copy too. Entries of keys and members are now never compacted.
+The checkers of E2 and E4 exempt them, that of E1 requires them to stay whole, and that of M1 no longer excuses a compacted change.

@@ -1,7 +1,8 @@
 //! Decides when a replica that started, or was paused, may serve.
 //!
 //! A replica cannot tell whether its disk is old, so it first fetches what its peers held when
-//! it contacted them. That target is fixed, so continuing writes cannot postpone readiness.
+//! it contacted them. Only a peer that becomes ready raises that target, so continuing writes
+//! cannot postpone readiness.
 
 use std::time::Duration;
 

@@ -289,13 +289,18 @@ impl Replicator {
             contacts: heartbeat.contacts.clone(),
         };
         let mut changed = heartbeat.durable.clone();
-        if connection.report.replace(report).is_none() {
+        let previous_state = connection.report.replace(report).map(|previous| previous.state);
+        if previous_state.is_none() {
             *durable = VersionVector::default();
             connection.catch_up_target.clone_from(&heartbeat.durable);
             changed.extend(self.durable.iter());
             self.is_view_stale = true;
         }
         durable.extend(heartbeat.durable.iter().copied());
+        // One ready peer suffices for readiness, but only with what that peer fetched to become ready.
+        if previous_state == Some(ReplicaState::CatchingUp) && state == ReplicaState::Ready {
+            connection.catch_up_target = durable.iter().collect();
+        }
         *clock_offset = Some(crate::PeerClocks::compute_offset(wall_time, now));
         self.finished.extend(&heartbeat.finished);
         for (origin, _) in changed {

@@ -117,11 +117,14 @@ pub(super) fn find_garbage(
         segment_count: 1,
     };
     let mut jobs: Vec<_> = snapshot.log.split_by_segment(range).map(create_job).collect();
+    // Keys and member changes stay whole, because a bare repeat would hide one from the next start.
+    let reserved_hash =
+        recallstore_storage::RowKey::for_erase(recallstore_model::KEY_ASSISTANT).assistant_hash;
     let mut add_dead_entry = |row: &Row, superseder: &Row, allowed: StoredForm, is_erased| {
         let target_form = allowed.min(policy.get_aged_form(row));
         let can_shrink =
             target_form == StoredForm::Skip || target_form == StoredForm::Bare && row.has_content();
-        if can_shrink && range.contains(row.position) {
+        if can_shrink && range.contains(row.position) && row.key.assistant_hash != reserved_hash {
             let index = jobs.partition_point(|job| job.range.end <= row.position);
             let superseder = (superseder.version.incarnation, superseder.version.sequence);
             jobs[index].dead_entries.push(DeadEntry {

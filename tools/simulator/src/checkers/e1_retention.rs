@@ -56,6 +56,14 @@ pub fn is_known_form(simulation: &Simulation, entry: Entry<'_>) -> bool {
 /// Call for each entry of a rewritten segment. The first replica to shrink an entry needs a reason.
 pub fn check_rewritten_entry(simulation: &mut Simulation, node: usize, entry: Entry<'_>) {
     for id in list_entry_ids(entry) {
+        let written = simulation.model.find_entry(id);
+        let is_reserved =
+            written.is_some_and(|written| written.assistant() == recallstore_model::KEY_ASSISTANT);
+        require!(
+            "E1",
+            !is_reserved || written == Some(entry),
+            "node {node} compacted the member change {id:?}"
+        );
         let compacted = &mut simulation.observations.compacted;
         if entry.is_skip() && compacted.removed.insert(id) {
             tracing::debug!("compaction: removed an entry");

@@ -1,7 +1,7 @@
 //! E2: after a requested compaction, no file holds content that was dead at the request.
 
 use memchr::memmem;
-use recallstore_model::{EmbeddingKind, Entry};
+use recallstore_model::{EmbeddingKind, Entry, KEY_ASSISTANT};
 
 use crate::Simulation;
 use crate::disk::scan_entries;
@@ -21,6 +21,8 @@ pub fn check_finished_request(simulation: &mut Simulation, node: usize) {
     let model = &simulation.model;
     let is_dead = |record: &Record| {
         holds_entry(&watermark, record.entry.as_entry())
+// E1 requires that member changes stay whole.
+&& record.entry.as_entry().assistant() != KEY_ASSISTANT
             && model.iter_superseders(record, &watermark).next().is_some()
     };
     let disk = simulation.nodes[node].disk.lock();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use recallstore_model::KEY_ASSISTANT;
+
 use super::{r1_sequences, r3_convergence};
 use crate::Simulation;
 use crate::disk::scan_entries;
@@ -31,7 +33,9 @@ impl Simulation {
 fn check_stored_entries(simulation: &Simulation, node: usize) {
     let (model, watermark) = (&simulation.model, &simulation.get_process(node).watermark);
     for (name, bytes) in simulation.nodes[node].disk.lock().image.iter_durable_logs() {
-        let kept = scan_entries(bytes).filter(|entry| !entry.is_skip());
+        // E1 requires that member changes stay whole.
+        let kept = scan_entries(bytes)
+            .filter(|entry| !entry.is_skip() && entry.assistant() != KEY_ASSISTANT);
         for record in kept.filter_map(|entry| model.find_record(get_entry_id(entry))) {
             let greater = model.iter_greater_versions(record, watermark).next();
             require!(

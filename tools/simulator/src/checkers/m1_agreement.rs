@@ -28,7 +28,7 @@ pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> 
         let may_be_hidden = machine.has_had_bit_flip
             && holds_entry(&process.watermark_at_start, entry)
             && process.replica.has_hidden_member_changes();
-        let is_readable = !may_be_hidden && !simulation.observations.compacted.contains(entry);
+        let is_readable = !may_be_hidden;
         match change {
             MemberChange::Add(_) => is_added |= is_readable,
             _ if is_readable => return ExpectedMembership::Removed,

@@ -348,3 +348,20 @@ fn an_unconfirmed_drain_loses_nothing_when_no_remaining_member_knows_the_name() 
     assert_eq!(cluster.get_text(added, "drink").unwrap(), "tea");
     assert_eq!(cluster.put_memory(added, "drink", "coffee"), Ok(()));
 }
+
+/// A repeat that arrived bare hid the whole, older entry of the same change from the next start.
+#[test]
+fn compaction_keeps_every_repeat_of_a_change() {
+    let mut cluster = start_without_history(&[2]);
+    let added = add_node(&mut cluster, 0, "a");
+    execute_request(&mut cluster, Add, added, 0).unwrap();
+    cluster.wait_for_convergence();
+    cluster.compact_nodes(0..3);
+    assert_eq!(get_count("compaction: removed an entry"), 0);
+    for text in ["tea", "coffee"] {
+        cluster.put_memory(0, "drink", text).unwrap();
+    }
+    cluster.wait_for_convergence();
+    cluster.compact_nodes(0..3);
+    assert!(get_count("compaction: removed an entry") > 0);
+}

@@ -101,3 +101,28 @@ fn a_replica_that_resumes_from_a_long_pause_is_no_second_copy() {
         cluster.wait_for_convergence();
     }
 }
+
+/// The target stayed what the peer had held at first contact, when that was empty too.
+#[test]
+fn a_peer_that_becomes_ready_raises_the_target() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(2, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    for node in 0..2 {
+        cluster.crash_process(node, Crash::Kill);
+        cluster.wipe_disk(node);
+    }
+    (0..2).for_each(|node| cluster.start_process(node));
+    cluster.run_for(3 * SECOND);
+    cluster.starve_worker(0, recallstore_replica::Worker::Commit, UNTIL_HEALED);
+    cluster.heal_network();
+    for node in 2..4 {
+        cluster.block_traffic(0, node, UNTIL_HEALED);
+        cluster.block_traffic(node, 0, UNTIL_HEALED);
+    }
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    cluster.check_recovery();
+}
