@@ -2,9 +2,12 @@
 //! segments that are worth rewriting.
 
 use recallstore_model::{
-    Incarnation, LogPosition, OperationKind, Sequence, Timestamp, VersionVector, is_erased,
+    Incarnation, KEY_ASSISTANT, LogPosition, OperationKind, Sequence, Timestamp, VersionVector,
+    is_erased,
 };
-use recallstore_storage::{LogRange, LogReader, Row, RowRun, StorageResult, StoredForm};
+use recallstore_storage::{
+    LogRange, LogReader, ReadMode, Row, RowKey, RowRun, StorageResult, StoredForm,
+};
 
 use crate::snapshot::Snapshot;
 
@@ -118,13 +121,20 @@ pub(super) fn find_garbage(
     };
     let mut jobs: Vec<_> = snapshot.log.split_by_segment(range).map(create_job).collect();
     // Keys and member changes stay whole, because a bare repeat would hide one from the next start.
-    let reserved_hash =
-        recallstore_storage::RowKey::for_erase(recallstore_model::KEY_ASSISTANT).assistant_hash;
+    let reserved_hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
+    let is_reserved = |row: &Row| {
+        // The hash can collide, so the entry decides. A damaged one stays until its repair.
+        row.key.assistant_hash == reserved_hash
+            && snapshot.has_entry(row)
+            && !snapshot
+                .read_row_entry(row, ReadMode::Blocking)
+                .is_ok_and(|entry| entry.as_entry().assistant() != KEY_ASSISTANT)
+    };
     let mut add_dead_entry = |row: &Row, superseder: &Row, allowed: StoredForm, is_erased| {
         let target_form = allowed.min(policy.get_aged_form(row));
         let can_shrink =
             target_form == StoredForm::Skip || target_form == StoredForm::Bare && row.has_content();
-        if can_shrink && range.contains(row.position) && row.key.assistant_hash != reserved_hash {
+        if can_shrink && range.contains(row.position) && !is_reserved(row) {
             let index = jobs.partition_point(|job| job.range.end <= row.position);
             let superseder = (superseder.version.incarnation, superseder.version.sequence);
             jobs[index].dead_entries.push(DeadEntry {

@@ -21,8 +21,8 @@ pub fn check_finished_request(simulation: &mut Simulation, node: usize) {
     let model = &simulation.model;
     let is_dead = |record: &Record| {
         holds_entry(&watermark, record.entry.as_entry())
-// E1 requires that member changes stay whole.
-&& record.entry.as_entry().assistant() != KEY_ASSISTANT
+            // E1 requires that member changes stay whole.
+            && record.entry.as_entry().assistant() != KEY_ASSISTANT
             && model.iter_superseders(record, &watermark).next().is_some()
     };
     let disk = simulation.nodes[node].disk.lock();
