@@ -33,6 +33,9 @@ pub struct Endpoint {
     pub watermark_at_open: VersionVector,
     /// The state in the last heartbeat that this end received.
     pub peer_state: Option<ReplicaState>,
+    /// What the peer reported up to its first heartbeat as a ready replica.
+    pub reported_when_ready: Option<VersionVector>,
+    reported: VersionVector,
     pub incarnation: Incarnation,
     is_closed: bool,
     /// The packets on their way to this end, by channel.
@@ -272,7 +275,13 @@ impl Simulation {
             Packet::Message(bytes) => {
                 let message = Message::decode(bytes).expect("an encoded message decodes");
                 match &message {
-                    Message::Heartbeat(heartbeat) => end.peer_state = Some(heartbeat.state),
+                    Message::Heartbeat(heartbeat) => {
+                        end.peer_state = Some(heartbeat.state);
+                        end.reported.extend(heartbeat.durable.iter().copied());
+                        if heartbeat.state == ReplicaState::Ready {
+                            end.reported_when_ready.get_or_insert_with(|| end.reported.clone());
+                        }
+                    }
                     Message::Frames { payload, .. } | Message::RepairResponse { payload } => {
                         let list_entries =
                             || crate::disk::scan_entries(payload).collect::<Vec<_>>();

@@ -61,13 +61,14 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
     for &link in &process.links {
         let (own, peer) = simulation.network.get_endpoints(node, link);
         let Some(state) = own.peer_state.filter(|_| own.opened_at >= started_at) else { continue };
-        let target = &peer.watermark_at_open;
-        require!(
-            "R4",
-            holds_all(watermark, target),
-            "node {node} is ready at {watermark:?}, but {} held {target:?}",
-            link.peer
-        );
+        for target in own.reported_when_ready.iter().chain([&peer.watermark_at_open]) {
+            require!(
+                "R4",
+                holds_all(watermark, target),
+                "node {node} is ready at {watermark:?}, but {} held {target:?}",
+                link.peer
+            );
+        }
         if derive_membership(simulation, node, peer.node) == ExpectedMembership::Removed {
             continue;
         }
