@@ -18,9 +18,13 @@ delays them first. After 500 ms a large write goes regardless, so the priority n
 | One queue | 68,000 | 10.4 / 32.5 | 28 / 823 | 177 |
 | Two queues | 40,000 | 9.6 / 12.7 | 29 / 92 | 0 |
 | Also without huge pages, on another machine | 47,000 | 1.7 / 3.2 | 19 / 49 | 0 |
+| d615760, on a quiet machine | 58,000 | 2.8 / 5.2 | 20 / 54 | 0 |
 
 An import that competes with other writes is about 40% slower. A lower limit would leave one batch in flight and halve it again.
 A trace of the last run shows that event loops still spend milliseconds on preparing a batch and rendering its receipts.
+
+**The 2 MiB limit at first also applied between regions.** Loading 4.5 million memories over a round trip of 80 ms then timed out twice.
+With the limit applied only within a region, 1 million load in 11 s, and 4.5 million in 47 s.
 
 ## Huge assistants
 

@@ -134,3 +134,29 @@ With two replicas at the same load per replica, the figure is 7,200 to 8,900 per
 found them in page faults, or waiting for the row tail while the commit thread grew its tables. Touching 2 MB for the first time takes about 15 ms here.
 Without huge pages, and with tails that are reserved in advance, three replicas had 25 such periods in 4 s instead of 76, and the p99 of two replicas
 fell from 9.6 to 1.7 ms. Each pair of figures comes from two machines.
+
+## The third round as a whole
+
+Commit d615760 with the default release profile, alternating with the baseline on one 32-core AVX2 machine without a RAM limit. Each run had a new seed
+and about 70,000 verified answers, none of them wrong. The first pair ran on a new VM.
+
+| Build | Operations/s per core | Search p50 / p99, ms | Write p50 / p99, ms | CPU steal, s |
+|---|---|---|---|---|
+| Baseline | 2,984 | 11 / 1,696 | 35 / 1,901 | 132 |
+| d615760 | 5,017 | 0.59 / 2.9 | 11 / 24 | 20 |
+| Baseline | 3,176 | 0.97 / 367 | 9.5 / 412 | 46 |
+| d615760 | 4,520 | 1.0 / 47 | 14 / 89 | 66 |
+| Baseline | 3,027 | 0.68 / 37 | 6.0 / 61 | 2.0 |
+| d615760 | 5,565 | 0.48 / 2.4 | 9.8 / 17 | 0.1 |
+| Baseline | 3,022 | 0.69 / 46 | 5.9 / 59 | 1.4 |
+| d615760 | 5,466 | 0.51 / 2.3 | 10 / 18 | 0.2 |
+
+The ratio of the medians is 1.73, and that of the two quiet pairs 1.82. The median write takes 4 ms longer than the baseline's.
+With 7,000 operations a second for each replica, four replicas served 6,388 per core and two 8,822.
+
+**Two runs under the target's RAM limit were far worse.** Both had high steal, and neither was repeated or alternated with an older build, so a regression is not excluded.
+
+- Twelve replicas with 192 MiB each, on one disk, served 10,000 a second at 2,069 per core with 2.0 disk reads per search. Offered 20,000, they completed 5,240, with
+  10.7 reads and 86 KB per search. Nothing was refused as `overloaded`: the generator could not send 38% of its requests. No replica died. Steal was 133 s in 42 s.
+- One replica with 1 million memories and 401 MiB, beside one on tmpfs, completed 12,503 to 13,160 of 14,000 in three periods. Of all searches, 5% to 11% were refused as `overloaded`,
+  and their p50 was 25 to 247 ms. An earlier build had a p99 of 6 to 10 ms on another machine. Steal was 166 s in 49 s.

@@ -100,8 +100,6 @@ scripts/compare-peers --seed 2 --seconds 4 --warmup-seconds 1 --rates 5000,10000
 | | 40,000 | 2,228 (672 / 33.0 / 55.0) | | |
 | | 60,000 | 1,461 (8,323 / 6,160 / 6,128) | | |
 
-![Medians and ranges of the table](../docs/latency-against-load.svg)
-
 One answer in five was verified. recallstore had no wrong one. Redis's recall was 0.994 to 0.996. PostgreSQL's was 1.000, with up to
 0.04% stale answers. Offered 40,000 and 60,000, Redis completed 27,100 and 16,317 a second, and PostgreSQL 30,885 and 17,494. Offered
 60,000, recallstore completed 59,470 to 59,666 (54,267 to 59,675 with the memory limit); offered 85,000, it completed 47,921 to 68,454
@@ -127,6 +125,35 @@ Server CPU µs per search on the same machine, unfiltered / 10% filter, with two
 | PostgreSQL | 141 / 98 | 1,687 / 316 | 28,008 / 3,020 | 1.000 |
 
 Most assistants are small, so recallstore's fixed cost of about 120 µs per search matters more than its faster scan.
+
+## The second comparison
+
+Commit d615760, on one 32-core VM with AVX2 and no VNNI. [Performance](../docs/performance.md#beside-redis-and-postgresql) has the command, and the cost of one search
+from the same machine. Cells are as above; "none" means that the size class had no search. CPU steal was 295, 44 and 42 s, in rounds of 126, 104 and 112 s.
+
+| System | Offered operations/s | Seed 71 | Seed 72 | Seed 73 |
+|---|---|---|---|---|
+| recallstore | 10,000 | 2,059 (5.6 / 6.6 / 25.1) | **2,630** (2.0 / 6.9 / 14.8) | **2,402** (2.2 / 14.3 / 15.0) |
+| | 20,000 | 3,020 (8.8 / 7.8 / 33.3) | **4,021** (1.9 / 10.6 / 16.3) | **4,048** (1.6 / 12.2 / 15.6) |
+| | 40,000 | 4,071 (26.1 / 28.9 / 58.4) | 5,616 (47.1 / 8.7 / 68.6) | 4,831 (45.8 / 23.2 / 58.4) |
+| | 60,000 | 2,647 (6,619 / 6,586 / 7,569) | **6,168** (4.6 / 10.8 / 20.6) | 5,273 (46.8 / 52.5 / 64.8) |
+| | 85,000 | 2,982 (5,472 / 5,341 / 5,603) | 5,231 (362 / 377 / 377) | 3,460 (7,766 / 7,602 / 8,028) |
+| Redis | 5,000 | **3,528** (2.8 / 9.6 / 16.5) | **4,335** (2.1 / 2.2 / 15.0) | **3,492** (2.8 / none / 16.3) |
+| | 10,000 | 3,382 (5.2 / 3.9 / 21.2) | **4,094** (3.8 / 6.5 / 18.0) | **4,151** (3.7 / 8.0 / 18.6) |
+| | 20,000 | 3,314 (19.3 / 16.2 / 85.0) | 4,018 (6.1 / 11.0 / 23.3) | 4,021 (6.0 / 17.2 / 24.4) |
+| PostgreSQL | 5,000 | **2,511** (2.7 / 24.1 / 15.6) | **3,060** (2.3 / 19.2 / 14.4) | **3,299** (2.2 / none / 14.0) |
+| | 10,000 | **2,977** (3.0 / 18.6 / 17.2) | **2,890** (3.7 / 20.9 / 17.0) | **3,519** (2.3 / 20.5 / 15.7) |
+| | 20,000 | 2,538 (5.3 / 19.3 / 31.9) | 2,044 (11.5 / 30.5 / 47.4) | 3,000 (4.3 / 28.0 / 34.3) |
+
+![Medians and ranges of the table](../docs/latency-against-load.svg)
+
+recallstore had no wrong answer. Redis's recall was 0.995 to 0.996. PostgreSQL's was 1.000, with up to 0.01% stale answers.
+
+- **The ratio to Redis within the limits was 1.42 and 0.98**, and with seed 71 recallstore held them at no rate. Both peers did, though steal was not recorded for each system.
+- **At 40,000 all three runs missed the limits**, even the one that then held them at 60,000. Minutes earlier, three of four runs that began at 40,000 had held them
+  (`main-job-cost.md`). A flush or merge that falls into the third period would explain it. That was not checked.
+- **Throughput still collapses when replicas and generator share a machine.** Offered 60,000, recallstore completed 20,202, 59,696 and 59,439; offered 85,000, it completed
+  35,312, 79,540 and 28,061. The worse runs are below the first comparison's. The cause was not isolated.
 
 ## What failed
 

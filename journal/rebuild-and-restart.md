@@ -60,7 +60,9 @@ such entry separately. With 1 million memories that were all written singly, the
 eight threads instead of five, and 674,000 with almost no searches. Sending searches to other replicas during a rebuild was not tried.
 
 Four later runs, with a client that also moves excess requests between replicas, gave 104,000 and 259,000 at 1 million entries, and 168,000 and 473,000 at 10 million.
-The host withheld 250 to 1,200 CPU-seconds in each, and searches failed in three. They were not repeated on a quiet host.
+The host withheld 250 to 1,200 CPU-seconds in each, and searches failed in three.
+On a quiet host no request failed: two runs of d615760 with thin LTO and 1 million entries gave 454,000 and 470,000, below the target, with a search / write p99 of 52 / 50 and 29 / 41 ms.
+Ten million were not repeated.
 
 ## Restart
 
