@@ -10,6 +10,13 @@ async def test_partition_heal_and_conflict_loser_are_shown(cluster, page):
     banner = page.get_by_role("status")
     await write_batch(cluster, "conflict", [build_put("drink", "Tea"), build_put("food", "Rice")])
     await cluster.wait_until_replicated()
+
+    # Lag counts from a peer's last report, and the page may still show the time before the batch.
+    async def has_current_reports():
+        statuses = await cluster.fetch_statuses(cluster.replicas)
+        return not any(peer["entries_behind"] for status in statuses for peer in status["peers"])
+
+    await cluster.wait_until("heartbeats after the batch", has_current_reports)
     await expect(banner).to_contain_text("All 6 replicas are ready and connected")
     await expect(page.locator("#links td.ok")).to_have_text(["0"] * 30)
 
