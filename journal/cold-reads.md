@@ -110,3 +110,6 @@ bound. The gain was not measured by itself, nor was that of raising the caches f
 29,000 to 34,000 times a second (220 to 240 MB/s), that read had a p50 of 0.2 to 0.3 ms and a p99 of 1.4 to 3.3 ms. A cold search waits for the slowest of several
 reads in each of two or more rounds. Its p99 was 8.6, 10.8 and 20 ms, with huge pages still on. Views of over about 6,000 memories are loaded by a thread,
 and 100,000 memories are 45 MB, which takes 24 ms at the disk's bandwidth.
+
+A later run with 166 s of CPU steal refused a tenth of its searches, which looked like a regression. Alternating with the build from before the overload checks on a quiet host,
+the p99 was 5.3 to 6.9 ms against 5.8 to 8.8 ms, with no refusal and equal CPU time.

@@ -1,4 +1,4 @@
-# Overload of the CPUs
+# Overload
 
 ## Problem
 
@@ -37,6 +37,14 @@ raise it by one, which leaves about 5% of refusals on the wire.
 1.8% at 40,000. Some machines lost a fifth of their CPU time to their host, and the likely cause is that their excess used up the budget.
 An attempt that is not sent costs nothing, so failover is now free, and only a further round needs budget. A displaced request may use half of another
 replica's limit, so under general overload requests stay where their caches are warm. Attempt 3 was not run on twelve machines.
+
+## The disk
+
+Twelve replicas with 192 MiB each on one disk still collapsed. They served 19,900 of 20,000 operations a second, but 3,423 of 40,000, with no refusal and latencies over 10 s.
+Up to 1,024 requests could wait for their turn to read, for any time. With a wait of at most 100 ms, the same run completed 14,440: all writes, and 17% of the searches.
+That is below the capacity, probably because the accepted writes keep changing the cached assistants. One run each.
+
+Also lowering the client's limit after `not_after_exceeded` or a replication timeout gave no clear gain: 93,700 against 90,300 of 130,000.
 
 ## Choices that were not measured
 

@@ -244,3 +244,10 @@ so it forgot the member. It could have forgotten a removal in the same way.
 
 Reading every version would not be enough, since the replica may compact its own whole copy too. Entries of keys and members are now never compacted.
 The checkers of E2 and E4 exempt them, that of E1 requires them to stay whole, and that of M1 no longer excuses a compacted change.
+
+## Open: a removal that no member can acknowledge
+
+Seed 9709714, one of 50,000, fails M1's demand for progress. A ready replica removed a dead member without a confirmation, two new members were configured from lists
+that omit the name, and every member that knew it was then lost or removed. Repeats of the removal get `not_found` for good. No write is lost, but the name is not reserved.
+
+`GET /v1/members` could keep listing a member until its removal has two copies, or `force` could accept an unknown name. Neither is built.

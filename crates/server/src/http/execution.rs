@@ -22,6 +22,18 @@ const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 /// cancellation wastes nothing, and not in the device's queue, where they would delay commits.
 #[cfg(target_os = "linux")]
 static DISK_PERMITS: Semaphore = Semaphore::const_new(12);
+/// A longer wait means that the disk is overloaded, so clients must send less (journal/overload.md).
+#[cfg(target_os = "linux")]
+const DISK_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
+
+#[cfg(target_os = "linux")]
+async fn acquire_disk_permit() -> ApiResult<SemaphorePermit<'static>> {
+    let permit = tokio::time::timeout(DISK_PERMIT_TIMEOUT, DISK_PERMITS.acquire()).await;
+    permit.map(|permit| permit.expect("never closed")).map_err(|_| {
+        let message = format!("the request waited {DISK_PERMIT_TIMEOUT:?} for the disk");
+        recallstore_model::StoreError::new(ErrorCode::Overloaded, message)
+    })
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Workload {
@@ -88,7 +100,7 @@ impl Api {
                     // A write makes few reads, and would miss its `Recall-Not-After` in the queue.
                     if disk_permit.is_none() && !matches!(workload, Workload::KeyedWrite) {
                         let _admitted = pool.admit_job()?;
-                        disk_permit = DISK_PERMITS.acquire().await.ok();
+                        disk_permit = Some(acquire_disk_permit().await?);
                     }
                     reads = crate::disk_ring::perform_reads(reads).await.unwrap_or_default();
                     is_inline = !reads.is_empty();
