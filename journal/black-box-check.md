@@ -62,7 +62,7 @@ nor written the checks, compared them with the documentation. Each change had a 
 | `updated_at` | The order was compared with the reported times, and the times with nothing. | It equals the timestamp of a committed attempt of the same write, to the microsecond. `created_at` equals it, or a patch's base. All replicas report the same values. |
 | Audit after a scrub | All replicas got two scrub passes before their only audit, so a repair, like any earlier wipe, could hide an orphan. | Only replicas with a planted bit flip wait. Every other target is also audited after its fault, under load. |
 
-The first two rows and the earlier audits have planted faults in `test_checkers.py`. The product passes all three.
+The first two rows and the earlier audits have planted faults in `tests/planted_faults/`. The product passes all three.
 
 ## Backpressure and compaction
 
