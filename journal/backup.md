@@ -52,6 +52,18 @@ That also keeps a partly filled region from serving before the deletions have ar
 
 The first measurement showed 53 to 64 MB of the log in the page cache after three backups. With the scrub turned off, a backup of 118 MB left 0.2 MB.
 
+## A delete that a put has superseded
+
+Compaction removed such a delete after an hour. A later export of deletions missed it, and the restore brought the deleted content back,
+although the operator had passed `--deletions`. The manual only advised exporting more often.
+
+| Option | Result |
+|---|---|
+| Export a delete for every put | A restore would lose each memory that was merely overwritten, instead of returning its backed-up version. |
+| Refuse an export that meets a skip | Any overwrite causes one, so late exports would always fail. |
+| Record the deleted generation in the put | A format change, and the put's replica may not hold the delete. |
+| **Only a later delete removes a delete** | Chosen. It keeps at most one tombstone for each id, which that id would also keep if it were never written again. |
+
 ## Measurements
 
 [Performance](../docs/performance.md#backup) has the figures. A debug build on two cores reaches 260 to 300 MB/s, which is under a third of `dd`, and is limited by CPU.

@@ -69,7 +69,11 @@ fn a_lost_cluster_returns_with_its_identities_and_without_later_deletions() {
     assert_eq!(run_on_source("backup verify full --json").expect_json(), summary);
 
     let export = "backup export-deletions deletions --since full --json";
-    run_on_source("delete ada deleted").expect_success();
+    // Compaction must keep a delete that a put has superseded.
+    for line in ["delete ada deleted", "add ada rewritten --id deleted", "compact --wait"] {
+        run_on_source(line).expect_success();
+        source.wait_until_converged();
+    }
     assert_eq!(run_on_source(export).expect_json()["deletion_count"], 1);
     run_on_source("delete zoe --all").expect_success();
     run_on_source(&format!("keys revoke {}", keys[0]["id"].as_str().unwrap())).expect_success();

@@ -151,17 +151,28 @@ pub(super) fn find_garbage(
     // Of the greater versions of the current key, the one that allows the smallest form. The
     // winner alone would not do: that of a busy memory is never old enough.
     let mut best: Option<(StoredForm, Row)> = None;
-    // Likewise, the assistant's latest erase that allows content to go.
+    // Only a delete supersedes a delete, so that the latest one can be applied to any older backup.
+    let mut best_delete: Option<(StoredForm, Row)> = None;
+    // The assistant's latest erase that allows content to go.
     let mut erase: Option<Row> = None;
     for row in RowRun::scan_union(&snapshot.layout.row_runs) {
         let row = row?;
         let Some(operation) = row.operation().filter(|kind| *kind != OperationKind::Skip) else {
             continue;
         };
-        best = previous.replace(row).filter(|greater| greater.key == row.key).map(|greater| {
+        if let Some(greater) = previous.replace(row).filter(|greater| greater.key == row.key) {
             let form = policy.get_allowed_form(&greater);
-            best.filter(|best| best.0 >= form).unwrap_or((form, greater))
-        });
+            let select_best = |best: Option<(StoredForm, Row)>| {
+                best.filter(|best| best.0 >= form).or(Some((form, greater)))
+            };
+            best = select_best(best);
+            if greater.operation() == Some(OperationKind::Delete) {
+                best_delete = select_best(best_delete);
+            }
+        } else {
+            (best, best_delete) = (None, None);
+        }
+        let best = if operation == OperationKind::Delete { best_delete } else { best };
         erase = erase.filter(|erase| erase.key.assistant_hash == row.key.assistant_hash);
         if operation == OperationKind::Erase && policy.get_allowed_form(&row) >= StoredForm::Bare {
             erase = erase.filter(|other| other.timestamp() > row.timestamp()).or(Some(row));

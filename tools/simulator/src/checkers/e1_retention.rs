@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use recallstore_model::{Entry, Skip, Timestamp, VersionVector};
+use recallstore_model::{Entry, OperationKind, Skip, Timestamp, VersionVector};
 
 use crate::Simulation;
 use crate::host::compute_wall_time;
@@ -120,12 +120,19 @@ fn depends_on_superseder(simulation: &Simulation, skip: &Skip, id: EntryId) -> b
     })
 }
 
+/// The latest delete of an id stays, because a restore applies it to older backups.
+pub fn allows_removal(greater: &Record, record: &Record) -> bool {
+    let is_delete = |record: &Record| record.entry.as_entry().operation() == OperationKind::Delete;
+    is_delete(greater) || !is_delete(record)
+}
+
 fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
     let (record, held) = (get_record(simulation, id), &simulation.get_process(node).logged);
     let retention = simulation.parameters.settings.history_retention;
     is_older(simulation, record, retention)
         && simulation.model.iter_greater_versions(record, held).any(|greater| {
-            is_older(simulation, greater, retention)
+            allows_removal(greater, record)
+                && is_older(simulation, greater, retention)
                 && (0..simulation.nodes.len()).all(|other| {
                     holds_entry(&simulation.nodes[other].ever_held, greater.entry.as_entry())
                         || may_ignore_member(simulation, node, other, greater)

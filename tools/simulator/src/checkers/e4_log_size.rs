@@ -1,9 +1,10 @@
-//! E4: once the history has expired, a compacted log holds only winners, and skips between them.
+//! E4: once the history has expired, a compacted log holds only winners, latest deletes, and skips between them.
 
 use std::time::Duration;
 
 use recallstore_model::KEY_ASSISTANT;
 
+use super::e1_retention::allows_removal;
 use super::{r1_sequences, r3_convergence};
 use crate::Simulation;
 use crate::disk::scan_entries;
@@ -37,7 +38,9 @@ fn check_stored_entries(simulation: &Simulation, node: usize) {
         let kept = scan_entries(bytes)
             .filter(|entry| !entry.is_skip() && entry.assistant() != KEY_ASSISTANT);
         for record in kept.filter_map(|entry| model.find_record(get_entry_id(entry))) {
-            let greater = model.iter_greater_versions(record, watermark).next();
+            let greater = model
+                .iter_greater_versions(record, watermark)
+                .find(|greater| allows_removal(greater, record));
             require!(
                 "E4",
                 greater.is_none(),
