@@ -52,6 +52,8 @@ pub struct Replica {
     pub(crate) is_replaying: AtomicBool,
     /// Whether the disk has the marker. The commit worker keeps it at `Replicator::is_filling`.
     pub(crate) has_filling_marker: AtomicBool,
+    /// What the last commit found, so that only a change is logged.
+    pub(crate) is_disk_full: AtomicBool,
 }
 
 /// The in-memory state that requests, peers and workers all change.
@@ -109,6 +111,7 @@ impl Replica {
             anonymous_request_count: 0.into(),
             is_replaying: false.into(),
             has_filling_marker: has_filling_marker.into(),
+            is_disk_full: false.into(),
             maintenance,
             volume,
             host,

@@ -69,3 +69,19 @@ fn writes_are_refused_below_the_reserved_disk_space() {
     assert_error(&cluster["r1-1"].put_batch("m", 1), 503, "disk_full", "");
     assert_converged(&cluster, 0);
 }
+
+#[test]
+fn a_replica_that_cannot_catch_up_on_a_full_disk_logs_the_cause_once() {
+    let cluster = configure_cluster(1, 2).start().unwrap();
+    cluster["r1-1"].put_batch("m", 1).expect_ok();
+    let replica = &cluster["r1-2"];
+    replica.kill();
+    replica.wipe_data();
+    replica.set_tuning("reserved_disk_bytes", Some(1 << 60));
+    replica.start();
+    let count_warnings = || replica.read_output().matches("the disk is full").count();
+    wait_until("the cause is logged", || count_warnings() > 0);
+    assert!(!replica.is_ready());
+    replica.terminate();
+    assert_eq!(count_warnings(), 1);
+}

@@ -168,7 +168,18 @@ impl Replica {
 
     fn reserve_disk_space(&self, writer: &mut LogWriter, byte_count: usize) -> StorageResult<()> {
         let required_bytes = self.config.settings.reserved_disk_bytes + byte_count as u64;
-        if self.volume.disk.get_free_bytes()? < required_bytes {
+        let free_bytes = self.volume.disk.get_free_bytes()?;
+        let is_full = free_bytes < required_bytes;
+        match (self.is_disk_full.swap(is_full, Ordering::Relaxed), is_full) {
+            (false, true) => tracing::warn!(
+                free_bytes,
+                required_bytes,
+                "the disk is full: below reserved_disk_bytes, the replica cannot write or catch up"
+            ),
+            (true, false) => tracing::info!(free_bytes, "the disk has free space again"),
+            _ => {}
+        }
+        if is_full {
             return Err(StorageError::DiskFull);
         }
         writer.reserve_space(byte_count)
