@@ -24,6 +24,13 @@ def test_urls_from_the_environment_never_get_the_admin_key(cluster, assistant, m
         assert client.search_memories(assistant, "text").replica in cluster.urls
 
 
+def test_admin_key_may_have_a_byte_order_mark(cluster, assistant, tmp_path):
+    (tmp_path / "r1-1").symlink_to(cluster.directory / "r1-1")
+    (tmp_path / "admin.key").write_text(f"{cluster.read_key()}\r\n", encoding="utf-8-sig")
+    with Client(directory=tmp_path) as client:
+        assert client.search_memories(assistant, "text").replica in cluster.urls
+
+
 def test_wrong_key_is_refused(cluster, assistant):
     with (
         Client(api_key="wrong", directory=cluster.directory) as client,

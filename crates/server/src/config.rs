@@ -230,8 +230,11 @@ pub(crate) fn check_member_count(member_count: usize) -> Result<()> {
     Ok(check_range("the number of replicas", member_count, 2, MAX_MEMBERS)?)
 }
 
-pub(crate) fn read_file(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+/// Drops a byte-order mark, which would silently become part of a secret.
+pub fn read_file(path: &Path) -> Result<String> {
+    let text =
+        fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 #[cfg(test)]
@@ -264,6 +267,20 @@ peer_address = "127.0.0.1:7403"
 [tuning]
 segment_bytes = 4096
 "#;
+
+    #[test]
+    fn the_token_key_is_unchanged_by_an_editor_on_windows() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, VALID).unwrap();
+        let mut config = ServerConfig::load(&file).unwrap();
+        config.token_key_file = file.path().to_owned();
+        let secret = "0".repeat(32);
+        let [edited, expected] = [format!("\u{feff}{secret}\r\n"), secret].map(|text| {
+            fs::write(&file, text).unwrap();
+            config.read_token_key().unwrap().0
+        });
+        assert_eq!(edited, expected);
+    }
 
     #[test]
     fn each_mistake_is_reported_with_its_line() {

@@ -22,7 +22,7 @@ mod throttle;
 mod tls;
 mod x509;
 
-pub use config::{ServerConfig, Tuning};
+pub use config::{ServerConfig, Tuning, read_file};
 pub use init::{
     ClusterOptions, ClusterPlan, build_member, generate_root_key, init_cluster, init_replica,
     plan_cluster,

@@ -51,7 +51,7 @@ def load_settings(
         urls, cluster_ca_file = read_members(root)
         ca_file = ca_file or cluster_ca_file
         if api_key is None:
-            api_key = (root / "admin.key").read_text()
+            api_key = (root / "admin.key").read_text(encoding="utf-8-sig")
     elif api_key is None:
         # The admin key of a directory must never reach a URL that came from elsewhere.
         raise ValueError("urls needs api_key, or the variable RECALLSTORE_API_KEY")

@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::Member;
-use recallstore_server::ServerConfig;
+use recallstore_server::{ServerConfig, read_file};
 
 use crate::output::join_values;
 
@@ -82,10 +82,6 @@ impl LocalCluster {
         );
         Ok(urls)
     }
-}
-
-pub fn read_file(path: &Path) -> Result<String> {
-    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Quotes `path` for a command that the user pastes into a shell.
