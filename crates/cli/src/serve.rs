@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use recallstore_server::{ServerConfig, run_server};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::LevelFilter;
 
 #[derive(clap::Args)]
@@ -47,6 +48,8 @@ pub fn run_serve(arguments: &ServeArguments) -> Result<()> {
 }
 
 fn run_replica(arguments: &ServeArguments) -> Result<()> {
+    // A panic aborts, and its core dump would hold keys and memories that no erasure reaches.
+    setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?;
     let config = ServerConfig::load(&arguments.config)?;
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {

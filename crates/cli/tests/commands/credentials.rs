@@ -52,3 +52,17 @@ fn git_ignores_the_secrets_and_the_data() {
     run_git(&["init"]);
     assert_eq!(run_git(&["ls-files", "--others", "--exclude-standard"]), "notes.txt\n");
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_replica_disables_core_dumps() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    let maximum = getrlimit(Resource::Core).maximum;
+    setrlimit(Resource::Core, Rlimit { current: maximum, maximum }).unwrap();
+    let cluster = build_pair().start().unwrap();
+    let process_id = cluster["r1-1"].get_process_id().unwrap();
+    let limits = std::fs::read_to_string(format!("/proc/{process_id}/limits")).unwrap();
+    let (_, values) = limits.split_once("Max core file size").unwrap();
+    assert_eq!(values.split_whitespace().next(), Some("0"));
+}
