@@ -12,8 +12,11 @@ const MAX_NANOSECONDS: usize = 2 * PLANNED_NANOSECONDS;
 pub(crate) enum Work {
     ScanCodeBytes(usize),
     LoadBlockBytes(usize),
-    /// Evaluating one condition on a log entry of this size.
-    FilterEntryBytes(usize),
+    /// Decoding this much text and metadata of a log entry, and evaluating the conditions on it.
+    FilterEntry {
+        byte_count: usize,
+        condition_count: usize,
+    },
     VisitSlots(usize),
     DecodeValues(usize),
     /// Sorting and copying records, or indexing their metadata.
@@ -26,7 +29,9 @@ impl Work {
         match self {
             Self::ScanCodeBytes(count) => count / 25,
             Self::LoadBlockBytes(count) => count / 3,
-            Self::FilterEntryBytes(count) => count / 4,
+            Self::FilterEntry { byte_count, condition_count } => {
+                byte_count * (20 + condition_count)
+            }
             Self::VisitSlots(count) => count * 20,
             Self::DecodeValues(count) => count * 50,
             Self::ProcessRecords(count) => count * 200,

@@ -8,6 +8,7 @@
 mod audit;
 mod batch;
 mod budget;
+mod cancellation;
 mod chunk;
 mod names;
 mod partition;
@@ -19,6 +20,7 @@ mod tail;
 mod view;
 
 pub use batch::IndexBatch;
+pub use cancellation::make_cancellable;
 pub use query::{ListCursor, ListOrder, ListPage, Listing, Search, SearchHit, SearchResults};
 pub use run::IndexRun;
 pub use snapshot::{EntrySource, IndexSnapshot};

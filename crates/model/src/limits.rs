@@ -19,6 +19,8 @@ pub const MAX_NAMED_ASSISTANTS: usize = 100;
 /// A decoded operand takes up to 25 times the size of its JSON.
 pub const MAX_FILTER_BYTES: usize = 2 << 20;
 pub const MAX_FILTER_CONDITIONS: usize = 1000;
+/// Conditions that fold or parse each metadata value, at about 30 times the cost of any other.
+pub const MAX_FILTER_CONVERSIONS: usize = 32;
 pub const MAX_FILTER_VALUES: usize = 10_000;
 pub const MAX_FILTER_DEPTH: usize = 16;
 pub const MAX_DIMENSION: usize = 4096;

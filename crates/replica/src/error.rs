@@ -5,7 +5,7 @@ use recallstore_storage::{ReadMode, StorageError};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
-    /// Only with `ReadMode::NonBlocking`: repeat the call on a thread that may block.
+    /// With `ReadMode::NonBlocking`: repeat the call on a thread that may block. Also ends a cancelled call.
     #[error("the request needs a thread that may block")]
     WouldBlock,
     #[error(transparent)]

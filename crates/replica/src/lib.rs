@@ -33,7 +33,9 @@ pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,
     SearchRequest, Trace,
 };
-pub use recallstore_index::{ListCursor, ListOrder, ListPage, SearchHit, SearchResults};
+pub use recallstore_index::{
+    ListCursor, ListOrder, ListPage, SearchHit, SearchResults, make_cancellable,
+};
 pub use recallstore_replication::{
     AdmissionError, Call, Channel, ClusterView, Durability, Greeting, Link, MAX_MESSAGE_BYTES,
     Member, Message, MessageError, PeerStatus, ProtocolSettings, ReplicaState,

@@ -7,8 +7,12 @@ use recallstore_model::{Entry, LogLocation, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
+use crate::cancellation::check_not_cancelled;
 use crate::chunk::{Chunk, ChunkData};
 use crate::{AssistantView, EntrySource};
+
+/// The id and the metadata of the record that `Work::ProcessRecords` assumes.
+const TYPICAL_HEAP_BYTES: usize = 128;
 
 pub(super) struct Matcher<'a> {
     filter: Option<&'a Filter>,
@@ -59,8 +63,10 @@ impl<'a> Matcher<'a> {
         let Some(filter) = self.filter.filter(|_| self.is_undecided(data, slot_index)) else {
             return Ok(true);
         };
-        let byte_count = entry.byte_count() * filter.condition_count();
-        self.budget.record_work(Work::FilterEntryBytes(byte_count))?;
+        let byte_count = entry.text().len() + entry.metadata().len();
+        let condition_count = filter.condition_count();
+        self.budget.record_work(Work::FilterEntry { byte_count, condition_count })?;
+        check_not_cancelled()?;
         Ok(filter.matches_entry(entry))
     }
 }
@@ -77,12 +83,15 @@ impl RowGroup for ChunkRows<'_, '_> {
         if let Some(column) = self.chunk.find_column(name) {
             return Ok(column);
         }
-        self.matcher.budget.reserve_work(Work::ProcessRecords(self.chunk.data().slots.len()))?;
+        let data = self.chunk.data();
+        let record_count = data.slots.len().max(data.heap.len() / TYPICAL_HEAP_BYTES);
+        self.matcher.budget.reserve_work(Work::ProcessRecords(record_count))?;
         self.matcher.has_built_column = true;
         Ok(self.chunk.build_column(name))
     }
 
     fn record_work(&mut self, value_count: usize) -> StorageResult<()> {
+        check_not_cancelled()?;
         // A condition that decodes nothing still costs about as much as one value.
         self.matcher.budget.record_work(Work::DecodeValues(value_count + 1))
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::{Arc, Barrier, mpsc};
 
 use fastrand::Rng;
-use recallstore_index::{AssistantView, ListOrder, Search, ViewCache};
+use recallstore_index::{AssistantView, ListOrder, Search, ViewCache, make_cancellable};
 use recallstore_model::filter::Filter;
 use recallstore_model::{Content, EmbeddingKind, EntryDraft, OperationKind};
 use recallstore_storage::{Directory, MemoryDisk, ReadMode, Run, StorageError};
@@ -127,6 +127,38 @@ fn non_blocking_calls_refuse_long_work_before_reading() {
     let result = search.scan_view(&get_view(&store, &cache, "a"));
     assert!(matches!(result, Err(StorageError::WouldBlock)));
     assert_eq!(store.read_count.get(), 0);
+}
+
+#[test]
+fn a_costly_filter_needs_a_blocking_call_and_ends_when_cancelled() {
+    let (mut store, cache) = create_store();
+    let (text, embedding) = (&"Σ".repeat(3000), generate_embedding(1));
+    for number in 0..100 {
+        let (id, metadata) =
+            (&number.to_string(), &format!(r#"{{"a":"{number}{}"}}"#, &text[..480]));
+        let embedding_bytes = bytemuck::cast_slice(&embedding);
+        let content =
+            Content { text, metadata, embedding_kind: KIND, embedding_bytes, ..Content::default() };
+        let operation = OperationKind::Put;
+        append_draft(
+            &mut store,
+            EntryDraft { operation, assistant: "a", id, content, ancestor: None },
+        );
+    }
+    let (query, view) = (Query::new(&embedding), get_view(&store, &cache, "a"));
+    for field in ["$text", "a"] {
+        let conditions = vec![format!(r#"{{"{field}":{{"$icontains":"x"}}}}"#); 5].join(",");
+        let filter = Filter::parse(&format!(r#"{{"$or":[{conditions}]}}"#)).unwrap();
+        let scan_view =
+            |mode| Search::new(&query, KIND, 1, Some(&filter), None, &store, mode).scan_view(&view);
+        assert!(matches!(scan_view(ReadMode::NonBlocking), Err(StorageError::WouldBlock)));
+        let (run_job, _guard) = make_cancellable(|| scan_view(ReadMode::Blocking));
+        run_job().unwrap();
+        let (run_job, guard) = make_cancellable(|| scan_view(ReadMode::Blocking));
+        drop(guard);
+        assert!(matches!(run_job(), Err(StorageError::WouldBlock)));
+        scan_view(ReadMode::Blocking).unwrap();
+    }
 }
 
 #[test]

@@ -11,6 +11,11 @@ use super::predicate::{Lookup, Predicate, Role};
 use super::value::{Kind, Value};
 use crate::DateTime;
 
+/// Folding or parsing this much text costs about as much as decoding one short value.
+const TEXT_BYTES_PER_VALUE: usize = 4;
+/// So does selecting this many rows.
+const POSTINGS_PER_VALUE: usize = 32;
+
 /// The distinct terms of a field in sorted order, each with the rows that have it. Equality and
 /// range conditions cost a binary search plus one step per matching row, at any cardinality.
 #[derive(Debug)]
@@ -147,12 +152,11 @@ impl Column {
         rows
     }
 
-    /// Returns the rows that are known to satisfy `predicate`, and how many terms it decoded.
+    /// Returns the rows that are known to satisfy `predicate`, and the cost for `RowGroup::record_work`.
     pub(super) fn select_rows(&self, predicate: &Predicate) -> (Bitmap, usize) {
-        let mut selection =
-            Selection { column: self, predicate, rows: Bitmap::default(), decoded_count: 0 };
+        let mut selection = Selection { column: self, predicate, rows: Bitmap::default(), cost: 0 };
         self.groups.iter().for_each(|group| selection.add_matches(group));
-        (selection.rows, selection.decoded_count)
+        (selection.rows, selection.cost)
     }
 }
 
@@ -160,7 +164,7 @@ struct Selection<'a> {
     column: &'a Column,
     predicate: &'a Predicate,
     rows: Bitmap,
-    decoded_count: usize,
+    cost: usize,
 }
 
 impl<'a> Selection<'a> {
@@ -214,7 +218,7 @@ impl<'a> Selection<'a> {
     }
 
     fn decode_term(&mut self, index: usize) -> Value<'a> {
-        self.decoded_count += 1;
+        self.cost += 1;
         let Column { offsets, coarse_keys, text, .. } = self.column;
         if text.is_empty() {
             return Value::from_date(
@@ -222,7 +226,9 @@ impl<'a> Selection<'a> {
                 self.predicate.needs_date_text(),
             );
         }
-        Value::decode(&text[offsets[index].text as usize..offsets[index + 1].text as usize])
+        let json = &text[offsets[index].text as usize..offsets[index + 1].text as usize];
+        self.cost += json.len() / TEXT_BYTES_PER_VALUE;
+        Value::decode(json)
     }
 
     fn find_partition_point(
@@ -244,6 +250,7 @@ impl<'a> Selection<'a> {
     fn add_terms(&mut self, terms: Range<usize>) {
         let Column { offsets, postings, .. } = self.column;
         let range = offsets[terms.start].postings as usize..offsets[terms.end].postings as usize;
+        self.cost += range.len() / POSTINGS_PER_VALUE;
         postings[range].iter().for_each(|row| self.rows.insert(usize::from(*row)));
     }
 }

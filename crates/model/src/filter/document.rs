@@ -1,10 +1,11 @@
-//! Path lookup in the metadata of one entry.
+//! The metadata and the text of one entry, prepared once for all conditions of a filter.
 
 use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use super::json::{decode_string, iter_members};
+use super::predicate::{Predicate, Role, contains_substring, fold_case};
 use super::value::Value;
 
 /// A JSON value that is split and decoded on demand and at most once, so that a filter with
@@ -13,21 +14,53 @@ pub(super) struct Document<'a> {
     json: &'a [u8],
     members: OnceCell<BTreeMap<Cow<'a, [u8]>, Document<'a>>>,
     value: OnceCell<Value<'a>>,
+    /// Empty unless the value is an array.
+    sorted_elements: OnceCell<Vec<Value<'a>>>,
 }
 
 impl<'a> Document<'a> {
     pub fn new(json: &'a [u8]) -> Self {
-        Self { json, members: OnceCell::new(), value: OnceCell::new() }
+        let (members, value, sorted_elements) = Default::default();
+        Self { json, members, value, sorted_elements }
     }
 
-    pub fn find_value(&self, path: &str) -> Option<&Value<'a>> {
-        let field = path.split('.').try_fold(self, Self::find_member)?;
-        Some(field.value.get_or_init(|| Value::decode(field.json)))
+    pub fn matches_field(&self, path: &str, predicate: &Predicate) -> bool {
+        let Some(field) = path.split('.').try_fold(self, Self::find_member) else { return false };
+        let value = field.value.get_or_init(|| Value::decode(field.json));
+        let sort_elements = || {
+            let Value::Array(elements) = value else { return Vec::new() };
+            let mut elements = elements.clone();
+            elements.sort_unstable();
+            elements
+        };
+        predicate.matches_term(Role::Whole, value)
+            || predicate.matches_any_element(field.sorted_elements.get_or_init(sort_elements))
     }
 
     fn find_member(&self, key: &str) -> Option<&Self> {
         let decode_member = |(key, value)| (decode_string(key), Self::new(value));
         let split_object = || iter_members(self.json).map(decode_member).collect();
         self.members.get_or_init(split_object).get(key.as_bytes())
+    }
+}
+
+/// A text whose case is folded at most once, since that costs far more than a substring search.
+pub(super) struct Text<'a> {
+    bytes: &'a [u8],
+    folded: OnceCell<Vec<u8>>,
+}
+
+impl<'a> Text<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { bytes, folded: OnceCell::new() }
+    }
+
+    pub fn matches_predicate(&self, predicate: &Predicate) -> bool {
+        match predicate {
+            Predicate::ContainsIgnoringCase(operand) => {
+                contains_substring(self.folded.get_or_init(|| fold_case(self.bytes)), operand)
+            }
+            _ => predicate.matches_term(Role::Whole, &Value::from_text(self.bytes.into())),
+        }
     }
 }

@@ -15,8 +15,8 @@ use std::sync::Arc;
 
 pub use bitmap::Bitmap;
 pub use column::Column;
-use document::Document;
-use predicate::Predicate;
+use document::{Document, Text};
+use predicate::{Predicate, Role};
 use value::Value;
 
 use crate::{Entry, StoreError};
@@ -63,7 +63,7 @@ pub trait RowGroup {
     type Error;
 
     fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Self::Error>;
-    /// Reports the cost of one condition, in decoded values. An error ends the evaluation.
+    /// Reports the cost of one condition, in decoded short values. An error ends the evaluation.
     fn record_work(&mut self, value_count: usize) -> Result<(), Self::Error>;
 }
 
@@ -92,7 +92,8 @@ impl Filter {
     }
 
     pub fn matches_entry(&self, entry: Entry<'_>) -> bool {
-        self.root.matches_entry(entry, &Document::new(entry.metadata().as_bytes()))
+        let metadata = Document::new(entry.metadata().as_bytes());
+        self.root.matches_entry(entry, &metadata, &Text::new(entry.text().as_bytes()))
     }
 
     /// Returns the `candidates` that may match. The answer is exact for each row whose metadata
@@ -107,12 +108,12 @@ impl Filter {
 }
 
 impl Expression {
-    fn matches_entry(&self, entry: Entry<'_>, metadata: &Document<'_>) -> bool {
-        let is_match = |operand: &Self| operand.matches_entry(entry, metadata);
+    fn matches_entry(&self, entry: Entry<'_>, metadata: &Document<'_>, text: &Text<'_>) -> bool {
+        let is_match = |operand: &Self| operand.matches_entry(entry, metadata, text);
         match self {
             Self::All(operands) => operands.iter().all(is_match),
             Self::Any(operands) => operands.iter().any(is_match),
-            Self::Condition(condition) => condition.matches_entry(entry, metadata),
+            Self::Condition(condition) => condition.matches_entry(entry, metadata, text),
         }
     }
 
@@ -131,17 +132,17 @@ impl Expression {
 }
 
 impl Condition {
-    fn matches_entry(&self, entry: Entry<'_>, metadata: &Document<'_>) -> bool {
-        let matches_value = |value: &Value<'_>| self.predicate.matches_value(value);
-        let matches_date =
-            |date| matches_value(&Value::from_date(date, self.predicate.needs_date_text()));
+    fn matches_entry(&self, entry: Entry<'_>, metadata: &Document<'_>, text: &Text<'_>) -> bool {
+        let predicate = &self.predicate;
+        let matches_date = |date| {
+            predicate
+                .matches_term(Role::Whole, &Value::from_date(date, predicate.needs_date_text()))
+        };
         let is_satisfied = match &self.field {
-            Field::Column(ColumnName::Metadata(path)) => {
-                metadata.find_value(path).is_some_and(matches_value)
-            }
+            Field::Column(ColumnName::Metadata(path)) => metadata.matches_field(path, predicate),
             Field::Column(ColumnName::CreatedAt) => matches_date(entry.created_at()),
             Field::Column(ColumnName::UpdatedAt) => matches_date(entry.updated_at()),
-            Field::Text => matches_value(&Value::from_text(entry.text().as_bytes().into())),
+            Field::Text => text.matches_predicate(predicate),
         };
         is_satisfied != self.is_negated
     }
@@ -149,8 +150,8 @@ impl Condition {
     fn select_rows<G: RowGroup>(&self, rows: Bitmap, group: &mut G) -> Result<Bitmap, G::Error> {
         let Field::Column(name) = &self.field else { return Ok(rows) };
         let column = group.get_column(name)?;
-        let (satisfied, decoded_count) = column.select_rows(&self.predicate);
-        group.record_work(decoded_count)?;
+        let (satisfied, cost) = column.select_rows(&self.predicate);
+        group.record_work(cost)?;
         Ok(if self.is_negated {
             rows - satisfied
         } else {

@@ -8,8 +8,8 @@ use super::value::{Kind, Value};
 use super::{ColumnName, Condition, Expression, Field, Filter};
 use crate::StoreError;
 use crate::limits::{
-    MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES,
-    MAX_METADATA_BYTES, MAX_METADATA_DEPTH, check_range,
+    MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS, MAX_FILTER_CONVERSIONS, MAX_FILTER_DEPTH,
+    MAX_FILTER_VALUES, MAX_METADATA_BYTES, MAX_METADATA_DEPTH, check_range,
 };
 use crate::metadata::{abbreviate_text, build_type_error, measure_depth};
 
@@ -32,6 +32,7 @@ pub(super) fn parse_filter(json: &str) -> ParseResult<Filter> {
 struct Parser {
     object_count: usize,
     condition_count: usize,
+    conversion_count: usize,
     listed_value_count: usize,
     has_text_condition: bool,
 }
@@ -82,6 +83,10 @@ impl Parser {
             increment_count(&mut self.condition_count, MAX_FILTER_CONDITIONS, "conditions")?;
             let (predicate, is_negative) =
                 self.parse_predicate(Operand { name, operator, json })?;
+            if predicate.needs_term_conversion() && matches!(field, Field::Column(_)) {
+                let subject = "metadata conditions with $icontains or an array or object operand";
+                increment_count(&mut self.conversion_count, MAX_FILTER_CONVERSIONS, subject)?;
+            }
             let is_negated = is_negated != is_negative;
             Ok(Expression::Condition(Condition { field: field.clone(), predicate, is_negated }))
         };

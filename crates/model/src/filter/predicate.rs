@@ -44,10 +44,31 @@ pub(super) enum Lookup<'a> {
 }
 
 impl Predicate {
-    pub fn matches_value(&self, value: &Value<'_>) -> bool {
-        self.matches_term(Role::Whole, value)
-            || matches!(value, Value::Array(elements)
-                if elements.iter().any(|element| self.matches_term(Role::Element, element)))
+    pub fn matches_any_element(&self, sorted_elements: &[Value<'_>]) -> bool {
+        let Some(kind) = sorted_elements.first().map(Value::kind) else { return false };
+        let (group, later_groups) =
+            sorted_elements.split_at(sorted_elements.partition_point(|term| term.kind() == kind));
+        let is_match = |term| self.matches_term(Role::Element, term);
+        let has_match = match self.plan_lookup(Role::Element, kind) {
+            Lookup::Nothing => false,
+            Lookup::Everything | Lookup::Prefix(_) => group.first().is_some_and(is_match),
+            Lookup::Suffix(_) => group.last().is_some_and(is_match),
+            Lookup::Equal(operands) if operands.len() < group.len() => {
+                operands.iter().any(|operand| group.binary_search(operand).is_ok())
+            }
+            Lookup::Equal(_) | Lookup::Scan => group.iter().any(is_match),
+        };
+        has_match || self.matches_any_element(later_groups)
+    }
+
+    /// Whether a column must fold or parse each of its terms again for this predicate.
+    pub fn needs_term_conversion(&self) -> bool {
+        match self {
+            Self::Exists | Self::Compare { .. } => false,
+            Self::OneOf(operands) => operands.iter().any(|operand| operand.kind().is_container()),
+            Self::Contains(operand) => operand.kind().is_container(),
+            Self::ContainsIgnoringCase(_) => true,
+        }
     }
 
     #[inline]
@@ -111,7 +132,7 @@ fn compare_values(left: &Value<'_>, right: &Value<'_>) -> Option<Ordering> {
     Some(left.as_text()?.cmp(right.as_text()?))
 }
 
-fn contains_substring(text: &[u8], substring: &[u8]) -> bool {
+pub(super) fn contains_substring(text: &[u8], substring: &[u8]) -> bool {
     // The length check avoids preprocessing a long operand once per short text.
     substring.len() <= text.len() && memmem::find(text, substring).is_some()
 }

@@ -41,6 +41,11 @@ fn filter_limits_are_exact() {
         }
     };
     check_limit(1000, |count| format!(r#"{{"$or":[{}]}}"#, vec![r#"{"a":1}"#; count].join(",")));
+    check_limit(32, |count| format!("{{{}}}", vec![r#""a":[1]"#; count].join(",")));
+    check_limit(32, |count| format!("{{{}}}", vec![r#""a":{"$icontains":"x"}"#; count].join(",")));
+    check_limit(1000, |count| {
+        format!("{{{}}}", vec![r#""$text":{"$icontains":"x"}"#; count].join(","))
+    });
     check_limit(10_000, |count| format!(r#"{{"a":{{"$in":[{}]}}}}"#, vec!["1"; count].join(",")));
     check_limit(16, |depth| nest_text(r#"{"$and":["#, r#"{"a":1}"#, "]}", depth - 1));
     check_limit(16, |depth| format!(r#"{{"a":{}}}"#, nest_text("[", "", "]", depth)));

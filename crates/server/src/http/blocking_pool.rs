@@ -71,7 +71,8 @@ impl BlockingPool {
         job: impl FnOnce() -> T + Send + 'static,
     ) -> ApiResult<T> {
         let running = self.limits.running.acquire().await;
-        // The job owns the permits, because it continues if the client disconnects.
+        let (job, _cancellation_guard) = recallstore_replica::make_cancellable(job);
+        // The job owns the permits, because it may continue if the client disconnects.
         let task = self.runtime.spawn_blocking(move || {
             let _permit = running;
             job()
