@@ -52,4 +52,16 @@ Also lowering the client's limit after `not_after_exceeded` or a replication tim
   and should get no errors.
 - Delay runs from a task's wake-up to its poll. tokio's multi-threaded scheduler runs the last woken task first, which would hide a standing queue,
   so the loops use its single-threaded one.
-- The Python client has no such limit. It backs off exponentially.
+
+## The Python client
+
+It has no adaptive limit, but a call keeps one of its 32 slots while it backs off. One client sent reads for 6 s to two mock servers, which answered
+after 50 ms and refused a fixed share as `overloaded`. One run each:
+
+| Attempts per second (most in flight) | No refusals | Half refused | All refused |
+|---|---|---|---|
+| 100 calls a second | 100 (8) | 194 (18) | 64 (24) |
+| 1,000 calls a second | 508 (32) | 391 (32) | 66 (32) |
+
+A saturated client thus sends less after refusals. A lightly loaded one sends up to twice as much, since a replica whose CPUs are overloaded refuses at most half.
+The Rust client's limit was not ported: it never falls below four attempts for each replica, so it would hardly affect a lightly loaded process.
