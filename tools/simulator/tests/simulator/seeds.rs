@@ -7,7 +7,7 @@ use std::thread;
 use recallstore_simulator::{FIRST_MEMBERSHIP_SEED, Fault, Report, run_seed};
 
 const SEED_COUNT: u64 = 400;
-const MEMBERSHIP_SEED_COUNT: u64 = 60;
+const MEMBERSHIP_SEED_COUNT: u64 = 120;
 /// One event message per line. Lines that start with `#` are headings.
 const REQUIRED_EVENTS: &str = include_str!("required-events.txt");
 
