@@ -22,14 +22,9 @@ async def fetch_document(cluster):
 
 async def add_backup_example(cluster, document):
     """Schemathesis does not find the pages of the backups that it opens."""
-
-    # A replica refuses writes until it has heard that a peer is ready.
-    async def try_add_memory():
-        path = "/v1/assistants/a/memories"
-        status, _ = await cluster.transport.send_request("r1-1", "POST", path, {"text": ""})
-        return status == 200
-
-    await cluster.wait_until("the first write", try_add_memory)
+    path = "/v1/assistants/a/memories"
+    status, response = await cluster.transport.send_request("r1-1", "POST", path, {"text": ""})
+    assert status == 200, response
     _, backup = await cluster.transport.send_request("r1-1", "POST", "/v1/backups")
     operation = document["paths"]["/v1/backups/{backup_id}/pages/{page_index}"]["get"]
     for parameter, example in zip(operation["parameters"], [backup["id"], 0], strict=True):

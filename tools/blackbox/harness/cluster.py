@@ -119,6 +119,10 @@ class Cluster:
         for peer in set(self.replicas) - {replica}:
             await self.wait_for_peer_state(replica, peer, "ready")
 
+    async def wait_until_connected(self) -> None:
+        """A ready replica refuses writes with `no_peer` until it knows that a peer is ready."""
+        await asyncio.gather(*map(self.wait_for_ready_peers, self.replicas))
+
     async def wait_until_replicated(self, side: list[Replica] | None = None) -> None:
         """Waits until all replicas, or `side`, are ready and hold what any of them holds now."""
         statuses = [await self.wait_until_ready(replica) for replica in side or self.replicas]
@@ -374,4 +378,5 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
                 shutil.move(restored_data, replica.data_directory)
             replica.start()
         await cluster.wait_until_replicated()
+        await cluster.wait_until_connected()
         yield cluster

@@ -64,7 +64,7 @@ async def reconnect_links(cluster: Cluster) -> None:
                 "loss of all peers",
                 lambda status: all(peer["state"] == "unreachable" for peer in status["peers"]),
             )
-    await asyncio.gather(*map(cluster.wait_for_ready_peers, cluster.replicas))
+    await cluster.wait_until_connected()
 
 
 def create_peer_context(replica: Replica) -> ssl.SSLContext:
