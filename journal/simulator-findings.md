@@ -233,7 +233,7 @@ from replicas that are catching up are still used, although the route refuses th
 
 A review found that the end state is still reachable with valid lists: a ready peer that holds the unconfirmed removal also omits the name. If that peer and
 all other older members are then lost, a repeat gets `not_found`. The drained replica serves nothing and no write is lost, which a scenario now checks.
-It is a documented limit, and a random seed can still report it. Accepting the removal of an unknown name would hide a mistyped one, and could remove a running member
+It was a documented limit until a random seed reported it (see below). Accepting the removal of an unknown name would hide a mistyped one, and could remove a running member
 without a drain.
 
 ## A bare repeat hid a member change
@@ -245,9 +245,27 @@ so it forgot the member. It could have forgotten a removal in the same way.
 Reading every version would not be enough, since the replica may compact its own whole copy too. Entries of keys and members are now never compacted.
 The checkers of E2 and E4 exempt them, that of E1 requires them to stay whole, and that of M1 no longer excuses a compacted change.
 
-## Open: a removal that no member can acknowledge
+## A removal that no member can acknowledge
 
-Seed 9709714, one of 50,000, fails M1's demand for progress. A ready replica removed a dead member without a confirmation, two new members were configured from lists
-that omit the name, and every member that knew it was then lost or removed. Repeats of the removal get `not_found` for good. No write is lost, but the name is not reserved.
+Seed 9709714, one of 50,000, failed M1's demand for progress. A ready replica removed a dead member without a confirmation, two new members were configured from lists
+that omit the name, and every member that knew it was then lost or removed. Repeats of the removal got `not_found` for good. No write was lost, but the name was not reserved.
 
-`GET /v1/members` could keep listing a member until its removal has two copies, or `force` could accept an unknown name. Neither is built.
+The members are the configured ones, plus logged additions, minus logged removals. No entry adds an initial member, so only configurations carry its name, and
+`cluster add` made an unconfirmed removal permanent by copying one replica's list into a file.
+
+| Option | Result |
+|---|---|
+| `force` accepts an unknown name | It hides a mistyped name. |
+| The new file lists the removed names as final | On paper: if the removal is lost elsewhere, the replica serves again while the new member refuses it for ever. Logging it again would bypass M2. |
+| The new file lists them as names that a removal accepts | On paper: the new member never dials a drained replica that holds the only copy of its own removal, so that drain still cannot finish. |
+| The route lists a member until its removal has two copies | It needs the position of each removal entry, which the set of changes does not keep. The answering replica can also have an old disk. |
+| **`cluster add` also keeps the members of the local files** | Chosen. Those files already change only after an acknowledgement, so no format or route changes. It also covers an acknowledged addition that the answering replica lacks. |
+
+Only members that every local file lists count, because the directory of an abandoned addition lists itself. The command and the simulated operator both call
+`merge_member_lists`, which replaces the operator's special case for a list without its source.
+
+The cost: after a removal that bypassed those files, a new member starts like an empty disk with an old list. It dials the removed replica until the removal
+arrives, and cannot take its address. `cluster add` then prints the command that updates the files.
+
+A changed configuration changes a seed's schedule, so that 9709714 passes shows little. Two scenarios reach the state directly, with a drained and with a
+dead member. Both violate M1 under the planted bug `recorded-members-ignored`.

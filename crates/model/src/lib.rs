@@ -26,7 +26,7 @@ pub use ids::{
     ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
     Timestamp, VectorId, hash_parts,
 };
-pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord};
+pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, merge_member_lists};
 pub use token::{ReadPosition, Token, TokenKey};
 pub use version::{EntityTag, Version, is_erased};
 pub use version_vector::VersionVector;

@@ -20,6 +20,20 @@ pub struct Member {
     pub peer_address: String,
 }
 
+/// Returns the peers with which a new member is configured. `reported` is one replica's list, and
+/// `recorded` is the initial list with the acknowledged changes applied.
+///
+/// `reported` omits a member whose removal can still be lost. No log entry adds an initial member,
+/// so the new member could then never learn that name.
+pub fn merge_member_lists(mut reported: Vec<Member>, recorded: &[Member]) -> Vec<Member> {
+    for member in recorded {
+        if reported.iter().all(|listed| listed.name != member.name) {
+            reported.push(member.clone());
+        }
+    }
+    reported
+}
+
 /// The membership is a function of the set of changes. A removal is final for its name.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use recallstore_model::{ErrorCode, StoreError};
+use recallstore_model::{ErrorCode, Member, StoreError, merge_member_lists};
 use recallstore_replica::{Replica, WriteCallback};
 
 use crate::process::Node;
@@ -33,25 +33,38 @@ pub struct Operator {
     pub has_sent_request: bool,
     /// The unfinished request for each node, and the results of its attempts.
     pub requests: BTreeMap<usize, (MemberRequest, Vec<PendingResult>)>,
+    /// Every attempt, with the node that it adds or removes.
+    attempts: Vec<(MemberRequest, usize, PendingResult)>,
 }
 
 impl Simulation {
-    /// Creates a stopped machine whose configuration lists the members that `coordinator` knows.
+    /// Creates a stopped machine that is configured as `cluster add` does it. The list may also
+    /// come from a `coordinator` that is not ready, although the HTTP route refuses that.
     pub fn create_node(&mut self, coordinator: usize, region: &str) -> usize {
         let member = build_member(region, self.nodes.len());
         let mut node = Node::new(member.clone(), self.parameters.disk, self.rng.fork());
-        node.configured_members = self.call_replica(coordinator, Replica::list_members);
-        // The HTTP route lists members only on a ready replica, which never omits itself.
-        let source = &self.nodes[coordinator].member;
-        if !node.configured_members.contains(source) {
-            node.configured_members.push(source.clone());
-        }
+        let reported = self.call_replica(coordinator, Replica::list_members);
+        node.configured_members = merge_member_lists(reported, &self.list_recorded_members());
         node.configured_members.push(member);
         node.was_added = true;
         self.nodes.push(node);
         self.network.resize(self.nodes.len());
         self.operator.has_sent_request = true;
         self.nodes.len() - 1
+    }
+
+    /// Returns the list in the operator's files, which only acknowledged requests change.
+    fn list_recorded_members(&self) -> Vec<Member> {
+        let is_acknowledged = |node: usize, is_addition: bool| {
+            self.operator.attempts.iter().any(|(request, target, result)| {
+                (*target, *request == MemberRequest::Add) == (node, is_addition)
+                    && *result.lock() == Some(Ok(()))
+            })
+        };
+        let recorded = self.nodes.iter().enumerate().filter(|&(node, machine)| {
+            (!machine.was_added || is_acknowledged(node, true)) && !is_acknowledged(node, false)
+        });
+        recorded.map(|(_, machine)| machine.member.clone()).collect()
     }
 
     /// Stops the node's process, and excludes the node from all later faults and requests.
@@ -89,6 +102,7 @@ impl Simulation {
                 repeat => Ok(repeat),
             }
         });
+        self.operator.attempts.push((request, node, result.clone()));
         let callback = build_callback(request, &result);
         match prepared {
             Ok(Some(write)) => {
@@ -132,8 +146,7 @@ impl Simulation {
         let region = self.rng.draw_item(&["a", "a", "b", "c", "d"]);
         let (node, delay) = (self.create_node(coordinator, region), self.rng.draw_millis(1, 2000));
         self.schedule_event(delay, move |this| this.start_process(node));
-        self.operator.requests.insert(node, (MemberRequest::Add, Vec::new()));
-        self.repeat_request(node, 0);
+        self.repeat_until_acknowledged(MemberRequest::Add, node);
     }
 
     /// A member that is not drained dies first, which must be within the fault model.
@@ -149,6 +162,11 @@ impl Simulation {
             self.retire_node(node);
         }
         self.nodes[node].is_departing = true;
+        self.repeat_until_acknowledged(request, node);
+    }
+
+    /// Sends `request` to random coordinators. M1 demands its acknowledgement after the heal.
+    pub fn repeat_until_acknowledged(&mut self, request: MemberRequest, node: usize) {
         self.operator.requests.insert(node, (request, Vec::new()));
         self.repeat_request(node, 0);
     }

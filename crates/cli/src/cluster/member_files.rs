@@ -1,5 +1,6 @@
 //! Keeps the `[[members]]` of the local `replica.toml` files current, because commands and clients
-//! take their URLs from them. Comments and formatting are preserved.
+//! take their URLs from them, and new members their peers. Only acknowledged changes are recorded.
+//! Comments and formatting are preserved.
 
 use std::fs;
 use std::io::{self, Write};
@@ -11,6 +12,16 @@ use tempfile::NamedTempFile;
 use toml_edit::{ArrayOfTables, DocumentMut, Table};
 
 use super::{LocalCluster, read_file};
+
+/// Returns the members that every file lists. An unacknowledged addition is only in newer files.
+pub(super) fn list_recorded_members(cluster: &LocalCluster) -> Vec<Member> {
+    let mut recorded = cluster.members().to_vec();
+    for replica in &cluster.replicas {
+        let members = &replica.config.members;
+        recorded.retain(|member| members.iter().any(|listed| listed.name == member.name));
+    }
+    recorded
+}
 
 pub(super) fn record_addition(cluster: &LocalCluster, member: &Member) -> Result<()> {
     let Member { name, region, url, peer_address } = member;

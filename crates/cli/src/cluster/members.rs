@@ -5,12 +5,12 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use recallstore_client::Error;
 use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode, ReplicaUrl};
-use recallstore_model::{Member, ReplicaName};
+use recallstore_model::{Member, ReplicaName, merge_member_lists};
 use recallstore_server::{build_member, init_replica};
 
 use super::LocalCluster;
 use super::directory::quote_path;
-use super::member_files::{record_addition, record_removal};
+use super::member_files::{list_recorded_members, record_addition, record_removal};
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_json, print_line, print_table};
 
@@ -68,14 +68,22 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
         format!("there is no cluster in {}; pass the --dir of `cluster init`", root.display())
     })?;
     let client = arguments.client.create_client()?;
-    let MembersResponse { members: mut others, removed } = client.list_members().await?;
+    let MembersResponse { members, removed } = client.list_members().await?;
     ensure!(
-        others.iter().any(|member| cluster.has_url(&member.url)),
+        members.iter().any(|member| cluster.has_url(&member.url)),
         "--url belongs to another cluster than the one in {}",
         root.display()
     );
     ensure!(!removed.contains(&name), "{name} was removed, and names are never reused");
+    let mut others = merge_member_lists(members, &list_recorded_members(&cluster));
     others.retain(|member| member.name != name);
+    for Member { name, .. } in others.iter().filter(|member| removed.contains(&member.name)) {
+        print_diagnostic(&format!(
+            "The removal of {name} is not recorded in {}, so it stays in [[members]] and keeps \
+             its address. To confirm it: recallstore cluster remove {name}",
+            root.display()
+        ));
+    }
     // A repeat of the command finds the files of its first run.
     let existing = cluster.replicas.iter().find(|replica| replica.config.name == name);
     let existing = existing.map(|replica| replica.config.get_own_member()).transpose()?;

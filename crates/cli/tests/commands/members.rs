@@ -168,6 +168,27 @@ fn replacing_members_and_restarting_all_in_turn_fails_no_request() {
 }
 
 #[test]
+fn a_new_member_lists_a_removed_one_until_the_command_confirms_its_removal() {
+    let builder = ClusterBuilder::new(BINARY).with_topology(1, 3).with_dimension(8);
+    let cluster = builder.start().unwrap();
+    let run_line = |line: &str| run_command(cluster.directory(), &Vec::from_iter(line.split(' ')));
+    // The files do not change, as after a `cluster remove` with an unknown outcome.
+    cluster["r1-1"].build_request("DELETE", "/v1/cluster/members/r1-3").send().expect_ok();
+    let removed_port = cluster["r1-3"].address.port();
+    run_line(&format!("cluster add r1-4 --region r1 --replica r1-1 --port {removed_port}"))
+        .expect_failure(1, "recallstore cluster remove r1-3");
+    run_line("cluster add r1-4 --region r1 --replica r1-1").expect_success();
+    let added = builder.load_replica(&cluster, "r1-4").unwrap();
+    let is_listed = || added.read_config()["members"].to_string().contains("r1-3");
+    assert!(is_listed());
+
+    added.start();
+    wait_until_connected(&[&cluster["r1-1"], &cluster["r1-2"], &added]);
+    run_line("cluster remove r1-3 --replica r1-4").expect_success();
+    assert!(!is_listed());
+}
+
+#[test]
 fn a_refused_change_leaves_no_file_and_no_member() {
     let cluster = crate::support::build_pair().start().unwrap();
     let taken_port = cluster["r1-1"].address.port();

@@ -143,7 +143,7 @@ fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
 /// Whether `node` holds the removal of `other`, or held `record` before it learned of `other`.
 fn may_ignore_member(simulation: &Simulation, node: usize, other: usize, record: &Record) -> bool {
     let process = simulation.get_process(node);
-    // A new member's configuration omits those whose removal its coordinator held.
+    // A new member's configuration omits those whose removal was acknowledged.
     let may_be_unknown = simulation.nodes[other].was_added
         || !simulation.nodes[node].configured_members.contains(&simulation.nodes[other].member)
             && super::holds_removal(simulation, &simulation.observations.written, other);

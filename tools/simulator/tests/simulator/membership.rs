@@ -318,14 +318,18 @@ fn a_new_member_that_copied_an_old_disk_stops_serving_at_a_skip() {
     assert_eq!(cluster.get_text(added, "drink").unwrap(), "new");
 }
 
-/// Each list comes from a ready replica, so the commands can reach this state too.
-#[test]
-fn an_unconfirmed_drain_loses_nothing_when_no_remaining_member_knows_the_name() {
+/// Only new members remain. The first was configured from the list of node 1, which was ready and
+/// held the unconfirmed removal of node 0. None of them has received that removal from a peer.
+fn replace_members_during_unconfirmed_removal(request: MemberRequest) -> (Simulation, usize) {
     let mut cluster = Simulation::start_cluster(&[2, 1]);
     cluster.put_memory(0, "drink", "tea").unwrap();
     cluster.wait_for_convergence();
+    if request != Drain {
+        cluster.retire_node(0);
+        cluster.run_for(3 * SECOND);
+    }
     cluster.starve_worker(2, Worker::Commit, UNTIL_HEALED);
-    assert_eq!(execute_request(&mut cluster, Drain, 0, 1), Err(ReplicationTimeout));
+    assert_eq!(execute_request(&mut cluster, request, 0, 1), Err(ReplicationTimeout));
     cluster.run_for(SECOND);
     cluster.get_replica(1).check_ready().unwrap();
     let added = cluster.create_node(1, "b");
@@ -343,10 +347,29 @@ fn an_unconfirmed_drain_loses_nothing_when_no_remaining_member_knows_the_name() 
     for dead in [1, 2] {
         execute_request(&mut cluster, Force, dead, added).unwrap();
     }
-    assert_eq!(execute_request(&mut cluster, Drain, 0, added), Err(NotFound));
-    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    (cluster, added)
+}
+
+/// Each repeat got `not_found`, because no remaining member knew the name.
+fn check_repeated_removal(cluster: &mut Simulation, request: MemberRequest, added: usize) {
+    cluster.repeat_until_acknowledged(request, 0);
+    cluster.check_recovery();
+    assert_eq!(execute_request(cluster, Add, 0, added), Err(PreconditionFailed));
     assert_eq!(cluster.get_text(added, "drink").unwrap(), "tea");
     assert_eq!(cluster.put_memory(added, "drink", "coffee"), Ok(()));
+}
+
+#[test]
+fn new_members_complete_an_unconfirmed_drain() {
+    let (mut cluster, added) = replace_members_during_unconfirmed_removal(Drain);
+    assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    check_repeated_removal(&mut cluster, Drain, added);
+}
+
+#[test]
+fn new_members_complete_a_lost_removal_of_a_dead_member() {
+    let (mut cluster, added) = replace_members_during_unconfirmed_removal(RemoveUnreachable);
+    check_repeated_removal(&mut cluster, RemoveUnreachable, added);
 }
 
 /// A repeat that arrived bare hid the whole, older entry of the same change from the next start.
