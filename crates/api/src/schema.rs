@@ -4,8 +4,8 @@
 use recallstore_model::Origin;
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_BATCH_OPERATIONS, MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS,
-    MAX_FILTER_DEPTH, MAX_FILTER_VALUES, MAX_ID_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_METADATA_BYTES,
-    MAX_METADATA_DEPTH, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
+    MAX_FILTER_CONVERSIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES, MAX_ID_BYTES, MAX_K,
+    MAX_LIST_LIMIT, MAX_METADATA_BYTES, MAX_METADATA_DEPTH, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
 };
 use serde_json::{Value, json};
 use utoipa::openapi::{RefOr, Schema};
@@ -187,6 +187,7 @@ fn describe_filter() -> Value {
         "description": format!(
             "Conditions on `metadata`, by dotted path, and on `$text`, `$created_at` and \
              `$updated_at`. A range on the last two takes an RFC 3339 timestamp or YYYY[-MM[-DD]]. \
+             At most {MAX_FILTER_CONVERSIONS} metadata conditions have `$icontains`, or an array or object as a value. \
              At most {MAX_FILTER_BYTES} bytes, {MAX_FILTER_CONDITIONS} conditions, \
              {MAX_FILTER_VALUES} listed values and {MAX_FILTER_DEPTH} levels."
         ),
