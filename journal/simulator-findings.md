@@ -269,3 +269,7 @@ arrives, and cannot take its address. `cluster add` then prints the command that
 
 A changed configuration changes a seed's schedule, so that 9709714 passes shows little. Two scenarios reach the state directly, with a drained and with a
 dead member. Both violate M1 under the planted bug `recorded-members-ignored`.
+
+Seeds 10,000,000 to 10,002,999 have no violation, with 7,669 acknowledged additions and 9,008 removals. To search for neighbouring cases, 3,000 seeds from 10,050,000
+ran with temporary parameters: 2 to 4 initial members, at most 300 to 800 ms between faults, and twice the maximum weight for membership faults. They had no violation either,
+with 16,347 additions and 14,118 removals. Both samples are small against a failure rate of 1 in 50,000.
