@@ -32,3 +32,11 @@ fn sum_cpu_seconds(process_ids: &[u32]) -> Option<f64> {
 fn read_cpu_seconds(_process_id: u32) -> Option<f64> {
     None
 }
+
+/// Returns the time for which this machine's virtual CPUs have waited for their host, or `None` if
+/// the system is not Linux.
+pub fn read_steal_seconds() -> Option<f64> {
+    let stat = std::fs::read_to_string("/proc/stat").ok()?;
+    let tick_count: f64 = stat.split_whitespace().nth(8)?.parse().ok()?;
+    Some(tick_count / rustix::param::clock_ticks_per_second() as f64)
+}

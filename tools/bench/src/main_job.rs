@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 
-use crate::cpu::CpuMeter;
+use crate::cpu::{CpuMeter, read_steal_seconds};
 use crate::disk::DiskMeter;
 use crate::driver::Target;
 use crate::figures::Figures;
@@ -19,7 +19,7 @@ use crate::recorder::Recorder;
 use crate::report::{RateReport, print_report, publish_report};
 use crate::statistics::summarize_series;
 use crate::threads::run_on_threads;
-use crate::workload::{Popularity, compute_assistant_sizes};
+use crate::workload::{TrafficShape, compute_assistant_sizes};
 
 /// Lets the threads start before the first arrival.
 const START_DELAY: Duration = Duration::from_millis(100);
@@ -60,7 +60,7 @@ pub struct TrafficOptions {
     #[arg(long, value_name = "COUNT", default_value = "4096")]
     max_in_flight: NonZero<u32>,
     #[command(flatten)]
-    popularity: Popularity,
+    shape: TrafficShape,
 }
 
 pub fn run_main_job(
@@ -149,7 +149,7 @@ impl<'a, T: Target> MainJob<'a, T> {
             duration,
             operations_per_second: f64::from(rate.get()) / thread_count as f64,
             max_in_flight: self.options.max_in_flight.get().div_ceil(thread_count as u32),
-            popularity: self.options.popularity,
+            shape: self.options.shape,
         }
     }
 
@@ -164,11 +164,13 @@ impl<'a, T: Target> MainJob<'a, T> {
         let schedule = self.plan_schedule(rate, min_duration);
         let measurement_start = schedule.start + schedule.warmup;
         let is_extended = Arc::new(AtomicBool::new(true));
+        let mut initial_steal_seconds = None;
         let (threads, [server_meter, generator_meter], disk_meter) = std::thread::scope(|scope| {
             let senders =
                 scope.spawn(|| send_traffic(target, common, recorder, schedule, &is_extended));
             std::thread::sleep(measurement_start.saturating_duration_since(Instant::now()));
             let meters = [target.list_process_ids(), vec![std::process::id()]].map(CpuMeter::new);
+            initial_steal_seconds = read_steal_seconds();
             let disk_meter = DiskMeter::new(target.get_data_directory());
             // The senders must also stop after a panic, or the scope would never end.
             let result = catch_unwind(AssertUnwindSafe(action));
@@ -180,6 +182,7 @@ impl<'a, T: Target> MainJob<'a, T> {
         let elapsed_seconds = measurement_start.elapsed().as_secs_f64();
         let generator_seconds = generator_meter.read_seconds();
         let disk_traffic = disk_meter.read_traffic();
+        let steal_seconds = read_steal_seconds().zip(initial_steal_seconds);
         // Replication that lags behind the acknowledgements is part of the cost.
         wait_until_converged(target)?;
         let convergence_seconds = measurement_start.elapsed().as_secs_f64() - elapsed_seconds;
@@ -198,6 +201,9 @@ impl<'a, T: Target> MainJob<'a, T> {
             correct_per_core_second: server_seconds.map(|seconds| correct_count / seconds),
             server_cores: server_seconds.map(|seconds| seconds / elapsed_seconds),
             generator_cores: generator_seconds.map(|seconds| seconds / elapsed_seconds),
+            steal_cores: steal_seconds.map(|(last, first)| (last - first) / elapsed_seconds),
+            disk_written_mb_per_second: disk_traffic
+                .map(|disk| disk.written_bytes / 1e6 / elapsed_seconds),
             elapsed_seconds,
             convergence_seconds,
             peak_memory_mb: target.read_peak_memory_bytes().map(|bytes| (bytes >> 20) as f64),

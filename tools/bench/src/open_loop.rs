@@ -12,7 +12,7 @@ use crate::driver::{Driver, OperationError};
 use crate::recorder::Recorder;
 use crate::statistics::{FAILURE_LATENCY, Series};
 use crate::timer::PreciseTimer;
-use crate::workload::{Operation, OperationKind, Popularity, Traffic};
+use crate::workload::{Operation, OperationKind, Traffic, TrafficShape};
 
 /// The latency limit of a search depends on the assistant's size. These sizes end the classes.
 pub const SIZE_CLASS_LIMITS: [u32; 2] = [10_000, 100_000];
@@ -27,7 +27,7 @@ pub struct Schedule {
     pub duration: Duration,
     pub operations_per_second: f64,
     pub max_in_flight: u32,
-    pub popularity: Popularity,
+    pub shape: TrafficShape,
 }
 
 /// One thread's measurements after the warm-up.
@@ -58,10 +58,9 @@ pub async fn run_schedule<D: Driver>(
     schedule: Schedule,
     is_extended: Arc<AtomicBool>,
 ) -> Result<Measurements> {
-    let Schedule { start, workload_time, warmup, duration, popularity, .. } = schedule;
+    let Schedule { start, workload_time, warmup, duration, shape, .. } = schedule;
     let rate = schedule.operations_per_second;
-    let mut traffic =
-        Traffic::new(&recorder.workload, popularity, thread_index, rate, workload_time);
+    let mut traffic = Traffic::new(&recorder.workload, shape, thread_index, rate, workload_time);
     let timer = PreciseTimer::new()?;
     let permits = Arc::new(Semaphore::new(schedule.max_in_flight as usize));
     // Tasks clone this and not `recorder`, whose reference count all threads would contend for.

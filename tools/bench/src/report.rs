@@ -20,6 +20,9 @@ pub struct RateReport {
     pub correct_per_core_second: Option<f64>,
     pub server_cores: Option<f64>,
     pub generator_cores: Option<f64>,
+    /// Virtual CPUs that were waiting for their host, on average.
+    pub steal_cores: Option<f64>,
+    pub disk_written_mb_per_second: Option<f64>,
     pub elapsed_seconds: f64,
     /// From the last answer until all replicas held all writes.
     pub convergence_seconds: f64,
@@ -51,10 +54,13 @@ impl RateReport {
             .with("per_core_second", self.correct_per_core_second)
             .with("verified", verification.verified_count as f64)
             .with("wrong", verification.wrong_count as f64);
-        self.add_memory_figures(figures)
+        self.add_machine_figures(figures)
     }
 
-    fn add_memory_figures(&self, figures: Figures) -> Figures {
+    fn add_machine_figures(&self, figures: Figures) -> Figures {
+        let figures = figures
+            .with("steal_cores", self.steal_cores)
+            .with("disk_written_mb_per_second", self.disk_written_mb_per_second);
         let Some(peak_memory_mb) = self.peak_memory_mb else { return figures };
         figures
             .with("peak_memory_mb", peak_memory_mb)
@@ -139,9 +145,7 @@ impl Display for RateReport {
                 writeln!(formatter, "refused {name}: {:?}", summary.refusals_by_cause)?;
             }
         }
-        if self.peak_memory_mb.is_some() {
-            writeln!(formatter, "{}", self.add_memory_figures(Figures::new("memory")))?;
-        }
+        writeln!(formatter, "{}", self.add_machine_figures(Figures::new("machine")))?;
         writeln!(
             formatter,
             "generator: {} cores; start delay p50 {:.3} ms, p99 {:.3} ms",

@@ -32,6 +32,7 @@ pub struct Summary {
     pub p999_ms: f64,
     pub max_ms: f64,
     pub worst_second_p99_ms: f64,
+    pub p99_by_second_ms: Vec<f64>,
     /// Operations that failed or took more than a second.
     pub over_one_second_count: u64,
 }
@@ -73,7 +74,8 @@ pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summ
     }
     let get_quantile_ms =
         |histogram: &Histogram<u32>, quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
-    let p99_by_second = merged.latencies.values().map(|second| get_quantile_ms(second, 0.99));
+    let p99_by_second_ms =
+        Vec::from_iter(merged.latencies.values().map(|second| get_quantile_ms(second, 0.99)));
     let slow_buckets =
         total.iter_recorded().filter(|bucket| bucket.value_iterated_to() > 1_000_000);
     Summary {
@@ -84,7 +86,8 @@ pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summ
         p99_ms: get_quantile_ms(&total, 0.99),
         p999_ms: get_quantile_ms(&total, 0.999),
         max_ms: get_quantile_ms(&total, 1.0),
-        worst_second_p99_ms: p99_by_second.fold(0.0, f64::max),
+        worst_second_p99_ms: p99_by_second_ms.iter().copied().fold(0.0, f64::max),
+        p99_by_second_ms,
         over_one_second_count: slow_buckets.map(|bucket| u64::from(bucket.count_at_value())).sum(),
         refusals_by_cause: merged.refusal_counts,
     }

@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use content::{Attributes, Content};
 pub use filter::Filter;
 pub use sizes::compute_assistant_sizes;
-pub use traffic::{Operation, OperationKind, Popularity, SESSIONS_PER_ASSISTANT, Traffic};
+pub use traffic::{Operation, OperationKind, SESSIONS_PER_ASSISTANT, Traffic, TrafficShape};
 pub use vectors::Vectors;
 
 /// Numbers the contents of one assistant. The loaded memories come first, and each add or update

@@ -9,11 +9,13 @@ use super::{Filter, Query, Stream, Workload};
 /// An assistant's first session sends 80% of its operations. The others usually prefer other
 /// replicas, so a hot assistant is written and searched on several at once.
 pub const SESSIONS_PER_ASSISTANT: usize = 3;
-const SEARCHES_PER_WRITE: f64 = 2.4;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
-#[command(next_help_heading = "Popularity")]
-pub struct Popularity {
+#[command(next_help_heading = "Traffic shape")]
+pub struct TrafficShape {
+    /// Share of writes; the default gives 2.4 searches per write
+    #[arg(long, default_value_t = 0.2941, value_parser = crate::options::parse_fraction)]
+    pub write_share: f64,
     /// Exponent of the Zipfian distribution of operations over assistants
     #[arg(long, default_value_t = 0.9, value_parser = crate::options::parse_fraction)]
     pub zipf_exponent: f64,
@@ -52,7 +54,7 @@ pub struct Operation {
 /// A Poisson process of operations.
 pub struct Traffic<'a> {
     workload: &'a Workload,
-    popularity: Popularity,
+    shape: TrafficShape,
     rng: Rng,
     operations_per_second: f64,
     time: Duration,
@@ -62,13 +64,13 @@ impl<'a> Traffic<'a> {
     /// Streams with different `stream_index` are independent, but agree on who is popular when.
     pub fn new(
         workload: &'a Workload,
-        popularity: Popularity,
+        shape: TrafficShape,
         stream_index: usize,
         operations_per_second: f64,
         start_time: Duration,
     ) -> Self {
         let rng = workload.create_rng(Stream::Traffic, stream_index, start_time.as_secs());
-        Self { workload, popularity, rng, operations_per_second, time: start_time }
+        Self { workload, shape, rng, operations_per_second, time: start_time }
     }
 
     /// Returns the next operation and its arrival time.
@@ -78,7 +80,7 @@ impl<'a> Traffic<'a> {
         let assistant_index = self.choose_assistant();
         let session_index =
             if self.rng.u8(..100) < 80 { 0 } else { self.rng.usize(1..SESSIONS_PER_ASSISTANT) };
-        let kind = if self.rng.f64() * (SEARCHES_PER_WRITE + 1.0) < SEARCHES_PER_WRITE {
+        let kind = if self.rng.f64() < 1.0 - self.shape.write_share {
             self.generate_search(self.workload.assistant_sizes[assistant_index])
         } else {
             self.generate_write()
@@ -88,16 +90,16 @@ impl<'a> Traffic<'a> {
 
     fn choose_assistant(&mut self) -> usize {
         let assistant_count = self.workload.assistant_sizes.len();
-        if self.rng.f64() < self.popularity.idle_share {
+        if self.rng.f64() < self.shape.idle_share {
             return self.rng.usize(..assistant_count);
         }
         // Inverts the integral of x^-exponent from 0.5 to `assistant_count` + 0.5.
-        let power = 1.0 - self.popularity.zipf_exponent;
+        let power = 1.0 - self.shape.zipf_exponent;
         let (low, high) = (0.5f64.powf(power), (assistant_count as f64 + 0.5).powf(power));
         let rank = (low + self.rng.f64() * (high - low)).powf(power.recip()).round() as usize;
         // Each rank moves at its own phase, so the hot set changes gradually.
         let phase = self.workload.create_rng(Stream::Popularity, rank, u64::MAX).f64();
-        let period = self.time.as_secs_f64() / f64::from(self.popularity.hot_seconds) + phase;
+        let period = self.time.as_secs_f64() / f64::from(self.shape.hot_seconds) + phase;
         self.workload.create_rng(Stream::Popularity, rank, period as u64).usize(..assistant_count)
     }
 
@@ -129,10 +131,15 @@ mod tests {
     #[test]
     fn traffic_has_the_requested_rate_and_mix_and_a_hot_assistant_that_moves() {
         let workload = Workload::new(1, vec![100; 1500], Vectors::generate_synthetic(1, 8, 0.2));
-        let popularity = Popularity { zipf_exponent: 0.9, idle_share: 0.25, hot_seconds: 5 };
+        let shape = TrafficShape {
+            write_share: 1.0 / 3.4,
+            zipf_exponent: 0.9,
+            idle_share: 0.25,
+            hot_seconds: 5,
+        };
         let find_hottest = |start_seconds| {
             let start = Duration::from_secs(start_seconds);
-            let mut traffic = Traffic::new(&workload, popularity, 0, 34_000.0, start);
+            let mut traffic = Traffic::new(&workload, shape, 0, 34_000.0, start);
             let (mut counts, mut search_count) = (vec![0; 1500], 0);
             for _ in 0..34_000 {
                 let (_, operation) = traffic.generate_arrival();
