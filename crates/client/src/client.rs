@@ -1,6 +1,7 @@
 //! The state that all sessions share: connections, replica health and the server's time.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use crate::dispatch::dispatch_request;
 use crate::health::{Health, RequestClass};
 use crate::request::Request;
 use crate::retry::{Attempt, TimeSample};
+use crate::routing::{FailoverOrder, compute_failover_order};
 use crate::{Error, Failure, ReplicaClient, Session, SessionToken};
 
 /// Keeps deadline arithmetic from overflowing.
@@ -62,13 +64,23 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) cluster: Arc<Cluster>,
-    preferred_index: usize,
+    preferred_index: Option<usize>,
 }
 
 impl Client {
     /// Prefers the first of `urls` and fails over in their order. It connects on first use.
     pub fn new(
         urls: impl IntoIterator<Item: AsRef<str>>,
+        api_key: &str,
+        options: ClientOptions,
+    ) -> Result<Self, Error> {
+        Self::from_regions(urls.into_iter().map(|url| [url]), api_key, options)
+    }
+
+    /// `regions` holds the URLs of each region, nearest first. Assistants are spread over the
+    /// replicas of the first region, and fail over within it before they leave it.
+    pub fn from_regions(
+        regions: impl IntoIterator<Item: IntoIterator<Item: AsRef<str>>>,
         api_key: &str,
         options: ClientOptions,
     ) -> Result<Self, Error> {
@@ -82,13 +94,17 @@ impl Client {
         }
         let tls_connector =
             options.ca_certificates_pem.as_deref().map(build_tls_connector).transpose()?;
-        let mut endpoints = Vec::new();
-        for url in urls {
-            endpoints.push(Endpoint {
-                pool: ConnectionPool::new(url.as_ref(), tls_connector.as_ref())?,
-                concurrency_limits: Default::default(),
-                health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &options))),
-            });
+        let (mut endpoints, mut region_ranges) = (Vec::new(), Vec::new());
+        for urls in regions {
+            let start = endpoints.len();
+            for url in urls {
+                endpoints.push(Endpoint {
+                    pool: ConnectionPool::new(url.as_ref(), tls_connector.as_ref())?,
+                    concurrency_limits: Default::default(),
+                    health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &options))),
+                });
+            }
+            region_ranges.push(start..endpoints.len());
         }
         if endpoints.is_empty() {
             return Err(reject_argument("the list of URLs is empty"));
@@ -98,6 +114,7 @@ impl Client {
         authorization.set_sensitive(true);
         let cluster = Cluster {
             endpoints,
+            region_ranges,
             authorization,
             hedge_budget: AttemptBudget::new(options.hedge_burst_count),
             retry_budget: AttemptBudget::new(options.overload_retry_count),
@@ -106,13 +123,13 @@ impl Client {
             time_sample: Mutex::new(None),
             time_fetch_lock: tokio::sync::Mutex::new(()),
         };
-        Ok(Self { cluster: Arc::new(cluster), preferred_index: 0 })
+        Ok(Self { cluster: Arc::new(cluster), preferred_index: None })
     }
 
-    /// Returns a client with the same pool that tries the URL at `index` first, then the ones
-    /// after it, wrapping around.
+    /// Returns a client with the same pool that tries the URL at `index` first, then the rest of
+    /// its region, and then the URLs after those, wrapping around.
     pub fn with_preferred_replica(&self, index: usize) -> Self {
-        let preferred_index = index % self.cluster.endpoints.len();
+        let preferred_index = Some(index % self.cluster.endpoints.len());
         Self { cluster: Arc::clone(&self.cluster), preferred_index }
     }
 
@@ -137,14 +154,17 @@ impl Client {
         indexes.map(|index| ReplicaClient::new(Arc::clone(&self.cluster), index)).collect()
     }
 
-    pub(crate) fn iter_failover_order(&self) -> impl Iterator<Item = usize> + Clone {
-        (self.preferred_index..self.cluster.endpoints.len()).chain(0..self.preferred_index)
+    pub(crate) fn compute_failover_order(&self, assistant_hash: usize) -> FailoverOrder {
+        compute_failover_order(&self.cluster.region_ranges, self.preferred_index, assistant_hash)
     }
 }
 
 impl fmt::Debug for Client {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let urls = self.iter_failover_order().map(|index| &self.cluster.endpoints[index].pool.url);
+        let urls = self
+            .compute_failover_order(0)
+            .into_iter()
+            .map(|index| &self.cluster.endpoints[index].pool.url);
         formatter.debug_tuple("Client").field(&urls.collect::<Vec<_>>()).finish()
     }
 }
@@ -160,6 +180,15 @@ impl Endpoint {
     pub fn lock_health(&self, class: RequestClass) -> MutexGuard<'_, Health> {
         self.health[class as usize].lock()
     }
+
+    /// Reads reveal a paused replica sooner than writes do, because their hedge delay is shorter.
+    pub fn record_silence(&self, class: RequestClass, now: Instant) {
+        self.lock_health(class).record_failure(now);
+        let mut write_health = self.lock_health(RequestClass::Write);
+        if class == RequestClass::Read && !write_health.is_responsive(now) {
+            write_health.record_failure(now);
+        }
+    }
 }
 
 pub(crate) struct Cluster {
@@ -169,6 +198,8 @@ pub(crate) struct Cluster {
     pub retry_budget: AttemptBudget,
     /// Held while the server's time is fetched, so that concurrent writes share one request.
     pub time_fetch_lock: tokio::sync::Mutex<()>,
+    /// The indexes in `endpoints` of each region.
+    region_ranges: Vec<Range<usize>>,
     authorization: HeaderValue,
     created_at: Instant,
     time_sample: Mutex<Option<TimeSample>>,

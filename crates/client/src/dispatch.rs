@@ -15,6 +15,7 @@ use crate::client::{Cluster, Endpoint};
 use crate::health::RequestClass;
 use crate::request::Request;
 use crate::retry::{AttemptOutcome, WriteAttempts};
+use crate::routing::FailoverOrder;
 use crate::{Client, Error, Failure};
 
 /// An attempt this old counts as lost, so the next one needs no budget. It exceeds the server's
@@ -117,6 +118,7 @@ struct Dispatch<'a> {
     client: &'a Client,
     request: &'a Request,
     write_attempts: Option<&'a SharedAttempts>,
+    failover_order: FailoverOrder,
     /// Oldest first, and at most one for each endpoint.
     pending: SmallVec<[PendingAttempt<'a>; 2]>,
     /// Endpoints that failed in the current round.
@@ -145,6 +147,7 @@ impl<'a> Dispatch<'a> {
             client,
             request,
             write_attempts,
+            failover_order: client.compute_failover_order(request.assistant_hash),
             pending: SmallVec::new(),
             failed_indexes: Vec::new(),
             has_met_overload: false,
@@ -206,7 +209,7 @@ impl<'a> Dispatch<'a> {
     }
 
     fn iter_candidates(&self) -> impl Iterator<Item = usize> {
-        self.client.iter_failover_order().filter(|index| {
+        self.failover_order.iter().copied().filter(|index| {
             !self.failed_indexes.contains(index)
                 && self.pending.iter().all(|attempt| attempt.endpoint_index != *index)
         })
@@ -275,9 +278,11 @@ impl<'a> Dispatch<'a> {
     /// Returns how long to postpone a hedge, or `None` after taking it from the budget.
     fn postpone_hedge(&self, now: Instant) -> Option<Duration> {
         let attempt = self.pending.last()?;
-        let mut health = self.get_endpoint(attempt.endpoint_index).lock_health(self.request.class);
+        let endpoint = self.get_endpoint(attempt.endpoint_index);
+        let health = endpoint.lock_health(self.request.class);
         let (age, delay) = (now - attempt.started_at, health.hedge_delay());
         let is_responsive = health.is_responsive(now);
+        drop(health);
         if is_responsive && age < delay * RESPONSIVE_DELAY_FACTOR {
             return Some(delay / 2);
         }
@@ -286,7 +291,7 @@ impl<'a> Dispatch<'a> {
             return Some(age.min(ATTEMPT_TIMEOUT - age));
         }
         if !is_responsive {
-            health.record_failure(now);
+            endpoint.record_silence(self.request.class, now);
         }
         None
     }
@@ -348,7 +353,7 @@ impl<'a> Dispatch<'a> {
             }
             // The limit is meant for this key, so the round ends instead of moving its load.
             Some(ErrorCode::RateLimited) => {
-                self.failed_indexes.extend(self.client.iter_failover_order());
+                self.failed_indexes.extend(&self.failover_order);
             }
             // These concern one session or one assistant.
             Some(ErrorCode::BehindToken | ErrorCode::Repairing) => {}

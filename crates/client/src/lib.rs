@@ -11,6 +11,7 @@ mod health;
 mod keys;
 mod members;
 mod request;
+mod routing;
 mod session;
 mod token;
 

@@ -52,6 +52,8 @@ pub(crate) struct Request {
     uri: Uri,
     body: Bytes,
     pub class: RequestClass,
+    /// Selects the replica within a region. Zero unless the request is for one assistant.
+    pub assistant_hash: usize,
     pub token: Option<HeaderValue>,
     /// Receives the token of a 404, which is a read of the memory's tombstone.
     pub session_token: Option<crate::SessionToken>,
@@ -71,6 +73,7 @@ impl Request {
             uri,
             body: Bytes::new(),
             class: RequestClass::Read,
+            assistant_hash: 0,
             token: None,
             session_token: None,
             idempotency_key: None,

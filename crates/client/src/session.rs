@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::client::parse_body;
 use crate::dispatch::dispatch_request;
 use crate::request::{Request, encode_component};
+use crate::routing::hash_assistant;
 use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
 
 /// A sequence of requests that sees its own acknowledged writes on every replica.
@@ -234,7 +235,10 @@ fn build_assistant_request(
     suffix: &str,
 ) -> Result<Request, Error> {
     limits::check_assistant(assistant).map_err(Error::from_limit)?;
-    Request::new(method, format!("/v1/assistants/{}{suffix}", encode_component(assistant)))
+    let path = format!("/v1/assistants/{}{suffix}", encode_component(assistant));
+    let mut request = Request::new(method, path)?;
+    request.assistant_hash = hash_assistant(assistant);
+    Ok(request)
 }
 
 fn build_memory_request(

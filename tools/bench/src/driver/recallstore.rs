@@ -1,6 +1,7 @@
 //! Drives recallstore through its Rust client, with the client's default settings.
 
 use std::collections::HashMap;
+use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,8 +36,8 @@ pub struct RecallstoreOptions {
     #[arg(long = "regions", value_name = "COUNT", default_value_t = 3)]
     region_count: usize,
     /// Number of replicas in each region
-    #[arg(long, value_name = "COUNT", default_value_t = 2)]
-    replicas_per_region: usize,
+    #[arg(long, value_name = "COUNT", default_value = "2")]
+    replicas_per_region: NonZero<usize>,
     /// Where the cluster's temporary directory is created. On tmpfs, fsync does nothing
     #[arg(long, value_name = "DIRECTORY", default_value = ".")]
     data_directory: PathBuf,
@@ -53,9 +54,9 @@ pub struct RecallstoreOptions {
     /// A value for the [tuning] table of every replica, such as memory_budget_mb=256
     #[arg(long, value_name = "KEY=NUMBER", value_parser = parse_tuning, value_delimiter = ',')]
     tuning: Vec<(String, u64)>,
-    /// All URLs of a running cluster to use instead. The key is read from RECALLSTORE_API_KEY
+    /// All URLs of a running cluster, by region. The key is read from RECALLSTORE_API_KEY
     #[arg(long = "url", value_name = "URL,...", value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["binary", "region_count", "replicas_per_region"])]
+    #[arg(conflicts_with_all = ["binary", "region_count"])]
     #[arg(conflicts_with_all = ["data_directory", "other_regions_directory", "tuning"])]
     #[arg(conflicts_with_all = ["memory_limit_mb", "round_trip_ms"])]
     urls: Vec<String>,
@@ -75,6 +76,7 @@ fn parse_tuning(text: &str) -> Result<(String, u64)> {
 #[derive(Clone)]
 pub struct RecallstoreTarget {
     urls: Vec<String>,
+    replicas_per_region: usize,
     api_key: String,
     client_options: ClientOptions,
     process_ids: Vec<u32>,
@@ -93,6 +95,7 @@ impl RecallstoreTarget {
             ca_certificates_pem.transpose().context("cannot read --ca-cert")?;
         Ok(Self {
             urls: options.urls.clone(),
+            replicas_per_region: options.replicas_per_region.get(),
             api_key: std::env::var("RECALLSTORE_API_KEY").context("RECALLSTORE_API_KEY")?,
             client_options: ClientOptions { ca_certificates_pem, ..ClientOptions::default() },
             process_ids: options.process_ids.clone(),
@@ -104,7 +107,7 @@ impl RecallstoreTarget {
     fn start_cluster(options: &RecallstoreOptions, dimension: usize) -> Result<Self> {
         let default_binary = std::env::current_exe()?.with_file_name("recallstore");
         let mut builder = ClusterBuilder::new(options.binary.clone().unwrap_or(default_binary))
-            .with_topology(options.region_count, options.replicas_per_region)
+            .with_topology(options.region_count, options.replicas_per_region.get())
             .with_dimension(dimension)
             .with_parent_directory(&options.data_directory);
         if let Some(megabytes) = options.memory_limit_mb {
@@ -130,6 +133,7 @@ impl RecallstoreTarget {
         let replicas = cluster.replicas();
         Ok(Self {
             urls: replicas.iter().map(|replica| replica.url.clone()).collect(),
+            replicas_per_region: options.replicas_per_region.get(),
             api_key: cluster.admin_key().to_owned(),
             client_options: ClientOptions::default(),
             process_ids: Vec::new(),
@@ -204,9 +208,10 @@ impl Target for RecallstoreTarget {
             overload_retry_count: u32::MAX,
             ..options.clone()
         };
+        let regions = self.urls.chunks(self.replicas_per_region);
         Ok(RecallstoreDriver {
-            client: Client::new(&self.urls, &self.api_key, options)?,
-            load_client: Client::new(&self.urls, &self.api_key, load_options)?,
+            client: Client::from_regions(regions.clone(), &self.api_key, options)?,
+            load_client: Client::from_regions(regions, &self.api_key, load_options)?,
         })
     }
 
