@@ -52,10 +52,22 @@ impl<T: TextForm> Serialize for Text<T> {
 
 impl<'de, T: TextForm> Deserialize<'de> for Text<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(deserializer)?;
-        T::parse_text(&text)
-            .map(Self)
-            .ok_or_else(|| D::Error::invalid_value(Unexpected::Str(&text), &T::EXPECTED))
+        deserializer.deserialize_str(TextVisitor(PhantomData)).map(Self)
+    }
+}
+
+/// Parses without copying the string, of which a search response has five for each result.
+struct TextVisitor<T>(PhantomData<T>);
+
+impl<T: TextForm> Visitor<'_> for TextVisitor<T> {
+    type Value = T;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string")
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<T, E> {
+        T::parse_text(text).ok_or_else(|| E::invalid_value(Unexpected::Str(text), &T::EXPECTED))
     }
 }
 
