@@ -45,6 +45,10 @@ impl IndexTail {
         Self { start, dimension, state: RwLock::new(state) }
     }
 
+    pub fn reserve_entries(&mut self, entry_count: usize) {
+        self.state.get_mut().nodes.reserve(entry_count);
+    }
+
     pub fn start(&self) -> LogPosition {
         self.start
     }

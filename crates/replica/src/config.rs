@@ -102,3 +102,9 @@ impl Settings {
         }
     }
 }
+
+/// Counts the entries that `byte_count` bytes of log hold if each has an embedding and a short text.
+pub(crate) fn estimate_entry_count(byte_count: u64, dimension: usize) -> usize {
+    const BYTES_WITHOUT_EMBEDDING: usize = 256;
+    byte_count as usize / (4 * dimension + BYTES_WITHOUT_EMBEDDING)
+}

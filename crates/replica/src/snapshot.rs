@@ -14,9 +14,13 @@ use recallstore_storage::{
 };
 
 use crate::ReplicaConfig;
+use crate::config::estimate_entry_count;
 use crate::error::Failure;
 use crate::keys::KeyTable;
 use crate::read::entry_cache::EntryCache;
+
+/// The largest default tail.
+const MAX_RESERVED_TAIL_BYTES: u64 = 1 << 30;
 
 /// Published by one pointer swap, so a row, its index entry, its log entry and the watermark
 /// become visible together.
@@ -63,15 +67,17 @@ impl DerivedBatch {
 impl Layout {
     pub fn start_tail(&mut self, start: LogPosition, config: &ReplicaConfig) {
         let mut rows = RowTail::new(start, config.hash_seed());
-        if let Some(previous) = self.row_tails.last() {
-            rows.reserve_like(previous);
-        }
-        self.row_tails.push(Arc::new(rows));
-        self.index_tails.push(Arc::new(IndexTail::new(
-            start,
+        let mut index = IndexTail::new(start, config.dimension, config.hash_seed());
+        // Readers wait while a tail's tables grow. The margin is for deletes.
+        let entry_count = estimate_entry_count(
+            config.settings.tail_bytes.min(MAX_RESERVED_TAIL_BYTES),
             config.dimension,
-            config.hash_seed(),
-        )));
+        ) * 5
+            / 4;
+        rows.reserve_entries(entry_count);
+        index.reserve_entries(entry_count);
+        self.row_tails.push(Arc::new(rows));
+        self.index_tails.push(Arc::new(index));
     }
 
     /// Applies synced `frames`. It cannot fail, so no log entry is ever without its row and slot.

@@ -10,14 +10,14 @@ use std::hash::BuildHasher;
 use bytes::Bytes;
 use foldhash::quality::FixedState;
 use parking_lot::RwLock;
-use recallstore_model::{LogLocation, LogPosition, OwnedEntry};
+use recallstore_model::{Entries, Entry, LogLocation, LogPosition, OwnedEntry};
 use recallstore_storage::{LogReader, ReadMode, StorageResult};
 use recallstore_vector::prefetch_bytes;
 use smallvec::SmallVec;
 
+use crate::config::estimate_entry_count;
+
 const SLOTS_PER_BUCKET: usize = 4;
-/// An entry's header, names and a short text.
-const MIN_ENTRY_BYTES_WITHOUT_EMBEDDING: usize = 256;
 /// Small, because a hit keeps its block in memory even after an eviction.
 const MAX_BLOCK_BYTES: usize = 64 << 10;
 const MIN_BLOCK_COUNT: usize = 8;
@@ -27,7 +27,7 @@ pub(crate) struct EntryCache(RwLock<BlockQueue>);
 impl EntryCache {
     pub fn new(capacity_bytes: u64, dimension: usize) -> Self {
         let capacity = (capacity_bytes as usize).max(MIN_BLOCK_COUNT);
-        let entry_count = capacity / (4 * dimension + MIN_ENTRY_BYTES_WITHOUT_EMBEDDING);
+        let entry_count = estimate_entry_count(capacity_bytes, dimension);
         let block_bytes = MAX_BLOCK_BYTES.min(capacity / MIN_BLOCK_COUNT);
         Self(RwLock::new(BlockQueue {
             // Half full at most, so that few buckets overflow.
@@ -43,6 +43,16 @@ impl EntryCache {
 
     pub fn byte_count(&self) -> u64 {
         self.0.read().byte_count()
+    }
+
+    /// Inserts the memories of synced `frames`, which start at `position`.
+    pub fn insert_frames(&self, frames: &Entries, position: LogPosition) {
+        let mut cache = self.0.write();
+        for (offset, entry) in frames.iter_with_offsets() {
+            if entry.operation().has_content() {
+                cache.insert_entry(position + offset, entry);
+            }
+        }
     }
 
     /// Returns the entries at `locations`, and reads those that are not cached from `log`.
@@ -65,7 +75,7 @@ impl EntryCache {
             // A bare entry is shorter than its location.
             if needs_insert && entry.as_entry().byte_count() == location.byte_count as usize {
                 let cache = writer.get_or_insert_with(|| self.0.write());
-                cache.insert_entry(location.position, &entry);
+                cache.insert_entry(location.position, entry.as_entry());
             }
             entry
         };
@@ -111,16 +121,16 @@ impl BlockQueue {
             let offset = matches.map(|slot| slot.offset).max()?.checked_sub(self.start)? as usize;
             let (block_index, start) = (offset / self.block_bytes, offset % self.block_bytes);
             let range = start..start + location.byte_count as usize;
-            let bytes = match self.full_blocks.get(block_index) {
-                Some(block) => block.slice_ref(block.get(range)?),
-                None => Bytes::copy_from_slice(self.open_block.get(range)?),
-            };
+            let block = self.full_blocks.get(block_index);
+            let bytes = block.map_or(&self.open_block[..], |block| block).get(range)?;
+            prefetch_bytes(bytes);
             let age = self.full_blocks.len() - block_index;
-            Some((bytes, age >= self.max_block_count * 3 / 4))
+            Some((block, bytes, age >= self.max_block_count * 3 / 4))
         };
         let found: SmallVec<[_; 32]> = locations.iter().zip(buckets).map(find_bytes).collect();
-        found.iter().flatten().for_each(|(bytes, _)| prefetch_bytes(bytes));
-        let build_hit = |(bytes, needs_insert)| {
+        let build_hit = |(block, bytes, needs_insert): (Option<&Bytes>, &[u8], bool)| {
+            let bytes =
+                block.map_or_else(|| Bytes::copy_from_slice(bytes), |block| block.slice_ref(bytes));
             // SAFETY: an unexpired slot points to a copy that `insert_entry` made.
             let entry = unsafe { OwnedEntry::from_verified(bytes) }?;
             Some(Hit { entry, needs_insert })
@@ -128,8 +138,8 @@ impl BlockQueue {
         found.into_iter().map(|found| found.and_then(build_hit)).collect()
     }
 
-    fn insert_entry(&mut self, position: LogPosition, entry: &OwnedEntry) {
-        let bytes = entry.as_entry().as_bytes();
+    fn insert_entry(&mut self, position: LogPosition, entry: Entry<'_>) {
+        let bytes = entry.as_bytes();
         if bytes.len() > self.block_bytes {
             return;
         }
@@ -189,7 +199,7 @@ mod tests {
             if cache.find_entries(&[*location])[0].is_some() {
                 hit_count += 1;
             } else {
-                cache.insert_entry(location.position, expected);
+                cache.insert_entry(location.position, expected.as_entry());
             }
             assert_eq!(cache.find_entries(&[*location]).remove(0).unwrap().entry, *expected);
         }

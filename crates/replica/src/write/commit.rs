@@ -72,9 +72,9 @@ impl Replica {
             let max_bytes = self.config.settings.backlog_commit_bytes;
             let foreign = core.queue.take_foreign_spans(&core.replicator, backlog, max_bytes);
             // Between regions, unconfirmed bytes are on the link and not in a peer's queue.
-            let is_confirmed_locally = core.replicator.has_ready_peer_in_region();
-            let unconfirmed_bytes =
-                if is_confirmed_locally { core.pending.count_bytes() } else { 0 };
+            let is_limited =
+                core.queue.has_large_writes() && core.replicator.has_ready_peer_in_region();
+            let unconfirmed_bytes = if is_limited { core.pending.count_bytes() } else { 0 };
             (
                 core.queue.take_local_writes(unconfirmed_bytes, now),
                 foreign,
@@ -121,6 +121,7 @@ impl Replica {
                 || writer.append_frames(frames, self.select_cache_policy()),
                 || apply_group(&spans, batches, &snapshot),
             )?;
+            self.cache_local_entries(&spans[0], &snapshot);
             self.publish_group(applied, &snapshot, writer);
             self.update_core(|core, now| core.replicator.handle_commit(spans, now));
         }
@@ -227,6 +228,15 @@ impl Replica {
             (span, derived)
         });
         (span, pending)
+    }
+
+    /// A session usually searches where it wrote. An import must not evict what searches use.
+    fn cache_local_entries(&self, first_span: &FrameSpan, previous: &Snapshot) {
+        if first_span.origin() == self.config.origin
+            && first_span.frames().byte_count() <= self.config.settings.small_write_bytes
+        {
+            previous.entries.insert_frames(first_span.frames(), previous.log.end());
+        }
     }
 
     /// Makes a synced and applied group visible, together with the watermark.

@@ -41,6 +41,16 @@ struct WriteQueue {
 }
 
 impl WriteQueue {
+    fn push_back(&mut self, local: LocalWrite) {
+        self.byte_count += local.write.byte_count();
+        self.writes.push_back(local);
+    }
+
+    fn push_front(&mut self, local: LocalWrite) {
+        self.byte_count += local.write.byte_count();
+        self.writes.push_front(local);
+    }
+
     fn pop_write(&mut self, predicate: impl FnOnce(&LocalWrite) -> bool) -> Option<LocalWrite> {
         let local = self.writes.pop_front_if(|local| predicate(local))?;
         self.byte_count -= local.write.byte_count();
@@ -104,9 +114,7 @@ impl CommitQueue {
         }
         let has_low_priority = !self.is_small(&write) && now < self.priority_end;
         let due_at = now + backlog.compute_write_delay(has_low_priority);
-        let queue = self.select_queue(&write);
-        queue.byte_count += write.byte_count();
-        queue.writes.push_back(LocalWrite {
+        self.select_queue(&write).push_back(LocalWrite {
             write,
             callback,
             submitted_at: now,
@@ -122,9 +130,7 @@ impl CommitQueue {
     /// Puts what a commit took but could not include back at the front.
     pub(super) fn restore_items(&mut self, local: Vec<LocalWrite>, foreign: Vec<DerivedSpan>) {
         for local in local.into_iter().rev() {
-            let queue = self.select_queue(&local.write);
-            queue.byte_count += local.write.byte_count();
-            queue.writes.push_front(LocalWrite { was_deferred: true, ..local });
+            self.select_queue(&local.write).push_front(LocalWrite { was_deferred: true, ..local });
         }
         for item in foreign.into_iter().rev() {
             self.foreign.entry(item.0.origin()).or_default().push_front(item);

@@ -45,7 +45,7 @@ impl<'a> RowTable<'a> {
             .flat_map(|run| run.scan_key(key, mode).filter_ok(&predicate).take(limit));
         let mut rows = in_runs.collect::<StorageResult<Vec<_>>>()?;
         rows.extend(
-            self.tails.iter().flat_map(|tail| tail.list_rows(key, self.end)).filter(&predicate),
+            self.tails.iter().flat_map(|tail| tail.select_rows(key, self.end, &predicate, limit)),
         );
         rows.sort_unstable();
         rows.truncate(limit);

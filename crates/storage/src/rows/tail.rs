@@ -1,8 +1,10 @@
 //! The rows of the newest log range, in memory.
 
-use std::collections::HashMap;
+use std::collections::BinaryHeap;
+use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use recallstore_model::{Entries, LogPosition};
 
@@ -20,8 +22,20 @@ pub struct RowTail {
 struct TailState {
     /// In log order for each key.
     nodes: Vec<Node>,
-    newest_by_key: HashMap<RowKey, u32, FixedState>,
+    heads: HashTable<Head>,
+    hasher: FixedState,
     summary: LogSummary,
+}
+
+/// The newest node of one key. It omits the key, so that the table is small and grows quickly.
+struct Head {
+    key_hash: u32,
+    node_index: u32,
+}
+
+/// The table uses both the highest and the lowest bits.
+fn widen_hash(key_hash: u32) -> u64 {
+    u64::from(key_hash) << 32 | u64::from(key_hash)
 }
 
 struct Node {
@@ -35,7 +49,10 @@ struct Node {
 impl TailState {
     /// Yields the nodes of `key` before `end`, newest first.
     fn iter_nodes(&self, key: RowKey, end: LogPosition) -> impl Iterator<Item = &Node> {
-        let newest = self.newest_by_key.get(&key).map(|&index| &self.nodes[index as usize]);
+        let heads = self.heads.iter_hash(widen_hash(self.hasher.hash_one(key) as u32));
+        let newest = heads
+            .map(|head| &self.nodes[head.node_index as usize])
+            .find(|node| node.row.key == key);
         std::iter::successors(newest, |node| self.nodes.get(node.previous as usize))
             .skip_while(move |node| node.row.position >= end)
     }
@@ -43,16 +60,16 @@ impl TailState {
 
 impl RowTail {
     pub fn new(start: LogPosition, hash_seed: u64) -> Self {
-        let newest_by_key = HashMap::with_hasher(FixedState::with_seed(hash_seed));
-        let state = TailState { nodes: Vec::new(), newest_by_key, summary: LogSummary::default() };
+        let (nodes, heads, summary) = Default::default();
+        let state = TailState { nodes, heads, hasher: FixedState::with_seed(hash_seed), summary };
         Self { start, state: RwLock::new(state) }
     }
 
-    /// Reserves as many rows as `previous` has, because readers wait while the tables grow.
-    pub fn reserve_like(&mut self, previous: &Self) {
-        let (state, previous) = (self.state.get_mut(), previous.state.read());
-        state.nodes.reserve(previous.nodes.len() * 9 / 8);
-        state.newest_by_key.reserve(previous.newest_by_key.len());
+    /// Reserves a row and a request row for each entry.
+    pub fn reserve_entries(&mut self, entry_count: usize) {
+        let state = self.state.get_mut();
+        state.nodes.reserve(2 * entry_count);
+        state.heads.reserve(2 * entry_count, |head| widen_hash(head.key_hash));
     }
 
     pub fn start(&self) -> LogPosition {
@@ -61,11 +78,18 @@ impl RowTail {
 
     /// Adds `batch`, which was derived from `frames`, whose first entry is at `position`.
     pub fn append_batch(&self, batch: &RowBatch, frames: &Entries, position: LogPosition) {
-        let TailState { nodes, newest_by_key, summary } = &mut *self.state.write();
+        let TailState { nodes, heads, hasher, summary } = &mut *self.state.write();
         summary.record_frames(frames, position);
         for row in batch.iter_at(position) {
             let index = nodes.len() as u32;
-            let previous = newest_by_key.insert(row.key, index).unwrap_or(NO_ROW);
+            let key_hash = hasher.hash_one(row.key) as u32;
+            let has_key = |head: &Head| {
+                head.key_hash == key_hash && nodes[head.node_index as usize].row.key == row.key
+            };
+            let entry =
+                heads.entry(widen_hash(key_hash), has_key, |head| widen_hash(head.key_hash));
+            let head = entry.or_insert(Head { key_hash, node_index: NO_ROW }).into_mut();
+            let previous = std::mem::replace(&mut head.node_index, index);
             let winner = (nodes.get(previous as usize).map(|node| node.winner))
                 .filter(|&winner| nodes[winner as usize].row.version > row.version)
                 .unwrap_or(index);
@@ -94,9 +118,28 @@ impl RowTail {
         Some(state.nodes[winner as usize].row)
     }
 
-    /// Returns the rows of `key` before `end`, newest first.
-    pub(super) fn list_rows(&self, key: RowKey, end: LogPosition) -> Vec<Row> {
-        self.state.read().iter_nodes(key, end).map(|node| node.row).collect()
+    /// Returns the `limit` greatest versions of `key` before `end` that satisfy `predicate`.
+    pub(super) fn select_rows(
+        &self,
+        key: RowKey,
+        end: LogPosition,
+        predicate: impl Fn(&Row) -> bool,
+        limit: usize,
+    ) -> BinaryHeap<Row> {
+        let (state, mut rows) = (self.state.read(), BinaryHeap::<Row>::new());
+        for node in state.iter_nodes(key, end) {
+            let greatest_remaining = state.nodes[node.winner as usize].row.version;
+            if rows.len() == limit
+                && rows.peek().is_none_or(|least| least.version > greatest_remaining)
+            {
+                break;
+            }
+            rows.extend(Some(node.row).filter(&predicate));
+            if rows.len() > limit {
+                rows.pop();
+            }
+        }
+        rows
     }
 
     pub(super) fn has_row_since(&self, key: RowKey, position: LogPosition) -> bool {
