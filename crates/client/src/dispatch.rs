@@ -244,9 +244,13 @@ impl<'a> Dispatch<'a> {
         let future = Box::pin(attempt);
         self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
         self.is_retry_due = false;
-        // A hedge invalidates the receipts of earlier attempts, so the delay has to grow for a
-        // write to finish on a uniformly slow cluster.
-        let delay = endpoint.lock_health(class).hedge_delay() * (1 << self.hedge_count.min(8));
+        let health = endpoint.lock_health(class);
+        let delay = match self.hedge_count {
+            0 => health.compute_remaining_delay(now, now),
+            // A hedge invalidates the receipts of earlier attempts, so the delay has to grow for a
+            // write to finish on a uniformly slow cluster.
+            count => health.hedge_delay() * (1 << count.min(8)),
+        };
         self.next_attempt_at = Some(now + delay);
     }
 
@@ -280,6 +284,10 @@ impl<'a> Dispatch<'a> {
         let attempt = self.pending.last()?;
         let endpoint = self.get_endpoint(attempt.endpoint_index);
         let health = endpoint.lock_health(self.request.class);
+        let remaining_delay = health.compute_remaining_delay(attempt.started_at, now);
+        if !remaining_delay.is_zero() {
+            return Some(remaining_delay);
+        }
         let (age, delay) = (now - attempt.started_at, health.hedge_delay());
         let is_responsive = health.is_responsive(now);
         drop(health);
@@ -334,9 +342,11 @@ impl<'a> Dispatch<'a> {
                 }
             }
         }
-        self.is_retry_due = true;
         let can_retry = self.failure.as_ref().is_none_or(Failure::is_retryable);
-        self.next_attempt_at = can_retry.then_some(now);
+        // A new attempt would invalidate the receipt of a pending hedge, whose answer would start another.
+        let hedge = self.pending.last().filter(|last| last.started_at > attempt.started_at);
+        let retry_at = hedge.and(self.next_attempt_at).unwrap_or(now);
+        (self.is_retry_due, self.next_attempt_at) = (true, can_retry.then_some(retry_at));
         self.write_attempts?.lock().take_final_receipt()
     }
 

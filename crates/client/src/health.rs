@@ -30,6 +30,7 @@ pub(crate) struct Health {
     avoidance_period: Duration,
     mean_latency: Option<Duration>,
     last_timely_answer: Option<Instant>,
+    last_failure: Option<Instant>,
     avoided_until: Option<Instant>,
     probe_count: u32,
 }
@@ -42,6 +43,7 @@ impl Health {
             avoidance_period: options.avoidance_period,
             mean_latency: None,
             last_timely_answer: None,
+            last_failure: None,
             avoided_until: None,
             probe_count: 0,
         }
@@ -50,6 +52,16 @@ impl Health {
     /// Includes the usual latency, so that requests to a distant replica are not all hedged.
     pub fn hedge_delay(&self) -> Duration {
         self.min_hedge_delay + self.mean_latency.unwrap_or_default() * 3 / 2
+    }
+
+    /// The time until an attempt from `started_at` may be late. Once another request has found a
+    /// failure, it does not wait for the usual latency too.
+    pub fn compute_remaining_delay(&self, started_at: Instant, now: Instant) -> Duration {
+        let until_minimum = (started_at + self.min_hedge_delay) - now;
+        if !until_minimum.is_zero() || self.last_failure > Some(started_at) {
+            return until_minimum;
+        }
+        ((started_at + self.hedge_delay()) - now).min(self.min_hedge_delay / 4)
     }
 
     /// Whether to send a request here. After each avoidance period it admits one, as a probe.
@@ -83,6 +95,7 @@ impl Health {
     }
 
     pub fn record_failure(&mut self, now: Instant) {
+        self.last_failure = Some(now);
         self.avoided_until.get_or_insert(now + self.avoidance_period);
     }
 }
@@ -105,6 +118,22 @@ mod tests {
         assert!(health.try_admit_request(start + period * 3));
         health.record_answer(MILLISECOND, start + period * 3);
         assert!(health.try_admit_request(start + period * 3));
+    }
+
+    #[test]
+    fn a_later_failure_shortens_the_delay_of_a_pending_attempt() {
+        let start = Instant::now();
+        let mut health = Health::new(RequestClass::Write, &ClientOptions::default());
+        health.record_answer(MILLISECOND * 12, start);
+        health.record_failure(start);
+        let list_delays = |health: &Health| {
+            [0, 20, 37, 38].map(|age| {
+                health.compute_remaining_delay(start, start + MILLISECOND * age).as_millis()
+            })
+        };
+        assert_eq!(list_delays(&health), [20, 5, 1, 0]);
+        health.record_failure(start + MILLISECOND);
+        assert_eq!(list_delays(&health), [20, 0, 0, 0]);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use recallstore_client::{ClientOptions, Error, ErrorCode};
 
@@ -23,13 +23,30 @@ async fn unanswered_request_is_hedged_and_the_replica_is_avoided() {
 }
 
 #[tokio::test]
+async fn writes_avoid_a_replica_that_left_a_read_unanswered() {
+    let ([mut paused, mut second], session) = start_replicas(build_hedging_options());
+    let search = spawn_search(&session);
+    let _unanswered = paused.receive_request().await;
+    second.receive_request().await.send_success("hedge");
+    search.await.unwrap().unwrap();
+
+    let _write = spawn_write(&session);
+    assert_eq!(second.receive_request().await.get_header("recall-after"), None);
+}
+
+#[tokio::test]
 async fn receipt_is_not_final_while_a_hedge_is_in_doubt() {
     let ([mut first, mut paused], session) = start_replicas(build_hedging_options());
+    let start = Instant::now();
     let write = spawn_write(&session);
     let (original, hedge) = (first.receive_request().await, paused.receive_request().await);
     original.send_success("superseded");
 
     let third = first.receive_request().await;
+    assert!(
+        start.elapsed() >= 3 * build_hedging_options().hedge_delay,
+        "the hedge was not awaited"
+    );
     assert_eq!(third.get_timestamp("recall-after"), hedge.get_timestamp("recall-not-after"));
     assert_eq!(third.get_timestamp("recall-replay-after"), hedge.get_timestamp("recall-after"));
     third.send_success("final");
