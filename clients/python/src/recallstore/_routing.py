@@ -1,12 +1,20 @@
 """Chooses the replica for an attempt. A race between threads here affects only latency."""
 
 import zlib
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 
 from recallstore._settings import Address
 
 INITIAL_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 16.0
+
+
+def iterate_group(group: list[Address], assistant_hash: int) -> Iterator[Address]:
+    """Yields the Rust client's order, which spreads a failed replica's assistants evenly."""
+    rotation, first = divmod(assistant_hash, len(group))
+    yield group[first]
+    for rank in range(other_count := len(group) - 1):
+        yield group[(first + 1 + (rotation + rank) % other_count) % len(group)]
 
 
 class Router:
@@ -21,11 +29,11 @@ class Router:
         """Returns the nearest replica outside `excluded`, and an avoided one only if all are."""
         # All clients of a region send an assistant to the same replica. That spreads the load,
         # keeps one cache warm, and lets `If-Match` see their competing updates.
-        offset = zlib.crc32(assistant.encode())
+        assistant_hash = zlib.crc32(assistant.encode())
         nearest = None
         for group in self._address_groups:
-            for index in range(offset, offset + len(group)):
-                if (address := group[index % len(group)]) in excluded:
+            for address in iterate_group(group, assistant_hash):
+                if address in excluded:
                     continue
                 if self._try_admit_request(address, now):
                     return address
