@@ -28,5 +28,5 @@ pub use init::{
     plan_cluster,
 };
 pub use random::generate_random_bytes;
-pub use resources::compute_default_memory_budget;
+pub use resources::{compute_default_memory_budget, reserve_file_descriptors};
 pub use server::run_server;

@@ -47,7 +47,7 @@ impl Resources {
             Some(thread_count) => thread_count.get().into(),
             None => std::thread::available_parallelism()?.get().div_ceil(local_member_count),
         };
-        Ok(Self { memory_budget_bytes, core_count, open_file_limit: raise_open_file_limit() })
+        Ok(Self { memory_budget_bytes, core_count, open_file_limit: reserve_file_descriptors() })
     }
 
     pub fn build_settings(&self, config: &ServerConfig) -> Settings {
@@ -77,6 +77,16 @@ impl Resources {
 /// The budget of a replica that may use `share_bytes` in all. About half is left to the page cache.
 pub fn compute_default_memory_budget(share_bytes: u64) -> u64 {
     (share_bytes.saturating_sub(FIXED_MEMORY_BYTES) / 2).max(MIN_BUDGET_BYTES)
+}
+
+/// Raises the open-file limit, and returns it. It also enlarges the descriptor table, because each
+/// later doubling would block an event loop for tens of milliseconds (journal/failover.md).
+pub fn reserve_file_descriptors() -> u64 {
+    const RESERVED_COUNT: u64 = 1 << 16;
+    let limit = raise_open_file_limit();
+    // It affects only latency, so a failure is not an error.
+    _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), limit.min(RESERVED_COUNT) as i32 - 1);
+    limit
 }
 
 fn raise_open_file_limit() -> u64 {

@@ -25,7 +25,6 @@ mod workload;
 
 use anyhow::Result;
 use clap::{Args, Parser};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::driver::{RecallstoreOptions, RecallstoreTarget};
 use crate::main_job::TrafficOptions;
@@ -104,10 +103,7 @@ impl<Options: Args> Arguments<Options> {
 
 fn main() -> Result<()> {
     // Each operation in flight needs a socket, and the usual soft limit is 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        eprintln!("warning: cannot raise the limit on open files: {error}");
-    }
+    recallstore_server::reserve_file_descriptors();
     match Command::parse() {
         Command::Run(arguments) => arguments.run_benchmark(run_scenarios),
         Command::SearchCost(arguments) => arguments.run_benchmark(run_search_cost),
