@@ -10,7 +10,7 @@ const BUFFER_BYTES: usize = 512 << 10;
 /// Larger, because each uncached write waits for the device.
 const UNCACHED_BUFFER_BYTES: usize = 3 << 20;
 /// Bounds the dirty pages of one file, because a log sync can wait for their write-back.
-const SYNC_INTERVAL_BYTES: u64 = 8 << 20;
+const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
 
 /// Dropping it before `publish_file` removes the temporary file.
 pub(crate) struct StagedFile {
