@@ -6,7 +6,7 @@ use recallstore_model::filter::Bitmap;
 use recallstore_model::{EmbeddingKind, Timestamp};
 
 use crate::chunk::{Chunk, ChunkData};
-use crate::partition::find_partition_point;
+use crate::partition::{bisect_range, find_partition_point};
 use crate::record::Record;
 
 /// A chunk is rewritten when more than one in this many slots hold obsolete data.
@@ -120,8 +120,11 @@ impl Segment {
 
     /// Returns the first slot whose id is at least `id`, whether it wins or not.
     pub fn seek_id(&self, id: &[u8]) -> Option<SegmentCursor<'_>> {
-        let data = self.chunks.first()?.chunk.data();
-        let mut cursor = SegmentCursor { segment: self, chunk_index: 0, slot_index: 0, data };
+        let starts_before = |chunk: &ViewChunk| chunk.chunk.data().get_id(0) <= id;
+        let chunk_index = self.chunks.get(1..)?.partition_point(starts_before);
+        let data = self.chunks[chunk_index].chunk.data();
+        let slot_index = bisect_range(0..data.slots.len(), |index| data.get_id(index) < id);
+        let mut cursor = SegmentCursor { segment: self, chunk_index, slot_index, data };
         cursor.seek_id(0, id).map(|()| cursor)
     }
 
@@ -150,7 +153,8 @@ fn visit_common_ids(
     segments: [&Segment; 2],
     mut visit_pair: impl FnMut([&SegmentCursor<'_>; 2]),
 ) -> Option<std::convert::Infallible> {
-    let (mut left, mut right) = (segments[0].seek_id(b"")?, segments[1].seek_id(b"")?);
+    let mut right = segments[1].seek_id(b"")?;
+    let mut left = segments[0].seek_id(right.get_id())?;
     loop {
         let order = left.get_id().cmp(right.get_id());
         if order.is_eq() {
