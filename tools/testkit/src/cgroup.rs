@@ -56,6 +56,11 @@ impl Cgroup {
     }
 
     pub fn add_process(&self, process_id: u32) -> Result<()> {
+        // Even a repeated move takes a lock that blocks the creation of threads in all processes.
+        let members = fs::read_to_string(self.directory.join("cgroup.procs"))?;
+        if members.lines().any(|member| member.parse() == Ok(process_id)) {
+            return Ok(());
+        }
         write_value(&self.directory.join("cgroup.procs"), process_id)
     }
 

@@ -15,6 +15,7 @@ use crate::main_job::{MainJob, MainJobOptions, run_main_job};
 use crate::options::CommonOptions;
 
 const HOT_ASSISTANT_SIZE: u32 = 3000;
+const UNREACHABLE_IOPS: u32 = 100_000_000;
 /// Verifying every answer of one huge or hot assistant would take longer than the run.
 const NEIGHBOR_SAMPLING_INTERVAL: NonZero<u64> = NonZero::new(50).unwrap();
 
@@ -103,11 +104,15 @@ pub fn run_scenarios(
                 Ok(())
             })
         }),
-        Scenario::SlowDisk => job.measure_during(duration, || {
-            inject_fault(target, duration, "slow-disk", |replica, is_active| {
-                replica.set_disk_limit(is_active.then_some(options.slow_disk_iops.get()))
+        Scenario::SlowDisk => {
+            // Installing a limit briefly stalls every process that shares the disk or starts a thread.
+            target.get_last_replica()?.set_disk_limit(Some(UNREACHABLE_IOPS))?;
+            job.measure_during(duration, || {
+                inject_fault(target, duration, "slow-disk", |replica, is_active| {
+                    replica.set_disk_limit(is_active.then_some(options.slow_disk_iops.get()))
+                })
             })
-        }),
+        }
         Scenario::Huge => measure_neighbor(&mut job, "huge", huge_size, options.huge_rate),
         Scenario::Hot => measure_neighbor(&mut job, "hot", HOT_ASSISTANT_SIZE, options.hot_rate),
         Scenario::Import => {
