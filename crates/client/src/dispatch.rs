@@ -311,10 +311,13 @@ impl<'a> Dispatch<'a> {
         result: AttemptResult,
         now: Instant,
     ) -> Option<Bytes> {
+        let latency = now - attempt.started_at;
+        // A receipt shows how long a pending hedge may need, which can far exceed the hedge delay.
+        let hedge_timeout =
+            if result.is_ok() { (2 * latency).min(ATTEMPT_TIMEOUT) } else { Duration::ZERO };
         match result {
             Ok(body) => {
                 let endpoint = self.get_endpoint(attempt.endpoint_index);
-                let latency = now - attempt.started_at;
                 endpoint.lock_health(self.request.class).record_answer(latency, now);
                 if self.write_attempts.is_none() {
                     return Some(body);
@@ -345,7 +348,9 @@ impl<'a> Dispatch<'a> {
         let can_retry = self.failure.as_ref().is_none_or(Failure::is_retryable);
         // A new attempt would invalidate the receipt of a pending hedge, whose answer would start another.
         let hedge = self.pending.last().filter(|last| last.started_at > attempt.started_at);
-        let retry_at = hedge.and(self.next_attempt_at).unwrap_or(now);
+        let retry_at = hedge.map_or(now, |hedge| {
+            self.next_attempt_at.unwrap_or(now).max(hedge.started_at + hedge_timeout)
+        });
         (self.is_retry_due, self.next_attempt_at) = (true, can_retry.then_some(retry_at));
         self.write_attempts?.lock().take_final_receipt()
     }

@@ -53,6 +53,24 @@ async fn receipt_is_not_final_while_a_hedge_is_in_doubt() {
     assert_eq!(write.await.unwrap().unwrap(), "final");
 }
 
+/// Each receipt started an attempt that invalidated the next receipt, until the timeout.
+#[tokio::test]
+async fn write_finishes_when_both_replicas_are_far_slower_than_the_hedge_delay() {
+    let (replicas, session) = start_replicas::<2>(ClientOptions::default());
+    let start = Instant::now();
+    for mut replica in replicas {
+        tokio::spawn(async move {
+            loop {
+                let mut request = replica.receive_request().await;
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                request.server_time += start.elapsed().as_nanos() as u64;
+                request.send_success("slow");
+            }
+        });
+    }
+    assert_eq!(spawn_write(&session).await.unwrap().unwrap(), "slow");
+}
+
 #[tokio::test]
 async fn receipt_is_final_once_the_hedge_is_refused() {
     for code in [ErrorCode::CatchingUp, ErrorCode::PreconditionFailed] {

@@ -26,6 +26,8 @@ pub const LONG_DURATION: Duration = Duration::from_secs(600);
 
 pub struct MockRequest {
     pub head: http::request::Parts,
+    /// The response's `Recall-Time`.
+    pub server_time: u64,
     responder: oneshot::Sender<Response<Full<Bytes>>>,
 }
 
@@ -40,7 +42,7 @@ impl MockRequest {
     }
 
     pub fn send_response(self, status: u16, body: Value) {
-        let response = Response::builder().status(status).header("recall-time", SERVER_TIME);
+        let response = Response::builder().status(status).header("recall-time", self.server_time);
         let _ = self.responder.send(response.body(body.to_string().into()).unwrap());
     }
 
@@ -120,7 +122,7 @@ async fn serve_connection(
         let (head, body) = request.into_parts();
         let _ = body.collect().await;
         let (responder, response) = oneshot::channel();
-        let request = MockRequest { head, responder };
+        let request = MockRequest { head, server_time: SERVER_TIME, responder };
         if request.head.uri == "/v1/status" {
             request.send_response(200, json!({}));
         } else {
