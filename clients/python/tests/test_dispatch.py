@@ -4,6 +4,7 @@ import itertools
 import json
 import pickle
 import random
+from pathlib import Path
 
 import pytest
 
@@ -201,3 +202,12 @@ def test_token_stays_complete_with_at_most_one_part_per_concurrent_request():
         acknowledged.add(write)
         assert set().union(*map(writes_of_part.get, token.parts)) == acknowledged
         assert len(token.parts) <= 8
+
+
+def test_failover_order_is_that_of_the_rust_client():
+    path = Path(__file__).parents[3] / "crates/client/tests/client/failover-orders.json"
+    urls = [f"http://127.0.0.1:{port}" for port in range(1, 9)]
+    for assistant, order in json.loads(path.read_bytes()).items():
+        simulation = Simulation({"r1": urls[4:7], "r2": urls[:4], "r3": urls[7:]}, region="r2")
+        simulation.run_write([*["no_peer"] * 7, "ok"], assistant)
+        assert simulation.list_urls() == [urls[index] for index in order]

@@ -1,3 +1,4 @@
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use recallstore_client::{Client, ClientOptions, Error, ErrorCode, Failure};
@@ -150,4 +151,25 @@ async fn overload_moves_only_the_refused_request_and_further_rounds_need_budget(
     second.receive_request().await.send_error(ErrorCode::Overloaded);
     second.receive_request().await.send_success("b");
     assert_eq!(write_in_doubt.await.unwrap().unwrap(), "b");
+}
+
+/// The Python client's tests expect the same orders.
+#[tokio::test]
+async fn an_assistant_determines_the_order_within_each_region() {
+    let orders: BTreeMap<String, [usize; 8]> =
+        serde_json::from_str(include_str!("failover-orders.json")).unwrap();
+    let mut replicas = [(); 8].map(|()| MockReplica::start(None));
+    let regions = [0..4, 4..7, 7..8].map(|range| replicas[range].iter().map(|each| &each.url));
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let client = Client::from_regions(regions, "key", options).unwrap();
+    for (assistant, order) in orders {
+        let session = client.create_session();
+        let write = tokio::spawn(async move {
+            session.delete_memory(&assistant, "id", Default::default()).await
+        });
+        for index in order {
+            replicas[index].receive_request().await.send_error(ErrorCode::BehindToken);
+        }
+        assert!(matches!(write.await.unwrap(), Err(Error::Refused(_))));
+    }
 }
