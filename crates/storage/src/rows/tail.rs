@@ -148,3 +148,64 @@ impl RowTail {
         newest.is_some_and(|node| node.row.position >= position)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+    use recallstore_model::{EntryDraft, FrameBuilder, OperationKind, Sequence, Stamp, Timestamp};
+
+    use super::*;
+
+    const HASH_SEED: u64 = 1;
+
+    fn append_row(tail: &RowTail, id: &str, index: u64, timestamp: Timestamp) -> Row {
+        let mut builder = FrameBuilder::new("r1-1.1".parse().unwrap(), None);
+        let (content, ancestor, cluster_id) = Default::default();
+        let operation = OperationKind::Delete;
+        builder.push_entry(EntryDraft { operation, assistant: "a", id, content, ancestor });
+        let first_sequence = Sequence(index + 1);
+        let frame = builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
+        let (batch, position) = (RowBatch::new(&frame), LogPosition(index * 1024));
+        tail.append_batch(&batch, &frame, position);
+        batch.iter_at(position).next().unwrap()
+    }
+
+    /// Returns two ids whose keys have the same `Head::key_hash`.
+    fn find_colliding_ids() -> [String; 2] {
+        let (hasher, mut ids) =
+            (FixedState::with_seed(HASH_SEED), std::collections::BTreeMap::new());
+        let find_collision = |number: u32| {
+            let key_hash = hasher.hash_one(RowKey::for_memory("a", &number.to_string())) as u32;
+            Some([ids.insert(key_hash, number)?, number].map(|number| number.to_string()))
+        };
+        (0..).find_map(find_collision).unwrap()
+    }
+
+    #[test]
+    fn lookups_equal_brute_force_with_unordered_versions_and_colliding_hashes() {
+        let [first, second] = find_colliding_ids();
+        let ids = [&first, &second, "other", "absent"];
+        for seed in 0..100 {
+            let mut rng = fastrand::Rng::with_seed(seed);
+            let (tail, max_skew) = (RowTail::new(LogPosition(0), HASH_SEED), 1 << rng.u8(..9));
+            let rows = Vec::from_iter((0..60).map(|index| {
+                let timestamp = Timestamp(1 + index + rng.u64(..max_skew));
+                append_row(&tail, ids[rng.usize(..3)], index, timestamp)
+            }));
+            for (id, limit) in ids.into_iter().cartesian_product([0, 1, 2, 5, usize::MAX]) {
+                let (key, end) = (RowKey::for_memory("a", id), LogPosition(rng.u64(..62) * 1024));
+                let (visible, later): (Vec<Row>, Vec<Row>) = (rows.iter().sorted())
+                    .filter(|row| row.key == key)
+                    .partition(|row| row.position < end);
+                assert_eq!(tail.find_winner(key, end), visible.first().copied(), "seed {seed}");
+                assert_eq!(tail.has_row_since(key, end), !later.is_empty(), "seed {seed}");
+
+                let mask = rng.u64(..) | rng.u64(..);
+                let predicate = |row: &Row| mask >> row.version.sequence.0 & 1 == 1;
+                let expected = Vec::from_iter(visible.into_iter().filter(predicate).take(limit));
+                let actual = tail.select_rows(key, end, predicate, limit).into_sorted_vec();
+                assert_eq!(actual, expected, "seed {seed}, limit {limit}");
+            }
+        }
+    }
+}
