@@ -46,6 +46,22 @@ That is below the capacity, probably because the accepted writes keep changing t
 
 Also lowering the client's limit after `not_after_exceeded` or a replication timeout gave no clear gain: 93,700 against 90,300 of 130,000.
 
+### Whether clients sustain it
+
+An overloaded cluster makes 5 to 8 disk reads per answered search, against 2.3 at 20,000 a second. The guess was that hedges and failover move requests to cold caches.
+`experiments/peak-load/variants.patch` has the variants. One run each, with the rates in this order:
+
+| Completed per second (reads per search), when offered | 24,000 | 40,000 | 20,000 |
+|---|---|---|---|
+| Unchanged | 13,747 (5.6) | 17,228 (7.8) | 12,708 (8.2) |
+| Reads avoid a replica only after a hedge has won | 17,236 (4.4) | 17,443 (6.1) | 10,927 (7.1) |
+| Writes too | 14,045 (4.5) | 18,992 (6.1) | 12,701 (7.1) |
+| No hedges | 17,740 (4.2) | 18,897 (5.4) | 13,712 (6.7) |
+| Nor failover to a replica that refused within 1 s | 19,102 (3.5) | 17,366 (5.7) | 12,074 (6.0) |
+
+Clients cause about a third of the reads, but no variant restored the throughput, so none was kept. The reads also rise from period to period without them, probably
+because the accepted writes double the data during such a run.
+
 ## Choices that were not measured
 
 - The threshold is 50 ms and not the usual 5 ms. Clients that keep a few hundred requests in flight form a stable queue of tens of milliseconds,

@@ -1,0 +1,48 @@
+# Latency when a replica fails
+
+## Problem
+
+The worst second's p99 should stay within 50 ms when a replica is killed, paused or gets a slow disk. Writes took 64 to 68 ms on four replicas, and up to 635 ms on twelve.
+
+## Method
+
+Four replicas, each with the load that one of twelve has at the peak, on 32-core Zen 5 virtual machines with thin LTO. Each cell is one run.
+`experiments/failover/attempt-trace.patch` printed the attempts of every request over 45 ms, which showed six separate causes.
+
+```sh
+recallstore-bench run --regions 1 --replicas-per-region 4 --rate 45000 --write-share 0.5556 --threads 12 --memory-limit-mb 2000 \
+    --seconds 6 --warmup-seconds 2 --verify-one-in 50 --scenario kill
+```
+
+| Worst second's search / write p99, ms | Kill | Pause | Slow disk |
+|---|---|---|---|
+| Before, on two machines | 36 / 326, 49 / 129 | 13 / 228, 23 / 169 | 91 / 344 |
+| With 1, and the smaller tails and staggered flushes of `peak-load.md` | 48 / 71 | 11 / 136 | 8 / 50 |
+| Also 2 to 4, and runs synced every 1 MiB | 35 / 37 | 8 / 27 | 22 / 168 |
+| Also 6, synced every 2 MiB and not staggered | | | 10 / 42, 11 / 46 |
+
+The steps of one row were not timed apart; the traces are their evidence.
+
+## Causes
+
+1. **One successor took the whole load.** The client failed over to the next URL, which then had twice its load with cold caches, and queued requests for 59 ms.
+   After a region's last replica, the next URL was in another region. Sessions then waited for their own writes, and the write p99 stayed at 30 to 36 ms instead of 20.
+   The Rust client now knows regions, and both clients spread a failed replica's assistants over the rest of its region.
+2. **A kill looks like a pause.** No connection failed for at least 40 ms after SIGKILL, presumably because Linux frees a process's memory before it closes its sockets.
+   Reads found the silence after 21 ms, but each write waited for its own hedge delay of 36 to 45 ms, and then took 14 ms. Now one request's finding applies to the others.
+3. **Hedges superseded each other.** A receipt counts only if no later attempt is in doubt, and the client answered a superseded receipt with a new attempt at once.
+   That superseded the pending hedge, whose receipt did the same: some writes were sent six times or more. Each attempt also moved a replica's clock, so other writes got
+   `not_after_exceeded`. The client now waits for the pending hedge.
+4. **The descriptor table.** A delay makes clients open connections. At each doubling of a process's table, Linux waits for an RCU grace period, here 12 to 31 ms,
+   in the event loop that accepts them. That delays more requests. Every run began with such stalls of 60 to 100 ms, which the warm-up hid, and so did a restarted replica.
+   The server and the load generator now enlarge the table at their start. With only this undone, over 2,600 requests of the warm-up were slow; with it, usually none, but 500 to 1,600 in two of five runs.
+5. **Flushes on the shared disk**, which fell into the last second of these runs. See `peak-load.md`.
+6. **The fault injection.** Moving the replica into a cgroup and installing its disk limit stalled the healthy replicas too, even their searches. The benchmark now does both beforehand.
+
+**Wrong guesses:** that sessions waited for the 400 ms after which a silent source is replaced, and that the commit thread closed merged files. No trace showed the first,
+and the scrub thread already did the second.
+
+## What remains
+
+A restarted replica gets all its assistants back at once, with cold caches. That is the 35 ms after a kill. A gradual return was not tried.
+The Python client does not hedge, so a pause costs its requests 1 s.
