@@ -113,10 +113,10 @@ pub fn check_skipped_winners(simulation: &mut Simulation, node: usize, is_servin
 }
 
 fn depends_on_superseder(simulation: &Simulation, skip: &Skip, id: EntryId) -> bool {
-    let written = &simulation.observations.written;
-    simulation.model.iter_greater_versions(get_record(simulation, id), written).any(|greater| {
+    let (record, written) = (get_record(simulation, id), &simulation.observations.written);
+    simulation.model.iter_greater_versions(record, written).any(|greater| {
         let (origin, sequence) = get_entry_id(greater.entry.as_entry());
-        skip.dependencies.contains(origin, sequence)
+        allows_removal(greater, record) && skip.dependencies.contains(origin, sequence)
     })
 }
 
