@@ -191,3 +191,43 @@ a quarter of a second later, without acknowledged writes. A read without a token
 
 A peer's target is now taken again when that peer becomes ready. The simulator had missed this in every seed, because its checker restates the same rule.
 The black-box check compares with what all replicas once held. `a_peer_that_becomes_ready_raises_the_target` is the smallest case.
+
+## A third list of the promises
+
+A model that had written none of the code listed the promises again. It had read the implementation's latest changes, so the checks below are not blind.
+Each has a fault planted in the sample history. The last column is from a binary with planted bugs.
+
+| Promise | What was missing | Now | Planted bug |
+|---|---|---|---|
+| An export of deletions is complete | The checker excused a delete whose id was written again, and exports ran seconds after their backup. | No excuse. `restore_after_compaction` exports once a put that followed the delete has left every trace. A trace must also have the latest delete. | `superseded-delete-removed`: the restore has an unexpected memory. |
+| A new member completes a lost removal | The harness wrote new members' files itself, so it never used the list of `cluster add`. | A scenario runs that command while the only other peer has a full disk, and then wipes the removal's only holder. | `recorded-members-ignored`: all 2,150 repeats got `not_found`, until the wait failed. |
+| At most 32 costly conditions | No request had one. | One filter in 20 has 32 or 33. | A limit of 33: `check_filter_limit` fails. |
+
+The new filters and the new operation change the requests of every seed, and the schedules of `--operations`.
+
+That both clients choose the same replicas is not checked in histories. No command uses the Rust client's regions, and the order of a loaded client depends on
+which replicas it is avoiding, which no record shows. Both clients' tests read one table of orders instead.
+
+### Review of three changes to the simulator
+
+| Change | Verdict |
+|---|---|
+| E4 accepts each id's latest delete, and E1 requires it | E4 accepts one more entry for an id, exactly the one that the new promise keeps. E1 had a gap: the skip of a removed delete could depend on a put alone, so a replica could have served an export without either delete. It must now depend on a delete (`delete-depends-on-put`). The product already did that. |
+| 120 membership seeds instead of 60 | All earlier seeds still run against every checker. Only the demand that the seeds reach each rare event has become easier to meet. |
+| The operator merges its recorded members | It calls the command's function, and the scenario above confirms the behaviour on real processes. It idealizes the files: one `--dir`, updated at the instant of each acknowledgement. |
+
+### A write that never finished on two slow replicas
+
+Found by reading the Rust client. The first attempt's receipt is not final while a hedge is pending. The client waited only for the hedge delay, and then sent an
+attempt that invalidated the hedge's receipt, and so on. Such attempts do not double the delay, and the mean latency rises by about 6% for each answer.
+With two mock replicas that each took 1 s, the default options ended in `unknown` after 10 s, although every answer was a success.
+
+The hedge now gets twice the latency of the receipt, up to the 3 s after which an attempt counts as lost. A first version of the test passed on the faulty client:
+the mock's clock stood still, which delayed a new attempt until the pending one had answered.
+
+### A start that waited for the compaction limit
+
+`test_replica_that_is_catching_up_is_not_a_second_copy` timed out once on loaded cores. Its kill had interrupted a flush, so the next start had to derive rows
+before it listened, and `compaction_bytes_per_second` of 1 applied to that. Any limit prolonged such an outage. It now starts after recovery; the test is unchanged.
+
+The harness also left each drill's added replica running. It now stops it.

@@ -1,13 +1,12 @@
 """Checks the promises of docs/backup.md."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 
 from tools.blackbox.checks.events import Entry, EntryId
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import list_entries_at
 from tools.blackbox.checks.reads import find_changed_ids
-from tools.blackbox.recording import Json, Watermark, is_covered
+from tools.blackbox.recording import Watermark, is_covered
 
 
 def check_backup_summaries(history: ClusterHistory) -> Iterator[str]:
@@ -43,7 +42,8 @@ def check_restored_memories(history: TenantHistory) -> Iterator[str]:
         if export := restore["export"]:
             possible = list_deletions(history, export["maximum_watermark"])
             required = required - find_deleted(live, possible)
-            allowed = allowed - find_deleted(live, list_exported_deletions(history, export))
+            exported = list_deletions(history, export["minimum_watermark"])
+            allowed = allowed - find_deleted(live, exported)
         actual = history.restored_entry_ids[name]
         history.counts["total", "restored_memories"] += len(actual)
         if not required <= actual <= allowed:
@@ -55,20 +55,6 @@ def list_deletions(history: TenantHistory, watermark: Watermark) -> list[Entry]:
         entry
         for (origin, sequence), entry in history.entries.items()
         if entry.op in ("delete", "erase") and sequence <= watermark.get(origin, 0)
-    ]
-
-
-def list_exported_deletions(history: TenantHistory, export: Json) -> list[Entry]:
-    """Omits a delete whose id was written again a retention ago, as compaction may drop it."""
-    rewrite_times: dict[tuple[str, str], int] = defaultdict(int)
-    for entry in history.entries.values():
-        if entry.op == "put" and history.cluster.is_past_retention(entry, export["end"]):
-            key = entry.assistant, entry.id
-            rewrite_times[key] = max(rewrite_times[key], entry.timestamp)
-    return [
-        entry
-        for entry in list_deletions(history, export["minimum_watermark"])
-        if entry.timestamp > rewrite_times[entry.assistant, entry.id]
     ]
 
 

@@ -6,6 +6,7 @@ from typing import Any
 from tools.blackbox.recording import Json
 
 MISSING = object()
+COSTLY_CONDITION_LIMIT = 32
 COMPARISONS = {
     "$eq": operator.eq,
     "$gt": operator.gt,
@@ -27,8 +28,26 @@ def matches_condition(name: str, operand: Any, body: Json) -> bool:
     if name == "$not":
         return not matches_filter(operand, body)
     value = body["text"] if name == "$text" else get_field(body["metadata"], name)
-    tests = operand if isinstance(operand, dict) else {"$eq": operand}
+    tests = parse_tests(operand)
     return all(apply_operator(test, value, argument) for test, argument in tests.items())
+
+
+def count_costly_conditions(conditions: Json) -> int:
+    """Counts the metadata conditions with `$icontains`, or with an array or object as a value."""
+    count = 0
+    for name, operand in conditions.items():
+        if name in ("$and", "$or", "$not"):
+            count += sum(map(count_costly_conditions, [operand] if name == "$not" else operand))
+        elif name != "$text":
+            for test, argument in parse_tests(operand).items():
+                values = argument if test in ("$in", "$nin") else [argument]
+                has_container = any(isinstance(value, list | dict) for value in values)
+                count += test == "$icontains" or has_container
+    return count
+
+
+def parse_tests(operand: Any) -> Json:
+    return operand if isinstance(operand, dict) else {"$eq": operand}
 
 
 def get_field(value: Any, path: str) -> Any:
@@ -49,6 +68,8 @@ def apply_operator(name: str, value: Any, operand: Any) -> bool:
             return not apply_operator("$in", value, operand)
         case "$contains":
             return isinstance(value, list | str) and operand in value
+        case "$icontains" if isinstance(value, list):
+            return any(isinstance(each, str) and each.lower() == operand.lower() for each in value)
         case "$icontains":
             return isinstance(value, str) and operand.lower() in value.lower()
     values = [value, *value] if isinstance(value, list) else [value]

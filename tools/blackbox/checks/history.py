@@ -14,6 +14,7 @@ from tools.blackbox.checks.events import (
     Read,
     parse_entry_id,
 )
+from tools.blackbox.checks.filters import COSTLY_CONDITION_LIMIT, count_costly_conditions
 from tools.blackbox.recording import Json, Outcome, classify_outcome, get_result_code
 
 DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding")
@@ -80,6 +81,8 @@ class TenantHistory:
         self.reads: list[Read] = []
         self.errors: dict[tuple[object, ...], Json] = {}
         """One event for each distinct form of error response."""
+        self.invalid_requests: list[Json] = []
+        """The events whose filter exceeds `COSTLY_CONDITION_LIMIT`."""
         self.counts: Counter[tuple[str, str]] = Counter()
         """Keyed by request kind and result code, or by "total" and a statistic."""
         self.memories: dict[Memory, Memory] = {}
@@ -158,7 +161,10 @@ class TenantHistory:
     def _add_request(self, event: Json) -> None:
         kind, status, response = event["kind"], event["status"], event["response"]
         self.counts[kind, get_result_code(status, response)] += 1
-        if status > 200:
+        conditions = event.get("query", event).get("filter", {})
+        if is_invalid := count_costly_conditions(conditions) > COSTLY_CONDITION_LIMIT:
+            self.invalid_requests.append(event)
+        if status > 200 and not (is_invalid and status == 400):
             error = response.get("error", {})
             self.errors[status, *map(error.get, ("code", "outcome", "retryable"))] = event
         replica, start, end = event["replica"], event["start"], event["end"]

@@ -35,6 +35,13 @@ def check_member_errors(history: ClusterHistory) -> Iterator[str]:
             yield describe_change(change)
 
 
+def check_removal_targets(history: ClusterHistory) -> Iterator[str]:
+    """Every replica knows the initial members, even if it was added during a removal of one."""
+    for change in history.events["member_change"]:
+        if change["status"] == 404 and change["name"] in history.regions:
+            yield describe_change(change)
+
+
 def check_drains(history: ClusterHistory) -> Iterator[str]:
     for change in history.events["member_change"]:
         if change["is_unsafe"] and change["status"] == 200:

@@ -99,7 +99,7 @@ PROMISES = [
         "M1",
         "All replicas list the acknowledged members",
         [],
-        [members.check_member_lists, members.check_member_errors],
+        [members.check_member_lists, members.check_member_errors, members.check_removal_targets],
     ),
     Promise("M2", "A drain needs two other ready members", [], [members.check_drains]),
     Promise("M3", "A removed replica stops serving", [members.check_removed_replicas]),
@@ -122,6 +122,9 @@ PROMISES = [
         "API",
         "Times and errors are as documented",
         [reads.check_memory_times, writes.check_error_responses],
+    ),
+    Promise(
+        "API", "A filter with too many costly conditions is refused", [writes.check_filter_limit]
     ),
     Promise(
         "keys",

@@ -145,11 +145,12 @@ def verify_trace(history: TenantHistory, read: Read, model: AssistantModel) -> s
         if entry_id not in history.entries or history.entries[entry_id].op != "erase"
     ]
     listed = set(actual)
+    latest_delete = next((entry for entry in versions if entry.op == "delete"), None)
     expected = [
         entry.entry_id
         for entry in versions
         if entry.entry_id in listed
-        or entry is model.live.get(entry.id)
+        or entry in (model.live.get(entry.id), latest_delete)
         or not history.cluster.is_past_retention(entry, read.end)
     ]
     if read.details.get("is_truncated"):

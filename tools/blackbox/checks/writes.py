@@ -158,6 +158,16 @@ def is_documented_error(event: Json, expected_codes: dict[int, set[str]]) -> boo
     )
 
 
+def check_filter_limit(history: TenantHistory) -> Iterator[str]:
+    """A retryable refusal may come first. `check_error_responses` reports other 400s."""
+    for event in history.invalid_requests:
+        is_validated = event["status"] >= 200 and event["status"] not in (429, 503)
+        if is_validated and not is_documented_error(event, {400: {"invalid_request"}}):
+            yield "{kind} on {replica} exceeds the limit, and got {status}: {response}".format(
+                **event
+            )
+
+
 def check_error_responses(history: TenantHistory) -> Iterator[str]:
     for event in history.errors.values():
         if not is_documented_error(event, EXPECTED_ERRORS):

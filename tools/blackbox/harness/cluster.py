@@ -266,6 +266,7 @@ class Cluster:
         configure_replica(replica, self.network, self.options.tuning)
         self.transport.endpoints.urls[replica.name] = url
         self.replicas.append(replica)
+        self.exit_stack.push_async_callback(replica.kill)
         self.recorder.record_control("member_added", replica=replica.name)
         await self.activate_replica(replica, replica.start)
 

@@ -3,6 +3,7 @@
 import random
 from collections.abc import Mapping, Sequence
 
+from tools.blackbox.checks.filters import COSTLY_CONDITION_LIMIT
 from tools.blackbox.embeddings import BUILTIN_TEXTS
 from tools.blackbox.harness.session import Write
 from tools.blackbox.recording import Json
@@ -99,6 +100,8 @@ class RequestGenerator(random.Random):
         )
 
     def draw_filter(self, depth: int = 0) -> Json:
+        if depth == 0 and self.draw_bool(0.05):
+            return self.draw_costly_filter(COSTLY_CONDITION_LIMIT + self.choice([0, 0, 1]))
         if depth < 2 and self.draw_bool(0.3):
             operator = self.choice(["$and", "$or", "$not"])
             operands = [self.draw_filter(depth + 1) for _ in range(2)]
@@ -114,6 +117,18 @@ class RequestGenerator(random.Random):
             {"$text": {"$icontains": self.choice(TAGS).upper()}},
         ]
         return self.choice(filters)
+
+    def draw_costly_filter(self, costly_count: int) -> Json:
+        """Repeats two conditions, because many different ones would match every memory."""
+        conditions: list[Json] = [
+            {"kind": {"$icontains": self.choice(KINDS)[1:].upper()}},
+            {"tags": {"$icontains": self.choice(TAGS).upper()}},
+            {"tags": self.sample(TAGS, self.randrange(3))},
+            {"tags": {"$in": [self.choice(TAGS), [self.choice(TAGS)], []]}},
+            {"$not": {"source": {"$ne": {"pinned": False}}}},
+        ]
+        costly = self.choices(self.sample(conditions, 2), k=costly_count)
+        return {"$or": costly, "$and": [self.draw_filter(depth=1)]}
 
     def draw_query(self, kind: str, tenant: str) -> tuple[list[str], Json]:
         """Returns the selected assistants and the query."""

@@ -1,6 +1,7 @@
 """Takes backups while other faults occur, and restores a cluster or one replica from them."""
 
 import asyncio
+import functools
 import itertools
 import shutil
 import time
@@ -13,6 +14,9 @@ import orjson
 from tools.blackbox.harness.cluster import Cluster, start_cluster
 from tools.blackbox.harness.disk import run_command
 from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.replica import Replica
+from tools.blackbox.harness.session import build_route
+from tools.blackbox.operations.probes import ASSISTANT, wait_for_write
 from tools.blackbox.recording import Json, get_tenant
 
 PAGE_SIZE = 2000
@@ -44,6 +48,38 @@ class Backups:
         await self._record_restore(path, export)
         return True
 
+    async def restore_after_compaction(self) -> bool:
+        """Exports the deletions only when compaction has removed a put that followed one."""
+        cluster, memory_id = self._cluster, f"rewritten-{self._injector.rng.getrandbits(64)}"
+        await self._write_versions(memory_id, "put")
+        path = await self._take_backup()
+        await self._write_versions(memory_id, "delete", "put", "put")
+        expiry = time.monotonic() + cluster.options.tuning["history_retention_seconds"]
+        while time.monotonic() < expiry:
+            await self._injector.run_disrupted(self._injector.sleep_interval())
+            await cluster.wait_until_replicated()
+
+        async def has_removed_puts(replica: Replica) -> bool:
+            await cluster.compact_log(replica)
+            route = build_route("trace", ASSISTANT, memory_id)
+            trace = await cluster.send_until_accepted(replica, *route)
+            return all(entry["op"] != "put" for entry in trace["history"])
+
+        async with asyncio.TaskGroup() as tasks:
+            for replica in cluster.replicas:
+                condition = functools.partial(has_removed_puts, replica)
+                description = f"removal of dead puts on {replica.name}"
+                tasks.create_task(cluster.wait_until(description, condition))
+        await self._record_restore(path, await self._export_deletions(path))
+        return True
+
+    async def _write_versions(self, memory_id: str, *ops: str) -> None:
+        for op in ops:
+            await self._cluster.wait_until_replicated()
+            replica = self._injector.rng.choice(self._cluster.replicas)
+            await wait_for_write(self._cluster, replica, op, memory_id)
+        await self._cluster.wait_until_replicated()
+
     async def _take_backup(self) -> Path:
         cluster, path = self._cluster, next(self._paths)
         source = self._injector.rng.choice(cluster.replicas)
@@ -72,10 +108,9 @@ class Backups:
             await self._injector.sleep_interval()
             minimum = await cluster.fetch_synced_watermark(source)
             await cluster.run_until_success(source, "backup", *arguments)
-        end = time.monotonic()
         await cluster.wait_until_replicated()
         maximum = (await cluster.wait_until_ready(source))["watermark"]
-        return {"minimum_watermark": minimum, "maximum_watermark": maximum, "end": end}
+        return {"minimum_watermark": minimum, "maximum_watermark": maximum}
 
     async def _record_restore(self, backup: Path, export: Json | None) -> None:
         recorder = self._cluster.recorder

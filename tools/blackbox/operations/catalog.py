@@ -18,6 +18,7 @@ def add_operations(injector: FaultInjector) -> None:
         membership.drain_member,
         membership.replace_member,
         backups.restore_cluster,
+        backups.restore_after_compaction,
         backups.restore_replica,
     ]
     functions = [

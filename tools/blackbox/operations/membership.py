@@ -39,7 +39,7 @@ class Membership:
         coordinator = injector.rng.choice([each for each in cluster.replicas if each is not old])
         if injector.rng.random() < 0.5:
             await self._try_unsafe_drain(coordinator, old)
-        drain = self._repeat_change(coordinator, "drain", {"name": old.name})
+        drain = self.repeat_change(coordinator, "drain", {"name": old.name})
         await injector.run_disrupted(drain, coordinator, old)
         cluster.replicas.remove(old)
         await cluster.wait_until_replicated()
@@ -56,7 +56,7 @@ class Membership:
         await self._add_member(old)
         coordinator = injector.rng.choice(cluster.replicas)
         mode = injector.rng.choice(["unreachable", "force"])
-        removal = self._repeat_change(coordinator, mode, {"name": old.name})
+        removal = self.repeat_change(coordinator, mode, {"name": old.name})
         await injector.run_disrupted(removal, coordinator)
         await self._finish_removal(old)
         return True
@@ -66,7 +66,7 @@ class Membership:
         cluster.has_unlisted_entries = True
         new, member = await self._create_replica(template)
         coordinator = injector.rng.choice(cluster.replicas)
-        await injector.run_disrupted(self._repeat_change(coordinator, "add", member), coordinator)
+        await injector.run_disrupted(self.repeat_change(coordinator, "add", member), coordinator)
         # The other replicas keep an old list, as the documentation allows.
         for replica in [new, *injector.rng.sample(cluster.replicas, len(cluster.replicas) // 2)]:
             with replica.edit_config() as config:
@@ -77,7 +77,7 @@ class Membership:
         cluster.publish_urls()
         self._added = new
         await injector.run_disrupted(cluster.wait_until_ready(new), new)
-        await self._record_members()
+        await self.record_members()
 
     async def _create_replica(self, template: Replica) -> tuple[Replica, Json]:
         cluster, name = self._cluster, next(self._names)
@@ -105,7 +105,7 @@ class Membership:
         with partition_links(cluster, cluster.get_boundary_links(side), is_reset=True):
             for inside, outside in itertools.product(side, set(cluster.replicas) - set(side)):
                 await cluster.wait_until_unreachable(inside, outside)
-            await self._send_change(coordinator, "drain", {"name": old.name}, is_unsafe=True)
+            await self.send_change(coordinator, "drain", {"name": old.name}, is_unsafe=True)
 
     async def _probe_removed_replica(self, old: Replica) -> None:
         """The clients also keep sending requests to `old`."""
@@ -132,9 +132,9 @@ class Membership:
         for replica in cluster.replicas:
             with replica.edit_config() as config:
                 config["members"] = [each for each in config["members"] if each["name"] != old.name]
-        await self._record_members()
+        await self.record_members()
 
-    async def _record_members(self) -> None:
+    async def record_members(self) -> None:
         cluster = self._cluster
         await cluster.wait_until_replicated()
         for replica in cluster.replicas:
@@ -144,13 +144,13 @@ class Membership:
                 "members", replica=replica.name, members=members, removed=response["removed"]
             )
 
-    async def _repeat_change(self, coordinator: Replica, kind: str, member: Json) -> None:
+    async def repeat_change(self, coordinator: Replica, kind: str, member: Json) -> None:
         await self._cluster.wait_until(
             f"{kind} of {member['name']} on {coordinator.name}",
-            lambda: self._send_change(coordinator, kind, member),
+            lambda: self.send_change(coordinator, kind, member),
         )
 
-    async def _send_change(
+    async def send_change(
         self, coordinator: Replica, kind: str, member: Json, is_unsafe: bool = False
     ) -> bool:
         """`kind` is "add" or a mode of removal. Returns whether the change was acknowledged."""

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 from tools.blackbox.harness.cluster import Cluster
 from tools.blackbox.harness.faults import FaultInjector
 from tools.blackbox.harness.replica import Replica
-from tools.blackbox.operations.probes import send_put, wait_for_read, wait_for_write
+from tools.blackbox.operations.probes import send_write, wait_for_read, wait_for_write
 from tools.blackbox.recording import Json
 
 TEXT_BYTES = 60_000
@@ -72,7 +72,7 @@ async def send_until_refused(
 ) -> None:
     counts: Counter[str] = Counter()
     while counts[code] < REFUSAL_COUNT and counts.total() < MAX_REQUEST_COUNT:
-        puts = (send_put(cluster, replica, TEXT_BYTES) for _ in range(concurrency))
+        puts = (send_write(cluster, replica, text_bytes=TEXT_BYTES) for _ in range(concurrency))
         counts.update(await asyncio.gather(*puts))
     cluster.recorder.record_control(
         "overload", replica=replica.name, code=code, result_counts=counts

@@ -170,7 +170,7 @@ class SampleHistory:
         summaries = dict.fromkeys(("created", "verified"), state | {"memory_count": 5})
         self.add_control("backup", name="backup", minimum_watermark={FIRST: 1}, **summaries)
         watermark = {FIRST: self.commits["delete"][0]["sequence"]}
-        bounds = {"minimum_watermark": watermark, "maximum_watermark": watermark, "end": 0}
+        bounds = {"minimum_watermark": watermark, "maximum_watermark": watermark}
         self.restores, self.restored_pages = {}, {}
         for name, export, indexes in (
             ("plain", None, range(5)),

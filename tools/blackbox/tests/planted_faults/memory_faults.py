@@ -347,3 +347,23 @@ def refuse_current_etag(history):
     del history.commits["refused"]
     error = create_error("precondition_failed", is_retryable=False)
     history.requests["refused"].update(status=412, response=error)
+
+
+@detected_by(reads.check_exact_reads)
+def drop_latest_delete_after_retention(history):
+    history.get_last_control("cluster")["retention_s"] = 0
+    history.add_write("rewrite", "put", [create_operation("put", "d", 9)])
+    trace = {"current": history.commits["rewrite"][0], "history": []}
+    history.add_read("trace", "trace", {"id": "d"}, trace)
+
+
+@detected_by(writes.check_filter_limit)
+def accept_filter_above_the_limit(history):
+    history.requests["search"]["query"]["filter"] = {"$and": [{"n": {"$ne": []}}] * 33}
+
+
+@detected_by(writes.check_error_responses)
+def refuse_filter_at_the_limit(history):
+    error = create_error("invalid_request", is_retryable=False)
+    history.requests["search"].update(status=400, response=error)
+    history.requests["search"]["query"]["filter"] = {"$and": [{"n": {"$ne": []}}] * 32}

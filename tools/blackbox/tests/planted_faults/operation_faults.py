@@ -12,6 +12,7 @@ from tools.blackbox.tests.planted_faults.registry import detected_by
 from tools.blackbox.tests.sample_history import (
     FIRST,
     create_error,
+    create_operation,
 )
 
 
@@ -78,6 +79,13 @@ def refuse_valid_change_as_invalid(history):
     history.get_last_control("member_change").update(status=400, response=error)
 
 
+@detected_by(members.check_removal_targets)
+def omit_initial_member_from_new_member(history):
+    error = create_error("not_found", is_retryable=False)
+    removal = history.get_last_control("member_change")
+    history.control.append(removal | {"name": "r2-1", "status": 404, "response": error})
+
+
 @detected_by(members.check_drains)
 def drain_with_one_other_member(history):
     history.get_last_control("member_change")["is_unsafe"] = True
@@ -122,6 +130,13 @@ def lose_undeleted_memory_with_the_deletions(history):
 @detected_by(backups.check_restored_memories)
 def ignore_exported_deletion(history):
     history.restored_pages["with deletions"]["memories"].append(history.create_memory("batch", 3))
+
+
+@detected_by(backups.check_restored_memories)
+def export_no_delete_of_rewritten_memory(history):
+    history.get_last_control("cluster")["retention_s"] = 0
+    history.add_write("rewrite", "put", [create_operation("put", "d", 9)])
+    ignore_exported_deletion(history)
 
 
 @detected_by(backups.check_restored_memories)
