@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{Incarnation, Origin};
-use recallstore_replica::{Disk, Replica, ReplicaConfig, SystemDisk};
+use recallstore_replica::{Replica, ReplicaConfig, SystemDisk};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -113,10 +113,6 @@ fn open_replica(
 ) -> Result<Replica> {
     let describe_failure = || format!("cannot open {}", config.data_directory.display());
     let disk = SystemDisk::open(&config.data_directory).with_context(describe_failure)?;
-    let disk: Arc<dyn Disk> = match config.tuning.compaction_bytes_per_second {
-        Some(rate) => Arc::new(ThrottledDisk::new(disk, rate)),
-        None => Arc::new(disk),
-    };
     let incarnation =
         Incarnation::for_replica(config.name, u64::from_le_bytes(generate_random_bytes()));
     let replica_config = ReplicaConfig {
@@ -128,7 +124,14 @@ fn open_replica(
         dimension: config.dimension,
         settings: resources.build_settings(config),
     };
-    Replica::open(replica_config, disk, host).with_context(describe_failure)
+    let result = match config.tuning.compaction_bytes_per_second {
+        Some(rate) => {
+            let disk = Arc::new(ThrottledDisk::new(disk, rate));
+            Replica::open(replica_config, disk.clone(), host).inspect(|_| disk.enable_limit())
+        }
+        None => Replica::open(replica_config, Arc::new(disk), host),
+    };
+    result.with_context(describe_failure)
 }
 
 async fn wait_for_signal() -> std::io::Result<()> {

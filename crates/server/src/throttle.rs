@@ -3,6 +3,7 @@
 use std::io;
 use std::num::NonZeroU64;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,9 +14,14 @@ struct RateLimiter {
     bytes_per_second: NonZeroU64,
     /// The end of the time that earlier writes have reserved.
     reserved_until: Mutex<Instant>,
+    is_enabled: AtomicBool,
 }
 
 impl RateLimiter {
+    fn new(bytes_per_second: NonZeroU64, now: Instant) -> Self {
+        Self { bytes_per_second, reserved_until: now.into(), is_enabled: false.into() }
+    }
+
     /// Returns how long a write of `byte_count` bytes must wait. Idle time allows no later burst.
     fn reserve_bytes(&self, byte_count: usize, now: Instant) -> Duration {
         let seconds = byte_count as f64 / self.bytes_per_second.get() as f64;
@@ -32,8 +38,12 @@ pub(crate) struct ThrottledDisk<D> {
 
 impl<D> ThrottledDisk<D> {
     pub fn new(inner: D, bytes_per_second: NonZeroU64) -> Self {
-        let limiter = RateLimiter { bytes_per_second, reserved_until: Instant::now().into() };
-        Self { inner, limiter: limiter.into() }
+        Self { inner, limiter: RateLimiter::new(bytes_per_second, Instant::now()).into() }
+    }
+
+    /// Call after recovery, during which a limit would only prolong the outage.
+    pub fn enable_limit(&self) {
+        self.limiter.is_enabled.store(true, Ordering::Relaxed);
     }
 
     fn wrap_file(&self, directory: Directory, inner: Arc<dyn File>) -> Arc<dyn File> {
@@ -81,8 +91,10 @@ struct ThrottledFile {
 
 impl ThrottledFile {
     fn wait_for_capacity(&self, parts: &[&[u8]]) {
-        let byte_count = parts.iter().map(|part| part.len()).sum();
-        std::thread::sleep(self.limiter.reserve_bytes(byte_count, Instant::now()));
+        if self.limiter.is_enabled.load(Ordering::Relaxed) {
+            let byte_count = parts.iter().map(|part| part.len()).sum();
+            std::thread::sleep(self.limiter.reserve_bytes(byte_count, Instant::now()));
+        }
     }
 }
 
@@ -144,7 +156,7 @@ mod tests {
     fn concurrent_writes_share_the_rate_and_idle_time_allows_no_burst() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
         let bytes_per_second = NonZeroU64::new(100).unwrap();
-        let limiter = RateLimiter { bytes_per_second, reserved_until: start.into() };
+        let limiter = RateLimiter::new(bytes_per_second, start);
         assert_eq!(limiter.reserve_bytes(100, start), second);
         assert_eq!(limiter.reserve_bytes(200, start), 3 * second);
         assert_eq!(limiter.reserve_bytes(100, start + 60 * second), second);

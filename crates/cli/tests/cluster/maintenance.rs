@@ -41,6 +41,21 @@ fn answers_and_vector_ids_are_unchanged_during_and_after_rebuilds() {
 }
 
 #[test]
+fn the_compaction_limit_does_not_delay_the_recovery_of_rows() {
+    let cluster = configure_cluster(1, 2).with_tuning("tail_bytes", 1 << 20).start().unwrap();
+    let replica = &cluster["r1-1"];
+    replica.put_batch("a", 700).expect_ok();
+    wait_until("the tail is flushed", || replica.get_status()["index"]["unflushed_bytes"] == 0);
+    replica.kill();
+    std::fs::remove_dir_all(replica.directory.join("data/rows")).unwrap();
+    replica.set_tuning("compaction_bytes_per_second", Some(1));
+    replica.start();
+    replica.wait_until_ready();
+    assert!(replica.read_output().contains("deriving missing rows"));
+    assert_converged(&cluster, 700);
+}
+
+#[test]
 fn starved_compaction_refuses_writes_and_leaves_no_orphans() {
     let builder = configure_cluster(1, 2).with_tuning("tail_bytes", 256 << 10);
     let cluster = builder.create_stopped().unwrap();
