@@ -212,7 +212,7 @@ which replicas it is avoiding, which no record shows. Both clients' tests read o
 
 | Change | Verdict |
 |---|---|
-| E4 accepts each id's latest delete, and E1 requires it | E4 accepts one more entry for an id, exactly the one that the new promise keeps. E1 had a gap: the skip of a removed delete could depend on a put alone, so a replica could have served an export without either delete. It must now depend on a delete (`delete-depends-on-put`). The product already did that. |
+| E4 accepts each id's latest delete, and E1 requires it | E4 accepts one more entry for an id, exactly the one that the new promise keeps. E1 had a gap: the skip of a removed delete could depend on a put alone, so a replica could have served an export without either delete. It must now depend on a delete (`delete-depends-on-put`). Compaction already did that, but repair did not (`simulator-findings.md`). |
 | 120 membership seeds instead of 60 | All earlier seeds still run against every checker. Only the demand that the seeds reach each rare event has become easier to meet. |
 | The operator merges its recorded members | It calls the command's function, and the scenario above confirms the behaviour on real processes. It idealizes the files: one `--dir`, updated at the instant of each acknowledgement. |
 

@@ -273,3 +273,10 @@ dead member. Both violate M1 under the planted bug `recorded-members-ignored`.
 Seeds 10,000,000 to 10,002,999 have no violation, with 7,669 acknowledged additions and 9,008 removals. To search for neighbouring cases, 3,000 seeds from 10,050,000
 ran with temporary parameters: 2 to 4 initial members, at most 300 to 800 ms between faults, and twice the maximum weight for membership faults. They had no violation either,
 with 16,347 additions and 14,118 removals. Both samples are small against a failure rate of 1 in 50,000.
+
+## A repaired delete that depended on a put
+
+Once compaction kept each id's latest delete, E1 required the skip of a removed delete to depend on a later delete. Ten of 50,000 seeds from 10,100,000 violated that,
+as did 28 of about 41,000 from 7,400,000. In the ten that were traced, a damaged delete was repaired by a peer that had already removed it, and that peer's skip named only
+the greatest version, a put. A replica that was refilled from the repaired log could then have exported its deletions without either delete.
+The skip now also depends on the greatest delete. The rule had been added to compaction alone, although repair builds skips too.

@@ -1,7 +1,7 @@
 //! What replaces a damaged log entry, given that a peer may hold it whole, bare or not at all.
 
 use recallstore_model::{
-    Dependencies, Incarnation, OwnedEntry, Sequence, Skip, Version, is_erased,
+    Dependencies, Incarnation, OperationKind, OwnedEntry, Sequence, Skip, Version, is_erased,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, StoredForm};
 
@@ -42,9 +42,15 @@ impl Replica {
         }
         // What superseded the entry is still missing, or is not greater than this version.
         let candidates = snapshot.collect_skip_dependencies(snapshot.log.range());
-        let superseder = rows.iter().map(get_id).find(|id| candidates.contains(id.0, id.1));
+        let mut superseders = (rows.iter())
+            .filter(|row| candidates.contains(row.version.incarnation, row.version.sequence));
+        let greatest = superseders.clone().next();
+        // The removed entry may have been a delete, which only a delete supersedes.
+        let delete = superseders.find(|row| row.operation() == Some(OperationKind::Delete));
         let mut dependencies = snapshot.missing_dependencies.clone();
-        superseder.into_iter().for_each(|id| dependencies.add_entry(id.0, id.1));
+        for (incarnation, sequence) in greatest.into_iter().chain(delete).map(get_id) {
+            dependencies.add_entry(incarnation, sequence);
+        }
         let (cluster_id, first, last) = (self.config.cluster_id, sequence, sequence);
         Ok(Some(Skip { cluster_id, origin, first, last, ends_frame: true, dependencies }.encode()))
     }
