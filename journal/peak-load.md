@@ -38,11 +38,24 @@ all of it, with 4.4 / 37 and 39 / 101 ms. At 2.75 times, after the data had outg
 | Flushes do too | Four replicas: 2.8 / 23 ms. Twelve: 38,000 of 85,000 | No |
 | More event loops, from 45% utilization instead of 70% | Twice the wait for a CPU, -2% per core | No |
 | Fewer, from 85% | +1% and +4% on twelve. Search p99 on four: 2.5 to 4.0 and 3.4 to 5.2 ms | No |
-| Maintenance at nice 15; `SCHED_BATCH`; separate CPUs for the generator and each three replicas | No gain in any | No |
+| Maintenance at nice 15; `SCHED_BATCH`; separate CPUs for the generator and each three replicas | No clear gain in any | No |
 | A write's entry goes into its origin's entry cache | +1% in a concurrent comparison; 2.7 to 2.4 disk reads per search at 192 MiB | Yes |
 | A tail's table has 8 B per key instead of 32 and is reserved at once; views bisect to a changed id | With the previous row, +2.9% and +4.0% in concurrent comparisons | Yes |
 
 `experiments/peak-load/variants.patch` has the variants.
+
+## The round as a whole
+
+Alternating with its start, f2e463a, on one AVX2 machine with thin LTO. The second pair lost up to 15 cores to its host, and the first run was on a new machine.
+
+| Before, after | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| 12 replicas at 40,000 a second: per core | 3,344, 5,179 | 2,943, 3,513 | 4,820, 5,411 |
+| Search p99, ms | 377, 1.9 | 3,867, 2,130 | 3.0, 1.8 |
+| Two replicas beside an import: write p99, ms | 44, 36 | Refusals in both | 74, 33 |
+| One million memories under the RAM limit: search p99, ms | 6.9, refusals with 5 to 9 cores of steal | Refusals, 9.0 | 6.6, 6.7 |
+
+On a machine that keeps the pages that it has once touched, and after 20 minutes of other runs, three runs without a limit each completed over 83,000 of 85,000. That supports the first cause.
 
 ## Memory latency
 

@@ -128,8 +128,8 @@ Most assistants are small, so recallstore's fixed cost of about 120 µs per sear
 
 ## The second comparison
 
-Commit d615760, on one 32-core VM with AVX2 and no VNNI. [Performance](../docs/performance.md#beside-redis-and-postgresql) has the command, and the cost of one search
-from the same machine. Cells are as above; "none" means that the size class had no search. CPU steal was 295, 44 and 42 s, in rounds of 126, 104 and 112 s.
+Commit d615760, on one 32-core VM with AVX2 and no VNNI. recallstore had no RAM limit.
+ Cells are as above; "none" means that the size class had no search. CPU steal was 295, 44 and 42 s, in rounds of 126, 104 and 112 s.
 
 | System | Offered operations/s | Seed 71 | Seed 72 | Seed 73 |
 |---|---|---|---|---|
@@ -145,8 +145,6 @@ from the same machine. Cells are as above; "none" means that the size class had 
 | | 10,000 | **2,977** (3.0 / 18.6 / 17.2) | **2,890** (3.7 / 20.9 / 17.0) | **3,519** (2.3 / 20.5 / 15.7) |
 | | 20,000 | 2,538 (5.3 / 19.3 / 31.9) | 2,044 (11.5 / 30.5 / 47.4) | 3,000 (4.3 / 28.0 / 34.3) |
 
-![Medians and ranges of the table](../docs/latency-against-load.svg)
-
 recallstore had no wrong answer. Redis's recall was 0.995 to 0.996. PostgreSQL's was 1.000, with up to 0.01% stale answers.
 
 - **The ratio to Redis within the limits was 1.42 and 0.98**, and with seed 71 recallstore held them at no rate. Both peers did, though steal was not recorded for each system.
@@ -154,6 +152,28 @@ recallstore had no wrong answer. Redis's recall was 0.995 to 0.996. PostgreSQL's
   (`main-job-cost.md`). A flush or merge that falls into the third period would explain it. That was not checked.
 - **Throughput still collapses when replicas and generator share a machine.** Offered 60,000, recallstore completed 20,202, 59,696 and 59,439; offered 85,000, it completed
   35,312, 79,540 and 28,061. The worse runs are below the first comparison's. The cause was not isolated.
+
+## The third comparison
+
+Commit 9db1ea2, on one 32-core VM with AVX2 and no VNNI. recallstore has a limit of 768 MiB per replica and ten generator threads, as `peak-load.md` suggested.
+[Performance](../docs/performance.md#beside-redis-and-postgresql) has the command and the plot. CPU steal was under one core, except for recallstore's last three rates with seed 84.
+
+| System | Offered operations/s | Seed 82 | Seed 83 | Seed 84 |
+|---|---|---|---|---|
+| recallstore | 10,000 | **2,656** (1.7 / 7.8 / 14.3) | **2,952** (1.5 / 5.1 / 14.3) | **2,442** (1.9 / 16.1 / 17) |
+| recallstore | 20,000 | **3,994** (2 / 11.3 / 17.3) | **4,057** (2 / 13.4 / 16.8) | **3,334** (2.4 / 17.7 / 19.1) |
+| recallstore | 40,000 | **5,036** (2.7 / 5.8 / 22.5) | 4,961 (2.9 / 4 / 42) | 4,068 (3.9 / 11.2 / 31.5) |
+| recallstore | 60,000 | **5,311** (2.8 / 4.4 / 21.5) | 5,274 (3.2 / 11 / 31.6) | 4,170 (27.3 / 39.9 / 149.5) |
+| recallstore | 85,000 | 3,377 (refusals / 852) | 3,214 (refusals / 4,817) | 2,645 (refusals / 2,458) |
+| Redis | 5,000 | **4,417** (2 / 2.5 / 15.4) | **3,815** (2.3 / 4.9 / 15.8) | **3,541** (2.4 / 0.7 / 16.3) |
+| Redis | 10,000 | **4,241** (3.5 / 5 / 18) | **3,779** (3.9 / 5.1 / 19.1) | **3,859** (3.8 / 7.9 / 18.7) |
+| Redis | 20,000 | 3,904 (6.6 / 6.7 / 25.2) | 3,734 (6.6 / 11.6 / 25.9) | 3,770 (7.5 / 30.2 / 26.4) |
+| PostgreSQL | 5,000 | 2,705 (2.6 / 16.9 / 76.3) | **2,510** (2.4 / 12.1 / 15.8) | **2,835** (2.2 / 23.7 / 15.2) |
+| PostgreSQL | 10,000 | 2,928 (3.8 / 22.1 / 89.1) | 2,634 (3.2 / 24.6 / 29.1) | 2,987 (2.7 / 23.6 / 25.2) |
+| PostgreSQL | 20,000 | 2,576 (5.9 / 22.9 / 144.4) | 2,285 (6.1 / 30.2 / 138.2) | 2,730 (5.2 / 25.1 / 43.3) |
+
+The ratio to Redis within the limits was 1.20, 1.06 and 0.86. **The limit did not help here.** Its small tails double the disk writes, and the write p99 now ends each series.
+At 85,000, after four earlier rates had doubled the data, recallstore completed 47,118, 22,071 and 32,732. Fresh clusters without a limit completed over 83,000 on the same machine.
 
 ## What failed
 
