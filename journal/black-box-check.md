@@ -180,7 +180,7 @@ Debug builds on 2 shared cores, at 40 to 350 operations a second.
 - Corrected by reasoning: a backup was required to cover its source's earlier watermark, but S2 lets a restart lower that. The bound is now what was also synced.
 - 2 x 2 replicas with all 32 faults and `--keys` passed, with 13,492 verified reads. So did 3 x 2 with three replacements in a row, and a run through the Python client.
 
-One false alarm remains possible and has not been seen. The model lets an update descend from the add attempt that its client read. If another attempt
+One false alarm remained possible, and [occurred later](#the-release-check). The model let an update descend from the add attempt that its client read. If another attempt
 of that add wins on the update's replica, and an erase has a timestamp between the two, the model and the product disagree on whether it is hidden.
 
 ## A ready peer with an outdated target

@@ -4,6 +4,8 @@ import bisect
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
+import numpy as np
+
 from tools.blackbox.checks.attribution import attribute_commits
 from tools.blackbox.checks.events import (
     Attempt,
@@ -114,11 +116,32 @@ class TenantHistory:
         self._commit_timestamps: dict[str | None, set[int]] = defaultdict(set)
         for entry in self.entries.values():
             self._commit_timestamps[entry.write_key].add(entry.timestamp)
+        self._correct_ancestors()
 
     def list_attempt_times(self, entry: Entry) -> list[int]:
         """Returns the microseconds at which the write of `entry` committed, up to `entry`."""
         timestamps = self._commit_timestamps[entry.write_key]
         return [timestamp // 1000 for timestamp in timestamps if timestamp <= entry.timestamp]
+
+    def list_possible_winners(self, adds: list[Entry], update: Entry) -> list[Entry]:
+        """Returns the `adds` that can have been the winner on the replica that committed `update`.
+
+        `adds` are the attempts of one add. They share an ETag, so `If-Match` does not select one.
+        """
+        if len(adds) == 1:
+            return adds
+        origin, sequence = update.entry_id
+        applied = self.origins.encode_watermark({origin: sequence - 1})
+        attempt = next((each for each in self.attempts if update in each.commit), None)
+        if attempt and (read := self.find_previous_read(attempt, update.request_start)):
+            applied = np.maximum(applied, read.watermark)
+        applied_adds = [add for add in adds if self.origins.is_covered(add.entry_id, applied)]
+        return [
+            add
+            for add in adds
+            if add.timestamp < update.timestamp
+            and all(add.version >= other.version for other in applied_adds)
+        ]
 
     def list_originals(self, attempt: Attempt, entry: Entry) -> list[Entry]:
         """Returns the updates that `entry` may write again for `Recall-Replay-After`."""
@@ -157,6 +180,30 @@ class TenantHistory:
                 is_known = attempt.process_start is not None
                 return read if is_known and read.process_start == attempt.process_start else None
         return None
+
+    def _correct_ancestors(self) -> None:
+        """An update descends from the add attempt that won on its replica.
+
+        That is taken to be the attempt that its client read, unless the history rules that out.
+        """
+        creation_times = {memory.entry_id: memory.created_at_us for memory in self.memories}
+        attempt_entries = defaultdict(list)
+        for entry in (each for commit in self.commits for each in commit):
+            attempt_entries[entry.write_key, entry.id].append(entry)
+            if (ancestor := entry.base) is None:
+                continue
+            if ancestor.op == "add":
+                adds = attempt_entries[ancestor.write_key, entry.id]
+                time = creation_times.get(entry.entry_id)
+                candidates = [
+                    add
+                    for update in attempt_entries[entry.write_key, entry.id]
+                    for add in self.list_possible_winners(adds, update)
+                    if time is None or time in self.list_attempt_times(add)
+                ]
+                if ancestor not in candidates:
+                    ancestor = max(candidates, key=lambda add: add.version, default=ancestor)
+            entry.creation_timestamp = ancestor.creation_timestamp
 
     def _add_request(self, event: Json) -> None:
         kind, status, response = event["kind"], event["status"], event["response"]

@@ -255,7 +255,7 @@ def check_memory_times(history: TenantHistory) -> Iterator[str]:
             for update in attempt_entries[entry.write_key, entry.id]:
                 if update.timestamp > entry.timestamp:
                     continue
-                for add in list_possible_winners(history, adds, update):
+                for add in history.list_possible_winners(adds, update):
                     if add.entry_id in versions:
                         expected.add(versions[add.entry_id].created_at_us)
                     else:
@@ -266,27 +266,6 @@ def check_memory_times(history: TenantHistory) -> Iterator[str]:
             continue
         if memory.created_at_us not in expected:
             yield f"{entry} has created_at {memory.created_at_us}, expected one of {expected}"
-
-
-def list_possible_winners(history: TenantHistory, adds: list[Entry], update: Entry) -> list[Entry]:
-    """Returns the `adds` that can have been the winner on the replica that committed `update`.
-
-    `adds` are the attempts of one add. They share an ETag, so `If-Match` does not select one.
-    """
-    if len(adds) == 1:
-        return adds
-    origin, sequence = update.entry_id
-    applied = history.origins.encode_watermark({origin: sequence - 1})
-    attempt = next((each for each in history.attempts if update in each.commit), None)
-    if attempt and (read := history.find_previous_read(attempt, update.request_start)):
-        applied = np.maximum(applied, read.watermark)
-    applied_adds = [add for add in adds if history.origins.is_covered(add.entry_id, applied)]
-    return [
-        add
-        for add in adds
-        if add.timestamp < update.timestamp
-        and all(add.version >= other.version for other in applied_adds)
-    ]
 
 
 def check_returned_embeddings(history: TenantHistory) -> Iterator[str]:
