@@ -49,3 +49,15 @@ The Python client does not hedge, so a pause costs its requests 1 s.
 
 With the final build on a slower AVX2 machine, twelve replicas at 40,000 a second met the goal in all nine runs. Four replicas at the peak load clearly met it in one of nine,
 with write p99s of 40 to 112 ms in the worst second. Without any failure, their write p99 over the whole run was already 39 to 49 ms there, against 25 to 39 on the machines above.
+
+A second AVX2 machine, with thin LTO, had a write p99 of 23 to 32 ms without a failure, also right after 20 GB of other writes. It met the goal in four of nine runs (32 to 104 ms).
+Twelve traced runs on a third show where the misses are. Without the one that lost 12 cores to its host:
+
+| Write p99, ms, in the second | Kill | Pause | Slow disk |
+|---|---|---|---|
+| Of the failure | 24, 55, 30, 27 | 54, 30, 23 | 29, 34, 30, 30 |
+| Of the return or the next, whichever is worse | 76, 47, 62, 71 | 49, 41, 64 | 51, 418, 33, 37 |
+
+So the failure itself now usually meets the goal, and **the return does not**. In two kills the slow writes began on the restarted replica, with its cold caches. In the other misses they were
+single attempts on several replicas at once, in the seconds in which the returning one writes its backlog to the shared disk. The run with 418 ms also lost two cores.
+The first second of most runs, with cold caches everywhere, still had hundreds of slow requests on this machine.

@@ -20,7 +20,7 @@ Steal was at most 1.7 cores in this table, so it is not the main cause.
 
 1. **First touches of memory.** Without a limit the page cache grows by about 1 GB/s, and these machines fetch each new page from their host. That took 20% of a profile's
    samples, or 5.7 cores: 7% for merges, 4% for the log and 3% for flushes. Under the limit of 768 MiB, pages are reused, and it took 1%.
-2. **The shared disk.** The replicas write 1.0 to 1.1 GB/s through one queue, and the device sustains 0.44 GB/s after its first 13 GB. At 512 MiB, searches also had to read
+2. **The shared disk.** The replicas write 1.0 to 1.1 GB/s through one queue, and some of these machines sustain only 0.44 GB/s after their first 13 GB. At 512 MiB, searches also had to read
    behind those writes, 1.4 times each, and most were refused.
 3. **Shared CPUs.** Replicas and generator use 22 to 24 cores. Runnable threads waited for another 4 to 22 cores' worth of time, more with more generator threads. The generator itself
    started 1% of its requests at least 4 ms late, which alone nearly uses the search limit.
