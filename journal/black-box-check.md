@@ -231,3 +231,46 @@ the mock's clock stood still, which delayed a new attempt until the pending one 
 before it listened, and `compaction_bytes_per_second` of 1 applied to that. Any limit prolonged such an outage. It now starts after recovery; the test is unchanged.
 
 The harness also left each drill's added replica running. It now stops it.
+
+## The release check
+
+Both attempts tested a release build of the product code of 46deea5, with four runs at once on a 32-core machine. [Testing](../docs/testing.md#the-black-box-check) has the command.
+Only the checker changed between them, in 627411c.
+
+| Attempt | Seed and options | Verified reads | Acknowledged writes | Faults + overlapping | Result |
+|---|---|---|---|---|---|
+| 1 | 401 | 331,778 | 244,801 | 66 | **failed** S1 and C2, with five messages about one memory |
+| 1 | 402 `--keys` | 350,058 | 255,851 | 46 | passed |
+| 1 | 403 `--operations` | 330,831 | 245,518 | 38 + 34 | passed |
+| 1 | 404 `--operations --keys` | 407,096 | 302,569 | 33 + 25 | passed |
+| 2 | 401 | 354,715 | 263,413 | 60 | passed, with 8 unverifiable reads |
+| 2 | 412 `--keys` | 380,197 | 282,052 | 49 | passed |
+| 2 | 413 `--operations` | 345,019 | 259,839 | 34 + 32 | passed |
+| 2 | 414 `--operations --keys` | 428,280 | 318,575 | 33 + 25 | passed |
+
+Each run of the second attempt had kills, pauses, partitions, power loss, and old and empty disks, and skipped nothing.
+
+The simulator found no violation in the same code: 100,000 seeds from 7,500,000 (19.0 million writes, 33.4 million reads, 3.31 million faults), and 50,000 with membership
+changes from 12,000,000 (9.9, 16.9 and 1.66 million). The 38 seeds that failed before 46deea5 pass, and all 44 planted bugs are caught.
+
+### The failure of seed 401
+
+| Second | Replica | Event |
+|---|---|---|
+| 947.3 | r1-1 | An add is acknowledged. |
+| 947.6 | r3-2 | Another session erases the assistant. This replica lacks the add. |
+| 948.2 | r3-3 | The first session repeats the add with the same key and body. This replica lacks the first attempt, so it commits a second. |
+| 949.1 | r3-2 | A third session, which read the first attempt on r1-3, updates the memory. The attempts share an ETag, so it updates the second. |
+
+The product kept the update, and the model expected the erase to hide it. A model that wrote neither the product nor the correction reviewed both.
+
+- **The checker was wrong.** By the conflict rules, an erase hides only what descends from an earlier add, and T1 recognizes a repeat only on a replica that holds an attempt.
+- **One limit was misleading.** It said that repeating an add "after the memory was deleted does not create it again". That holds for a delete, but not for an erase, and it now says so.
+  The repeat came after the acknowledgement and carried its token. An add does not wait for its token's writes, so that a cut-off region keeps taking adds.
+- **The recorded history is the evidence.** Its tenant has five violations without the correction and none with it, among 8,589 verified reads.
+  A seed does not fix the timing, so the second run of seed 401 need not have reached this case.
+- **The checker still allows one outcome for each update.** It changes the ancestor only if the update's `created_at`, or what its replica is known to have held, rules out the attempt that was read.
+  Of 24 constructed histories, it newly rejects two and newly accepts five, each of which a possible winner explains.
+
+Two gaps remain. The checker excludes an attempt that is known to have lost on the update's replica, but does not prove that the replica held the other one.
+And the reverse false alarm is possible: a client reads the later attempt, its update descends from the earlier one, and the erase hides it before any response shows it.
