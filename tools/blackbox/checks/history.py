@@ -114,8 +114,10 @@ class TenantHistory:
         self.counts["total", "entries"] = len(self.entries)
         self._update_times = {memory.entry_id: memory.updated_at_us for memory in self.memories}
         self._commit_timestamps: dict[str | None, set[int]] = defaultdict(set)
+        self._attempt_entries: dict[tuple[str | None, str], list[Entry]] = defaultdict(list)
         for entry in self.entries.values():
             self._commit_timestamps[entry.write_key].add(entry.timestamp)
+            self._attempt_entries[entry.write_key, entry.id].append(entry)
         self._correct_ancestors()
 
     def list_attempt_times(self, entry: Entry) -> list[int]:
@@ -123,7 +125,18 @@ class TenantHistory:
         timestamps = self._commit_timestamps[entry.write_key]
         return [timestamp // 1000 for timestamp in timestamps if timestamp <= entry.timestamp]
 
-    def list_possible_winners(self, adds: list[Entry], update: Entry) -> list[Entry]:
+    def list_possible_ancestors(self, entry: Entry, base: Entry) -> list[Entry]:
+        """Returns the attempts of the add `base` from which the update `entry` can descend."""
+        adds = self._attempt_entries[base.write_key, entry.id]
+        # A retry can write an earlier attempt of the update again, with that attempt's times.
+        return [
+            add
+            for update in self._attempt_entries[entry.write_key, entry.id]
+            if update.timestamp <= entry.timestamp
+            for add in self._list_possible_winners(adds, update)
+        ]
+
+    def _list_possible_winners(self, adds: list[Entry], update: Entry) -> list[Entry]:
         """Returns the `adds` that can have been the winner on the replica that committed `update`.
 
         `adds` are the attempts of one add. They share an ETag, so `If-Match` does not select one.
@@ -187,18 +200,14 @@ class TenantHistory:
         That is taken to be the attempt that its client read, unless the history rules that out.
         """
         creation_times = {memory.entry_id: memory.created_at_us for memory in self.memories}
-        attempt_entries = defaultdict(list)
         for entry in (each for commit in self.commits for each in commit):
-            attempt_entries[entry.write_key, entry.id].append(entry)
             if (ancestor := entry.base) is None:
                 continue
             if ancestor.op == "add":
-                adds = attempt_entries[ancestor.write_key, entry.id]
                 time = creation_times.get(entry.entry_id)
                 candidates = [
                     add
-                    for update in attempt_entries[entry.write_key, entry.id]
-                    for add in self.list_possible_winners(adds, update)
+                    for add in self.list_possible_ancestors(entry, ancestor)
                     if time is None or time in self.list_attempt_times(add)
                 ]
                 if ancestor not in candidates:

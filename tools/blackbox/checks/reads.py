@@ -236,9 +236,6 @@ def check_memory_times(history: TenantHistory) -> Iterator[str]:
     A replica may lack earlier attempts, so each one up to the entry can be the first that it knew.
     """
     versions: dict[EntryId, Memory] = {memory.entry_id: memory for memory in history.memories}
-    attempt_entries = defaultdict(list)
-    for each in history.entries.values():
-        attempt_entries[each.write_key, each.id].append(each)
     for memory in history.memories:
         if memory != versions[memory.entry_id]:
             yield f"{memory} was also returned as {versions[memory.entry_id]}"
@@ -249,17 +246,12 @@ def check_memory_times(history: TenantHistory) -> Iterator[str]:
         if entry.op != "update":
             expected = {memory.updated_at_us}
         elif entry.base and entry.base.op == "add":
-            adds = attempt_entries[entry.base.write_key, entry.id]
             expected = set()
-            # A retry can write an earlier attempt of the update again, with that attempt's times.
-            for update in attempt_entries[entry.write_key, entry.id]:
-                if update.timestamp > entry.timestamp:
-                    continue
-                for add in history.list_possible_winners(adds, update):
-                    if add.entry_id in versions:
-                        expected.add(versions[add.entry_id].created_at_us)
-                    else:
-                        expected.update(history.list_attempt_times(add))
+            for add in history.list_possible_ancestors(entry, entry.base):
+                if add.entry_id in versions:
+                    expected.add(versions[add.entry_id].created_at_us)
+                else:
+                    expected.update(history.list_attempt_times(add))
         elif entry.base and entry.base.entry_id in versions:
             expected = {versions[entry.base.entry_id].created_at_us}
         else:
