@@ -21,6 +21,9 @@ recallstore-bench run --regions 1 --replicas-per-region 4 --rate 45000 --write-s
 | Also 2 to 4, and runs synced every 1 MiB | 35 / 37 | 8 / 27 | 22 / 168 |
 | Also 6, synced every 2 MiB and not staggered | | | 10 / 42, 11 / 46 |
 
+The second row's build also ran on twelve replicas, at 60,000 a second with 1,500 MiB each. Their worst write p99 was 631 to 1,196 ms, and 565 ms without a failure.
+Failures among twelve replicas were never run at the full peak.
+
 The steps of one row were not timed apart; the traces are their evidence.
 
 ## Causes

@@ -23,6 +23,9 @@ delays them first. After 500 ms a large write goes regardless, so the priority n
 An import that competes with other writes is about 40% slower. A lower limit would leave one batch in flight and halve it again.
 A trace of the last run shows that event loops still spend milliseconds on preparing a batch and rendering its receipts.
 
+With runs synced every 2 MiB (`peak-load.md`), the others' write p99 was 33 and 36 ms beside 500,000 memories. Beside a million, after the other scenarios, it was 113 ms.
+That run had no CPU steal, and its cause was not found.
+
 **The 2 MiB limit at first also applied between regions.** Loading 4.5 million memories over a round trip of 80 ms then timed out twice.
 With the limit applied only within a region, 1 million load in 11 s, and 4.5 million in 47 s.
 

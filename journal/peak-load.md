@@ -44,6 +44,11 @@ all of it, with 4.4 / 37 and 39 / 101 ms. At 2.75 times, after the data had outg
 
 `experiments/peak-load/variants.patch` has the variants.
 
+The last row's comparisons also include the 2 MiB sync, the changes of `failover.md`, and two that were not timed apart: the entry cache prefetches before it shares a block,
+and the Rust client parses dates and ids without copying them.
+
+A trace now stops once no older row of a tail can be among its 1,000 versions. After 100,000 overwrites it takes 5.3 to 6.1 ms, against 32 ms on another machine before.
+
 ## The round as a whole
 
 Alternating with its start, f2e463a, on one AVX2 machine with thin LTO. The second pair lost up to 15 cores to its host, and the first run was on a new machine.
