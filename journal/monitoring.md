@@ -28,3 +28,14 @@ The figure is now marked as a lower bound whenever a region does not report.
 
 Fixed limits on lag fit no cluster: 5,000 entries are normal at peak traffic, and 3 stuck entries are a fault on an idle one.
 The rules compare a backlog with the entries applied in the last minute, which approximates its age without any timestamp in the protocol.
+
+## Scrape intervals
+
+Three rules used `rate` or `delta` over one minute, which needs two samples. The bundled configuration scrapes every 5 s and their tests every 15 s,
+so nothing showed that they are silent at Prometheus's default of one minute. The tests now use that interval. They evaluate every 5 s, because an
+evaluation that coincides with a scrape finds a sample at each end of the window, and hides the fault. The released rules fail four of them.
+
+| Rule | Change | Reason |
+|---|---|---|
+| The two backlog rules | `delta[4m] / 4` | The window only estimates the traffic, so its length hardly matters. |
+| Failing requests | `rate[1m] or irate[4m]` | Over 4 minutes, a 3 s outage exceeds 1% for longer than the rule's `for`, and would page. `irate` alone resets the `for` at each short interval without a failure. |

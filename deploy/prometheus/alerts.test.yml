@@ -1,4 +1,6 @@
 # Run with `promtool test rules`. In each test, only the instance "bad" may fire.
+# Every alert has a test at Prometheus's default scrape interval of one minute. Rules are evaluated
+# more often, because a real evaluation does not coincide with a scrape.
 rule_files:
   - alerts.yml
 evaluation_interval: 5s
@@ -13,6 +15,19 @@ tests:
     alert_rule_test:
       - alertname: RecallstoreIndexBacklogHigh
         eval_time: 95s
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The index backlog is 69%. Writes are refused at 100%.
+              runbook: docs/runbooks.md#an-index-backlog
+
+  - name: a lasting backlog fires at the default scrape interval
+    interval: 1m
+    input_series:
+      - { series: 'recallstore_index_backlog_ratio{instance="bad"}', values: "0.5 0.66 0.69" }
+    alert_rule_test:
+      - alertname: RecallstoreIndexBacklogHigh
+        eval_time: 2m
         exp_alerts:
           - exp_labels: { instance: bad, severity: warning }
             exp_annotations:
@@ -98,14 +113,14 @@ tests:
               summary: Resident memory is 2GiB, far above memory_budget_mb.
 
   - name: an outage fires, and a restart does not
-    interval: 30s
+    interval: 1m
     input_series:
       - { series: 'up{instance="bad", job="recallstore"}', values: "0x12" }
-      - { series: 'up{instance="restart", job="recallstore"}', values: "1x10 0 0" }
+      - { series: 'up{instance="restart", job="recallstore"}', values: "1x5 0 1" }
       - { series: 'recallstore_ready{instance="bad"}', values: "0x12" }
-      - { series: 'recallstore_ready{instance="restart"}', values: "1x10 0 0" }
+      - { series: 'recallstore_ready{instance="restart"}', values: "1x5 0 1" }
       - { series: 'recallstore_peer_reachable{instance="bad", peer="a"}', values: "0x12" }
-      - { series: 'recallstore_peer_reachable{instance="restart", peer="a"}', values: "1x10 0 0" }
+      - { series: 'recallstore_peer_reachable{instance="restart", peer="a"}', values: "1x5 0 1" }
     alert_rule_test:
       - alertname: RecallstoreReplicaDown
         eval_time: 6m
@@ -128,8 +143,8 @@ tests:
               summary: The link to a is down.
               runbook: docs/runbooks.md#a-lost-region
 
-  - name: frequent refusals fire by code, and rare ones or client errors do not
-    interval: 15s
+  - name: frequent refusals fire by code, and rare ones, a burst or client errors do not
+    interval: 1m
     input_series:
       - { series: 'recallstore_requests_total{instance="bad", operation="add", outcome="ok"}', values: "0+600x20" }
       - { series: 'recallstore_requests_total{instance="bad", operation="get", outcome="ok"}', values: "0+400x20" }
@@ -137,6 +152,21 @@ tests:
       - { series: 'recallstore_request_errors_total{instance="bad", code="stalled", outcome="refused"}', values: "0+1x20" }
       - { series: 'recallstore_request_errors_total{instance="bad", code="catching_up", outcome="refused"}', values: "0+100x20" }
       - { series: 'recallstore_request_errors_total{instance="bad", code="unauthorized", outcome="client_error"}', values: "0+200x20" }
+      - { series: 'recallstore_request_errors_total{instance="bad", code="overloaded", outcome="refused"}', values: "0 100x20" }
+    alert_rule_test:
+      - alertname: RecallstoreRequestsFailing
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical, code: no_peer, outcome: refused }
+            exp_annotations:
+              summary: Error no_peer ends 5% of the requests.
+
+  - name: at a short scrape interval, intermittent refusals fire, and a burst does not
+    interval: 15s
+    input_series:
+      - { series: 'recallstore_requests_total{instance="bad", operation="add", outcome="ok"}', values: "0+1000x16" }
+      - { series: 'recallstore_request_errors_total{instance="bad", code="no_peer", outcome="refused"}', values: "0x1 100x1 200x1 300x1 400x1 500x1 600+50x4" }
+      - { series: 'recallstore_request_errors_total{instance="bad", code="overloaded", outcome="refused"}', values: "0x4 1000x11" }
     alert_rule_test:
       - alertname: RecallstoreRequestsFailing
         eval_time: 4m
@@ -166,12 +196,12 @@ tests:
               summary: The 99th percentile of search latency exceeds 500 ms.
 
   - name: a small stuck backlog fires, and a large one that is in flight does not
-    interval: 15s
+    interval: 1m
     input_series:
       - { series: 'recallstore_applied_entries{instance="bad"}', values: "5000x12" }
       - { series: 'recallstore_replication_lag_entries{instance="bad"}', values: "7x12" }
       - { series: 'recallstore_single_region_entries{instance="bad"}', values: "3x12" }
-      - { series: 'recallstore_applied_entries{instance="busy"}', values: "0+375000x12" }
+      - { series: 'recallstore_applied_entries{instance="busy"}', values: "0+1500000x12" }
       - { series: 'recallstore_replication_lag_entries{instance="busy"}', values: "5000x12" }
       - { series: 'recallstore_single_region_entries{instance="busy"}', values: "2500x12" }
       - { series: 'recallstore_applied_entries{instance="idle"}', values: "5000x12" }
@@ -193,18 +223,38 @@ tests:
               runbook: docs/runbooks.md#a-lost-region
 
   - name: a cut-off region that takes writes fires within 3 minutes
-    interval: 15s
+    interval: 1m
     input_series:
-      - { series: 'recallstore_applied_entries{instance="bad"}', values: "5000+1000x12" }
-      - { series: 'recallstore_single_region_entries{instance="bad"}', values: "0+1000x12" }
+      - { series: 'recallstore_applied_entries{instance="bad"}', values: "5000+4000x12" }
+      - { series: 'recallstore_single_region_entries{instance="bad"}', values: "0x5 4000+4000x6" }
     alert_rule_test:
       - alertname: RecallstoreEntriesInOneRegion
-        eval_time: 3m
+        eval_time: 8m
         exp_alerts:
           - exp_labels: { instance: bad, severity: critical }
             exp_annotations:
               summary: Losing this region would lose up to 12k entries.
               runbook: docs/runbooks.md#a-lost-region
+
+  - name: a clock that stays behind or ahead fires, and a corrected or slightly wrong one does not
+    interval: 1m
+    input_series:
+      - { series: 'recallstore_clock_offset_seconds{instance="bad"}', values: "-2x6 86400" }
+      - { series: 'recallstore_clock_offset_seconds{instance="corrected"}', values: "0x3 30x2 0" }
+      - { series: 'recallstore_clock_offset_seconds{instance="good"}', values: "0.08x7" }
+    alert_rule_test:
+      - alertname: RecallstoreClockOffset
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The host's clock is 2s from the cluster's median.
+      - alertname: RecallstoreClockOffset
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: warning }
+            exp_annotations:
+              summary: The host's clock is 1d 0h 0m 0s from the cluster's median.
 
   - name: new or unrepaired damage fires, and old or repaired damage does not
     interval: 1m

@@ -1,3 +1,4 @@
+# The rules work at any scrape interval up to one minute, which is Prometheus's default.
 groups:
   # Each of these fires while the replica still accepts writes.
   - name: recallstore-capacity
@@ -68,11 +69,18 @@ groups:
           summary: The replica has been catching up for 5 minutes, and serves no requests.
 
       # Clients avoid a replica that catches up, and RecallstoreReplicaNotReady covers it.
+      # A longer window would page for a few seconds of failures. Where a minute has only one
+      # sample, irate compares the last two.
       - alert: RecallstoreRequestsFailing
         expr: |
-          rate(recallstore_request_errors_total{outcome!="client_error", code!="catching_up"}[1m])
+          (
+            rate(recallstore_request_errors_total{outcome!="client_error", code!="catching_up"}[1m])
+            or irate(recallstore_request_errors_total{outcome!="client_error", code!="catching_up"}[4m])
+          )
           / ignoring (code, outcome) group_left
-          sum without (operation, outcome) (rate(recallstore_requests_total[1m])) > 0.01
+          sum without (operation, outcome) (
+            rate(recallstore_requests_total[1m]) or irate(recallstore_requests_total[4m])
+          ) > 0.01
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -100,19 +108,26 @@ groups:
           runbook: docs/runbooks.md#a-lost-region
 
       - alert: RecallstoreReplicationLagging
-        expr: recallstore_replication_lag_entries > clamp_min(delta(recallstore_applied_entries[1m]), 0)
+        expr: recallstore_replication_lag_entries > clamp_min(delta(recallstore_applied_entries[4m]) / 4, 0)
         for: 1m
         labels: { severity: warning }
         annotations:
           summary: The replica lacks {{ $value | humanize }} entries, more than it applies in a minute.
 
       - alert: RecallstoreEntriesInOneRegion
-        expr: recallstore_single_region_entries > clamp_min(delta(recallstore_applied_entries[1m]), 0)
+        expr: recallstore_single_region_entries > clamp_min(delta(recallstore_applied_entries[4m]) / 4, 0)
         for: 1m
         labels: { severity: critical }
         annotations:
           summary: Losing this region would lose up to {{ $value | humanize }} entries.
           runbook: docs/runbooks.md#a-lost-region
+
+      - alert: RecallstoreClockOffset
+        expr: abs(recallstore_clock_offset_seconds) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The host's clock is {{ $value | humanizeDuration }} from the cluster's median.
 
   - name: recallstore-integrity
     rules:
