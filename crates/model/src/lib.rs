@@ -5,6 +5,7 @@ mod date_time;
 mod entry;
 mod error;
 pub mod filter;
+mod format;
 mod ids;
 pub mod limits;
 mod member;
@@ -22,6 +23,7 @@ pub use entry::{
     FrameBuilder, OperationKind, OwnedEntry, RequestIdentity, Skip, Stamp,
 };
 pub use error::{ErrorCode, StoreError};
+pub use format::{BACKUP_FORMAT_VERSION, DISK_FORMAT_VERSION, WIRE_FORMAT_VERSION};
 pub use ids::{
     ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
     Timestamp, VectorId, hash_parts,
@@ -30,9 +32,6 @@ pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, merge_mem
 pub use token::{ReadPosition, Token, TokenKey};
 pub use version::{EntityTag, Version, is_erased};
 pub use version_vector::VersionVector;
-
-/// Version of the file formats and of the peer protocol.
-pub const FORMAT_VERSION: u32 = 1;
 
 // Stored structures are cast from bytes, and stored lengths are summed in `usize`.
 #[cfg(not(all(target_endian = "little", target_pointer_width = "64")))]

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use recallstore_model::{ClusterId, FORMAT_VERSION, LogPosition};
+use recallstore_model::{ClusterId, DISK_FORMAT_VERSION, LogPosition};
 
 use crate::{Directory, LogRange};
 
@@ -26,7 +26,10 @@ pub enum StorageError {
     DiskFull,
     #[error(transparent)]
     Damaged(#[from] Damage),
-    #[error("{file} has format version {found}, but this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "{file} has format version {found}, but this release reads only disk formats 1 to \
+         {DISK_FORMAT_VERSION}; use a newer release"
+    )]
     UnknownFormat { file: String, found: u32 },
     #[error("{file} belongs to cluster {found}, but this replica is in cluster {expected}")]
     WrongCluster { file: String, found: ClusterId, expected: ClusterId },

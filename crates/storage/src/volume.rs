@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{ClusterId, FORMAT_VERSION};
+use recallstore_model::{ClusterId, DISK_FORMAT_VERSION};
 
 use crate::{Directory, Disk, File, ReadMode, StorageError, StorageResult};
 
@@ -34,34 +34,36 @@ pub struct Volume {
 
 impl Volume {
     pub(crate) fn write_header(&self, file: &dyn File) -> StorageResult<()> {
-        let header = FileHeader::new(self.cluster_id, FORMAT_VERSION);
+        let header = FileHeader::new(self.cluster_id, DISK_FORMAT_VERSION);
         Ok(file.write_all_at(&[bytemuck::bytes_of(&header)], 0)?)
     }
 
     /// Returns whether the header of a file that this replica uses is intact on the device.
     pub(crate) fn verify_stored_header(&self, file: &dyn File) -> bool {
         file.evict_range(0, FILE_HEADER_BYTES);
-        read_header(file) == Some(FileHeader::new(self.cluster_id, FORMAT_VERSION))
+        read_header(file).is_some_and(|header| {
+            header.cluster_id == self.cluster_id && header.format_version <= DISK_FORMAT_VERSION
+        })
     }
 
-    /// Returns whether the header is intact. An intact header of another cluster or format
-    /// version is an error, so that such a file is never mistaken for damage and overwritten.
-    pub(crate) fn check_header(
+    /// Returns the file's disk format version, or `None` if its header is corrupt. An intact header
+    /// of another cluster or of a newer version is an error, so that the file is never overwritten.
+    pub(crate) fn read_format_version(
         &self,
         file: &dyn File,
         directory: Directory,
         name: &str,
-    ) -> StorageResult<bool> {
-        let Some(header) = read_header(file) else { return Ok(false) };
+    ) -> StorageResult<Option<u32>> {
+        let Some(header) = read_header(file) else { return Ok(None) };
         let file = format!("{}/{name}", directory.as_str());
-        if header.format_version != FORMAT_VERSION {
+        if header.format_version > DISK_FORMAT_VERSION {
             return Err(StorageError::UnknownFormat { file, found: header.format_version });
         }
         if header.cluster_id != self.cluster_id {
             let (found, expected) = (header.cluster_id, self.cluster_id);
             return Err(StorageError::WrongCluster { file, found, expected });
         }
-        Ok(true)
+        Ok(Some(header.format_version))
     }
 }
 

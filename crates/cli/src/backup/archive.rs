@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use recallstore_client::api::{BackupSource, Watermark};
 use recallstore_model::limits::MAX_FRAME_BYTES;
-use recallstore_model::{Entries, EntryError, FORMAT_VERSION};
+use recallstore_model::{BACKUP_FORMAT_VERSION, Entries, EntryError};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -67,7 +67,7 @@ impl ArchiveWriter {
 
     pub fn write_header(&mut self, kind: ArchiveKind, header: &Header) -> Result<()> {
         let (kind, json) = (kind.as_str(), serde_json::to_string(header)?);
-        self.write_bytes(format!("{kind} {FORMAT_VERSION}\n{json}\n").as_bytes())
+        self.write_bytes(format!("{kind} {BACKUP_FORMAT_VERSION}\n{json}\n").as_bytes())
     }
 
     pub fn write_frames(&mut self, frames: &Entries) -> Result<()> {
@@ -164,8 +164,9 @@ impl ArchiveReader {
 
 pub fn check_format_version(version: u32) -> Result<()> {
     ensure!(
-        version == FORMAT_VERSION,
-        "the data has format version {version}, but this release reads version {FORMAT_VERSION}"
+        (1..=BACKUP_FORMAT_VERSION).contains(&version),
+        "the data has format version {version}, but this release reads only backup formats 1 to \
+         {BACKUP_FORMAT_VERSION}; use a newer release"
     );
     Ok(())
 }
@@ -232,7 +233,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("backup");
         let source = BackupSource {
-            format_version: FORMAT_VERSION,
+            format_version: BACKUP_FORMAT_VERSION,
             cluster_id: "1".to_owned(),
             restored_at: None,
             dimension: 8,

@@ -148,7 +148,7 @@ fn data_of_another_cluster_or_format_version_is_refused_and_kept() {
     let path = paths.find(|path| path.extension().is_some_and(|suffix| suffix == "log")).unwrap();
     let original = fs::read(&path).unwrap();
     for (header_offset, expected) in
-        [(8, "belongs to cluster"), (16, "but this release reads version")]
+        [(8, "belongs to cluster"), (16, "but this release reads only disk formats 1 to")]
     {
         let mut bytes = original.clone();
         bytes[header_offset] ^= 64;

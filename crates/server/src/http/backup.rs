@@ -7,7 +7,7 @@ use http::HeaderValue;
 use http::header::CONTENT_TYPE;
 use parking_lot::Mutex;
 use recallstore_api::{BackupSource, OkResponse, OpenBackupRequest, OpenBackupResponse};
-use recallstore_model::{ErrorCode, FORMAT_VERSION, StoreError, VersionVector};
+use recallstore_model::{BACKUP_FORMAT_VERSION, ErrorCode, StoreError, VersionVector};
 use recallstore_replica::{PinnedLog, StoredPage};
 use tokio::time::{Instant, sleep_until};
 
@@ -124,7 +124,7 @@ impl Api {
             byte_count: pages.iter().map(|page| page.byte_count as u64).sum(),
             id: self.backups.insert_backup(generation, pages)?,
             source: BackupSource {
-                format_version: FORMAT_VERSION,
+                format_version: BACKUP_FORMAT_VERSION,
                 cluster_id: config.cluster_id.to_string(),
                 restored_at: config.restored_at,
                 dimension: config.dimension,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{
-    ClusterId, DateTime, FORMAT_VERSION, Member, ReplicaName, TokenKey, hash_parts,
+    ClusterId, DateTime, Member, ReplicaName, TokenKey, WIRE_FORMAT_VERSION, hash_parts,
 };
 use recallstore_replica::{Channel, Greeting, Replica, ReplicaConfig};
 use rustls::pki_types::ServerName;
@@ -155,7 +155,7 @@ impl Handshaker {
             is_bulk,
         };
         let mut writer = MessageWriter::new(stream);
-        writer.append_message(&postcard::to_stdvec(&(FORMAT_VERSION, hello))?, &[]).await?;
+        writer.append_message(&postcard::to_stdvec(&(WIRE_FORMAT_VERSION, hello))?, &[]).await?;
         Ok(writer.flush().await?)
     }
 
@@ -199,8 +199,8 @@ async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
     let bytes = read_message(stream, MAX_HELLO_BYTES, || {}).await?;
     let (version, hello): (u32, _) = postcard::take_from_bytes(&bytes)?;
     ensure!(
-        version == FORMAT_VERSION,
-        "the peer has format version {version}, but this replica has {FORMAT_VERSION}"
+        version == WIRE_FORMAT_VERSION,
+        "the peer has format version {version}, but this replica has {WIRE_FORMAT_VERSION}"
     );
     Ok(postcard::from_bytes(hello)?)
 }

@@ -1,6 +1,7 @@
 //! The operation log: frames of all origins, appended to segment files in commit order.
 
 mod filling;
+mod format;
 mod map;
 mod marker;
 mod page;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use recallstore_model::{Incarnation, LogPosition};
 
+use super::format::{GUARD_FILE_NAME, check_format_versions};
 use super::map::SegmentMap;
 use super::salvage::SalvageFile;
 use super::segment::{SEGMENT_SUFFIX, Segment, SegmentKind};
@@ -35,6 +36,8 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
     volume.disk.sync_directory(Directory::Log)?;
     let mut names = volume.disk.list_files(Directory::Log)?;
     names.sort_by_key(|name| parse_segment_name(name));
+    check_format_versions(volume, &names)?;
+    names.retain(|name| name != GUARD_FILE_NAME);
     let (mut segments, mut end) = (Vec::<Segment>::new(), LogPosition(0));
     for name in &names {
         let Some((start, parsed)) = parse_segment_name(name) else {
@@ -81,7 +84,6 @@ fn open_segment(
     parsed: SegmentName,
 ) -> StorageResult<Option<(Segment, LogPosition)>> {
     let file = volume.disk.open_file(Directory::Log, name)?;
-    volume.check_header(&*file, Directory::Log, name)?;
     let content_bytes = file.get_length()?.saturating_sub(FILE_HEADER_BYTES);
     let (end, kind) = match parsed {
         SegmentName::Original { writer } => {

@@ -7,7 +7,7 @@ use super::segment::{SEGMENT_SUFFIX, Segment};
 use crate::volume::FILE_HEADER_BYTES;
 use crate::{Directory, File, ReadMode, StorageResult, Volume};
 
-const SALVAGE_SUFFIX: &str = ".salvage";
+pub(super) const SALVAGE_SUFFIX: &str = ".salvage";
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SalvageFile(String);

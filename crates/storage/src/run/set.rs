@@ -4,10 +4,10 @@ use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 
-use recallstore_model::LogPosition;
+use recallstore_model::{DISK_FORMAT_VERSION, LogPosition};
 
 use super::{LogRange, Run, RunFile};
-use crate::{Directory, LogReader, StorageError, StorageResult, Volume};
+use crate::{Directory, File, LogReader, StorageError, StorageResult, Volume};
 
 const MIN_MERGE_INPUTS: usize = 4;
 const MAX_MERGE_INPUTS: usize = 16;
@@ -39,7 +39,8 @@ impl<R> Default for RunSet<R> {
 
 impl<R: Run> RunSet<R> {
     /// Opens the widest runs that are intact and reflect `log`. It removes the other files:
-    /// unfinished runs, inputs of finished merges, and runs that are damaged or ahead of the log.
+    /// unfinished runs, inputs of finished merges, and runs that are damaged, ahead of the log or
+    /// of an older disk format. The caller derives the resulting gaps from the log.
     pub fn open(volume: &Volume, directory: Directory, log: &LogReader) -> StorageResult<Self> {
         let mut names = volume.disk.list_files(directory)?;
         names.sort_by_key(|name| {
@@ -49,7 +50,22 @@ impl<R: Run> RunSet<R> {
         for name in &names {
             if let Some(range) = LogRange::from_file_name(name) {
                 let is_covered = runs.last().is_some_and(|run| run.file().range().overlaps(range));
-                if !is_covered && let Some(run) = open_run(volume, directory, range, log)? {
+                let file = volume.disk.open_file(directory, name)?;
+                let version = volume.read_format_version(&*file, directory, name)?;
+                if let Some(version @ ..DISK_FORMAT_VERSION) = version {
+                    tracing::info!(
+                        directory = directory.as_str(),
+                        name,
+                        version,
+                        "discarding a run of an older disk format"
+                    );
+                    volume.disk.remove_file(directory, name)?;
+                    continue;
+                }
+                if !is_covered
+                    && version.is_some()
+                    && let Some(run) = open_run(file, directory, range, log)?
+                {
                     runs.push(Arc::new(run));
                     continue;
                 }
@@ -142,14 +158,12 @@ fn get_mergeable_range<R: Run>(inputs: &[Arc<R>], busy_ranges: &[LogRange]) -> O
 }
 
 fn open_run<R: Run>(
-    volume: &Volume,
+    file: Arc<dyn File>,
     directory: Directory,
     range: LogRange,
     log: &LogReader,
 ) -> StorageResult<Option<R>> {
-    let name = range.to_file_name();
-    let file = volume.disk.open_file(directory, &name)?;
-    if !volume.check_header(&*file, directory, &name)? || range.end > log.end() {
+    if range.end > log.end() {
         return Ok(None);
     }
     let (coverage, byte_count) = (log.get_coverage(range), file.get_length()?);
