@@ -6,6 +6,7 @@ use std::sync::Arc;
 use recallstore_model::{LogLocation, LogPosition, OwnedEntry};
 use recallstore_storage::{
     BlockHandle, LogRange, ReadMode, Run, StorageError, StorageResult, read_overlapped,
+    reduce_memory_charge,
 };
 
 use crate::batch::OwnedRecord;
@@ -132,6 +133,7 @@ impl IndexSnapshot<'_> {
                     ));
                 }
             }
+            reduce_memory_charge(0);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@
 mod disk;
 mod error;
 mod log;
+mod memory_meter;
 mod overlapped;
 mod pod_bytes;
 mod rows;
@@ -18,6 +19,9 @@ pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
     LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageFile, SegmentRewriter,
     StoredForm, StoredPage, open_log, truncate_log,
+};
+pub use memory_meter::{
+    MemoryAllowance, MemoryUsage, charge_memory, meter_memory, reduce_memory_charge,
 };
 pub use overlapped::read_overlapped;
 pub use rows::{Row, RowBatch, RowKey, RowRun, RowTable, RowTail};

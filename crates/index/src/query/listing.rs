@@ -7,7 +7,7 @@ use std::sync::Arc;
 use recallstore_model::filter::{Bitmap, Filter};
 use recallstore_model::limits::MAX_PAGE_BYTES;
 use recallstore_model::{DateTime, LogLocation, OwnedEntry};
-use recallstore_storage::{ReadMode, StorageResult};
+use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 
 use super::matcher::Matcher;
 use crate::budget::Work;
@@ -98,6 +98,7 @@ impl<'a> Listing<'a> {
             }
             self.matches.pop_last();
             self.byte_count = remaining_bytes;
+            reduce_memory_charge(remaining_bytes);
         }
     }
 
@@ -210,6 +211,7 @@ impl<'a> Listing<'a> {
         if self.matcher.is_undecided(data, slot_index) {
             let entry = entry.insert(self.matcher.read_entries(&[location])?.remove(0));
             if !self.matcher.check_entry(data, slot_index, entry.as_entry())? {
+                reduce_memory_charge(self.byte_count);
                 return Ok(true);
             }
         }

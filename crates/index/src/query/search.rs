@@ -2,7 +2,7 @@
 
 use recallstore_model::filter::Filter;
 use recallstore_model::{EmbeddingKind, OwnedEntry};
-use recallstore_storage::{ReadMode, StorageResult};
+use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 use recallstore_vector::{Query, prefetch_bytes};
 
 use super::candidates::{Candidate, CandidateQueue, Selection};
@@ -129,6 +129,8 @@ impl<'a> Search<'a> {
             for (candidate, entry) in batch.into_iter().zip(entries) {
                 self.score_candidate(assistant, candidate, entry)?;
             }
+            let hits = self.results.hits.iter();
+            reduce_memory_charge(hits.map(|hit| hit.entry.as_entry().byte_count()).sum());
         }
     }
 

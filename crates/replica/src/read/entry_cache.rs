@@ -11,7 +11,7 @@ use bytes::Bytes;
 use foldhash::quality::FixedState;
 use parking_lot::RwLock;
 use recallstore_model::{Entries, Entry, LogLocation, LogPosition, OwnedEntry};
-use recallstore_storage::{LogReader, ReadMode, StorageResult};
+use recallstore_storage::{LogReader, ReadMode, StorageResult, charge_memory};
 use recallstore_vector::prefetch_bytes;
 use smallvec::SmallVec;
 
@@ -63,6 +63,7 @@ impl EntryCache {
         mode: ReadMode,
     ) -> StorageResult<Vec<OwnedEntry>> {
         let hits = self.0.read().find_entries(locations);
+        charge_memory(hits.iter().flatten().map(|hit| hit.entry.as_entry().byte_count()).sum())?;
         let misses = locations.iter().zip(&hits).filter(|(_, hit)| hit.is_none());
         let misses: Vec<_> = misses.map(|(location, _)| *location).collect();
         let mut loaded = log.read_entries(&misses, mode)?.into_iter();

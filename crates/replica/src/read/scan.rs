@@ -13,7 +13,7 @@ use recallstore_model::limits::{
 use recallstore_model::{
     EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, StoreError, Token, Version,
 };
-use recallstore_storage::{ReadMode, StorageResult};
+use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 use recallstore_vector::{Query, embed_text};
 
 use super::ReadAttempt;
@@ -100,6 +100,8 @@ impl Replica {
                 versions.extend(entries.map(|entry| (entry.id().to_owned(), entry.version())));
                 remainder.limit -= page.entries.len();
                 remainder.cursor = page.next_cursor;
+                let id_bytes: usize = versions.iter().map(|(id, _)| id.len()).sum();
+                reduce_memory_charge(size_of_val(&versions[..]) + id_bytes);
                 if remainder.limit == 0 || remainder.cursor.is_none() {
                     return Ok((versions, remainder.cursor.is_some()));
                 }
@@ -222,6 +224,7 @@ fn iter_assistants<'a>(
     for result in gaps.into_iter().flat_map(|gap| snapshot.log.scan_frames(gap)) {
         unindexed
             .extend(result?.1.iter().map(Entry::assistant).filter(is_selected).map(str::to_owned));
+        reduce_memory_charge(0);
     }
     let list_page =
         move |after: Option<&str>| snapshot.index().list_assistants(prefix, after, NAME_PAGE_SIZE);

@@ -67,7 +67,8 @@ impl PreparedWrite {
         matches!(self.plan, Plan::Replay(_))
     }
 
-    pub(super) fn byte_count(&self) -> usize {
+    /// Returns the number of bytes that the commit will append to the log.
+    pub fn byte_count(&self) -> usize {
         match &self.plan {
             Plan::Commit(draft) => draft.builder.byte_count(),
             Plan::Replay(_) => 0,

@@ -12,7 +12,7 @@ use super::map::SegmentMap;
 use super::segment::Segment;
 use crate::{
     CachePolicy, Coverage, Damage, LogRange, ReadMode, RewrittenSegment, Row, StorageError,
-    StorageResult, StoredForm, Volume, read_overlapped,
+    StorageResult, StoredForm, Volume, charge_memory, read_overlapped,
 };
 
 /// Size of a sequential read. It fits a core's cache, so parsing does not read memory again.
@@ -293,6 +293,7 @@ impl LogReader {
     ) -> StorageResult<Bytes> {
         let (segment, offsets) = self.locate_bytes(range);
         let byte_count = max_bytes.min(offsets.end - offsets.start) as usize;
+        charge_memory(byte_count)?;
         let result = match self.cache_policy {
             CachePolicy::Cached => segment.file.read_bytes_at(offsets.start, byte_count, mode),
             CachePolicy::Uncached => segment.file.read_uncached_at(offsets.start, byte_count),
