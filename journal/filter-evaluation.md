@@ -63,3 +63,21 @@ memory, which made them the slowest filter by a factor of three to four.
 - A range operand must be a number, a string or a boolean.
 - Metadata with an unpaired surrogate or a number beyond f64 is refused, because it would make every
   response that includes it undecodable for many clients.
+
+## Keys that contain dots
+
+A path was split at every dot, so no filter could name `{"app.env": "prod"}`, and a delete by `{"app.env": {"$ne": "prod"}}` removed it.
+
+| Option | Verdict |
+|---|---|
+| An escape syntax, or refusing such keys | The obvious filter would still delete stored memories. |
+| One spelling takes precedence | A `$ne` would delete a memory that has the value in the other spelling. |
+| A path names all values whose keys spell it (chosen) | It is the rule that arrays already have, and a column just gets more terms for the row. |
+
+A path with n dots has 2^n spellings, so both evaluators follow the keys that exist instead. Each member is visited at most once.
+
+## Case folding
+
+`$icontains` lowercased, which missed `ß` against `SS` and decomposed against composed text. It now compares NFC(casefold(NFD(x))), with the crates
+`caseless` and `unicode-normalization`. Ending with NFD, as Unicode does for equality, would find `e` in `é` and 하 in 한. Compatibility normalization
+would equate `x²` with `x2`, and can expand a character eighteenfold. `icu_casemap` would add ICU4X's provider crates to the server.

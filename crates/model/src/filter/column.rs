@@ -6,7 +6,8 @@ use foldhash::{HashMap, HashMapExt};
 use smallvec::{SmallVec, smallvec};
 
 use super::Bitmap;
-use super::json::{find_member, iter_elements};
+use super::json::iter_elements;
+use super::path::visit_values;
 use super::predicate::{Lookup, Predicate, Role};
 use super::value::{Kind, Value};
 use crate::DateTime;
@@ -60,7 +61,6 @@ impl Column {
         path: &str,
         rows: impl ExactSizeIterator<Item = Option<&'a [u8]>>,
     ) -> Self {
-        let keys: SmallVec<[&str; 4]> = path.split('.').collect();
         // The map is never iterated, so its random seed is not observable.
         let mut term_indexes = HashMap::with_capacity(rows.len());
         let mut occurrences = Vec::with_capacity(rows.len());
@@ -80,10 +80,10 @@ impl Column {
                 terms[term_index as usize].row_count += 1;
                 occurrences.push((term_index, row));
             };
-            if let Some(json) = keys.iter().try_fold(metadata, |json, key| find_member(json, key)) {
+            visit_values(metadata, path.as_bytes(), |json| {
                 add_term(Role::Whole, json);
                 iter_elements(json).for_each(|element| add_term(Role::Element, element));
-            }
+            });
         }
         Self::from_terms(&terms, &occurrences, unknown_rows)
     }

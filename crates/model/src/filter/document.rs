@@ -3,8 +3,13 @@
 use std::borrow::Cow;
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
+use std::ops::Bound::Included;
+
+use memchr::memchr;
+use smallvec::SmallVec;
 
 use super::json::{decode_string, iter_members};
+use super::path::{Remainder, strip_key};
 use super::predicate::{Predicate, Role, contains_substring, fold_case};
 use super::value::Value;
 
@@ -24,9 +29,22 @@ impl<'a> Document<'a> {
         Self { json, members, value, sorted_elements }
     }
 
+    /// Whether any value that `path` names satisfies `predicate`.
     pub fn matches_field(&self, path: &str, predicate: &Predicate) -> bool {
-        let Some(field) = path.split('.').try_fold(self, Self::find_member) else { return false };
-        let value = field.value.get_or_init(|| Value::decode(field.json));
+        let mut pending = SmallVec::<[_; 2]>::new();
+        pending.push((Remainder::Nested(path.as_bytes()), self));
+        while let Some((remainder, document)) = pending.pop() {
+            match remainder {
+                Remainder::End if document.matches_value(predicate) => return true,
+                Remainder::End => {}
+                Remainder::Nested(path) => pending.extend(document.find_members(path)),
+            }
+        }
+        false
+    }
+
+    fn matches_value(&self, predicate: &Predicate) -> bool {
+        let value = self.value.get_or_init(|| Value::decode(self.json));
         let sort_elements = || {
             let Value::Array(elements) = value else { return Vec::new() };
             let mut elements = elements.clone();
@@ -34,13 +52,18 @@ impl<'a> Document<'a> {
             elements
         };
         predicate.matches_term(Role::Whole, value)
-            || predicate.matches_any_element(field.sorted_elements.get_or_init(sort_elements))
+            || predicate.matches_any_element(self.sorted_elements.get_or_init(sort_elements))
     }
 
-    fn find_member(&self, key: &str) -> Option<&Self> {
+    /// Yields the members whose keys start `path`.
+    fn find_members<'p>(&self, path: &'p [u8]) -> impl Iterator<Item = (Remainder<'p>, &Self)> {
         let decode_member = |(key, value)| (decode_string(key), Self::new(value));
         let split_object = || iter_members(self.json).map(decode_member).collect();
-        self.members.get_or_init(split_object).get(key.as_bytes())
+        let shortest_key = &path[..memchr(b'.', path).unwrap_or(path.len())];
+        self.members
+            .get_or_init(split_object)
+            .range::<[u8], _>((Included(shortest_key), Included(path)))
+            .filter_map(move |(key, member)| Some((strip_key(path, key)?, member)))
     }
 }
 

@@ -22,13 +22,6 @@ pub(super) fn iter_elements(json: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || scanner.take_value_after(std::mem::replace(&mut separator, b',')))
 }
 
-/// Returns the value of `key`. Of duplicate keys the last one counts, as in most JSON parsers.
-#[inline]
-pub(super) fn find_member<'a>(json: &'a [u8], key: &str) -> Option<&'a [u8]> {
-    let members = iter_members(json).filter(|member| *decode_string(member.0) == *key.as_bytes());
-    members.last().map(|(_, value)| value)
-}
-
 /// Returns the UTF-8 content of a quoted string.
 #[inline]
 pub(super) fn decode_string(json: &[u8]) -> Cow<'_, [u8]> {

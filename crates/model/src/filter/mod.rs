@@ -8,6 +8,7 @@ mod column;
 mod document;
 mod json;
 mod parser;
+mod path;
 mod predicate;
 mod value;
 
@@ -52,7 +53,7 @@ enum Field {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ColumnName {
-    /// A dotted path through nested objects.
+    /// Keys of nested objects, joined with dots. A key can itself contain dots.
     Metadata(Arc<str>),
     CreatedAt,
     UpdatedAt,

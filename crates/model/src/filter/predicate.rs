@@ -2,11 +2,13 @@
 
 use std::cmp::Ordering;
 
+use caseless::Caseless;
 use memchr::memmem;
+use unicode_normalization::UnicodeNormalization;
 
 use super::value::{Kind, Value};
 
-/// A *term* is a field's whole value, or one element if that value is an array. A field
+/// A *term* is a whole value of a field, or one element if that value is an array. A field
 /// satisfies a predicate if any of its terms does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Role {
@@ -137,13 +139,19 @@ pub(super) fn contains_substring(text: &[u8], substring: &[u8]) -> bool {
     substring.len() <= text.len() && memmem::find(text, substring).is_some()
 }
 
-/// Lowercases each character alone and merges the two lowercase sigmas, so that a substring
-/// stays a substring.
+/// Returns NFC(casefold(NFD(`text`))). Unicode's canonical caseless matching ends with NFD instead,
+/// which gives the same equality, but would make `e` a substring of `é`.
 pub(super) fn fold_case(text: &[u8]) -> Vec<u8> {
     if text.is_ascii() {
         return text.to_ascii_lowercase();
     }
-    let merge_sigma = |character| if character == 'ς' { 'σ' } else { character };
-    let text = String::from_utf8_lossy(text);
-    text.chars().flat_map(char::to_lowercase).map(merge_sigma).collect::<String>().into_bytes()
+    let mut folded = String::with_capacity(text.len());
+    // An ASCII character never combines with its predecessor, so most need no table lookup.
+    for chunk in text.chunk_by(|_, next| !next.is_ascii()) {
+        match chunk {
+            [byte] if byte.is_ascii() => folded.push(byte.to_ascii_lowercase().into()),
+            _ => folded.extend(String::from_utf8_lossy(chunk).nfd().default_case_fold().nfc()),
+        }
+    }
+    folded.into_bytes()
 }

@@ -8,13 +8,26 @@ use serde_json::Value;
 
 use crate::{Rows, build_entry, evaluate_filter, reference};
 
-const KEYS: [&str; 5] = ["a", "b", "c", r"\u0061", "é"];
-const FIELDS: [&str; 10] =
-    ["a", "a", "b", "c", "a.b", "b.a.c", r"\u00e9", "$text", "$created_at", "$updated_at"];
+const KEYS: [&str; 10] = ["a", "b", "c", r"\u0061", "é", "a.b", r"b\u002ea", "a.c", "a-", ""];
+const FIELDS: [&str; 12] = [
+    "a",
+    "a",
+    "b",
+    "c",
+    "a.b",
+    "b.a.c",
+    "a.b.a",
+    "a.",
+    r"\u00e9",
+    "$text",
+    "$created_at",
+    "$updated_at",
+];
 const LITERALS: &str = "true false 0 -0.0 2 2.0 2e0 2.5 -1 1e30 9007199254740992 9007199254740993 \
     9007199254740992.0 18446744073709551615 18446744073709551614 18446744073709551616 \
     -9223372036854775808 -9223372036854775807";
-const WORDS: &str = r#",x,xy,XY,\u0078,É,é],\"},\\,ΟΣ,σ,2024-01-01,2024-02-30T00:00:00Z"#;
+const WORDS: &str =
+    r#",x,xy,XY,\u0078,É,é],\"},\\,ΟΣ,σ,Maße,SS,e,E\u0301,2024-01-01,2024-02-30T00:00:00Z"#;
 const INSTANTS: [&str; 7] = [
     "2024-01-01T00:00:00Z",
     "2024-01-01T02:00:00+02:00",

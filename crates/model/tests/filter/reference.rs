@@ -12,7 +12,7 @@ pub fn matches_filter(filter: &Value, memory: &Value) -> bool {
         "$or" => argument.as_array().unwrap().iter().any(is_match),
         "$not" => !is_match(argument),
         path => {
-            let field = path.split('.').try_fold(memory, |value, key| value.get(key));
+            let field = &find_values(memory, "", path);
             match argument.as_object() {
                 Some(tests) if tests.keys().any(|key| key.starts_with('$')) => {
                     tests.iter().all(|(operator, operand)| test_field(field, operator, operand))
@@ -23,13 +23,28 @@ pub fn matches_filter(filter: &Value, memory: &Value) -> bool {
     })
 }
 
-fn test_field(field: Option<&Value>, operator: &str, operand: &Value) -> bool {
-    let elements = field.and_then(Value::as_array).into_iter().flatten();
-    let mut values = field.into_iter().chain(elements.clone());
+/// Visits every nested member, and returns those whose full name is `path`.
+fn find_values<'a>(parent: &'a Value, prefix: &str, path: &str) -> Vec<&'a Value> {
+    let mut values = Vec::new();
+    for (key, value) in parent.as_object().into_iter().flatten() {
+        values.extend((format!("{prefix}{key}") == path).then_some(value));
+        values.extend(find_values(value, &format!("{prefix}{key}."), path));
+    }
+    values
+}
+
+/// Handles only the characters that the generator uses.
+fn fold_case(text: &str) -> String {
+    text.to_uppercase().replace("E\u{301}", "É")
+}
+
+fn test_field(field: &[&Value], operator: &str, operand: &Value) -> bool {
+    let elements = field.iter().filter_map(|value| value.as_array()).flatten();
+    let mut values = field.iter().copied().chain(elements.clone());
     let mut orders = values.clone().filter_map(|value| compare_scalars(value, operand));
-    let text = field.and_then(Value::as_str);
+    let mut texts = field.iter().filter_map(|value| value.as_str());
     match operator {
-        "$exists" => field.is_some() == *operand,
+        "$exists" => field.is_empty() != *operand,
         "$eq" => values.any(|value| are_equal(value, operand)),
         "$ne" => !test_field(field, "$eq", operand),
         "$in" => operand.as_array().unwrap().iter().any(|item| test_field(field, "$eq", item)),
@@ -40,12 +55,12 @@ fn test_field(field: Option<&Value>, operator: &str, operand: &Value) -> bool {
         "$lte" => orders.any(Ordering::is_le),
         "$contains" => {
             elements.clone().any(|element| are_equal(element, operand))
-                || text.zip(operand.as_str()).is_some_and(|(text, part)| text.contains(part))
+                || operand.as_str().is_some_and(|part| texts.any(|text| text.contains(part)))
         }
         "$icontains" => {
-            let part = operand.as_str().unwrap().to_uppercase();
-            elements.filter_map(Value::as_str).any(|element| element.to_uppercase() == part)
-                || text.is_some_and(|text| text.to_uppercase().contains(&part))
+            let part = fold_case(operand.as_str().unwrap());
+            elements.filter_map(Value::as_str).any(|element| fold_case(element) == part)
+                || texts.any(|text| fold_case(text).contains(&part))
         }
         _ => panic!("unknown operator {operator}"),
     }
