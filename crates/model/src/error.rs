@@ -25,6 +25,8 @@ pub enum ErrorCode {
     NotFound,
     MethodNotAllowed,
     IdempotencyConflict,
+    /// No member holds an acknowledged write of the session. The response has a token without it.
+    SessionWriteLost,
     PreconditionFailed,
     BodyTooLarge,
     EmbeddingMismatch,
@@ -56,6 +58,7 @@ impl ErrorCode {
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::IdempotencyConflict => 409,
+            Self::SessionWriteLost => 410,
             Self::PreconditionFailed => 412,
             Self::BodyTooLarge => 413,
             Self::EmbeddingMismatch => 422,
