@@ -48,7 +48,7 @@ pub struct Settings {
     pub small_write_bytes: usize,
     /// Bytes of a backlog in one commit. It bounds the delay that a replay adds to local writes.
     pub backlog_commit_bytes: usize,
-    /// Free disk space below which writes are refused. Flushes and merges may use it.
+    /// Free disk space below which new content is refused. Removals, flushes and merges may use it.
     pub reserved_disk_bytes: u64,
     pub scrub_bytes_per_second: u64,
     /// Mean dead data in the log and in the runs, relative to the data that must stay.

@@ -8,6 +8,7 @@ mod backup;
 mod clock;
 mod config;
 mod digest;
+mod disk_space;
 mod error;
 mod host;
 mod keys;

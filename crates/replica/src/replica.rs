@@ -13,6 +13,7 @@ use recallstore_replication::{Action, Message, ReplicaState, Replicator};
 use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
 
 use crate::clock::{LogicalClock, StallDetector};
+use crate::disk_space::DiskSpace;
 use crate::error::Failure;
 use crate::maintenance::Maintenance;
 use crate::membership::MembershipState;
@@ -52,8 +53,7 @@ pub struct Replica {
     pub(crate) is_replaying: AtomicBool,
     /// Whether the disk has the marker. The commit worker keeps it at `Replicator::is_filling`.
     pub(crate) has_filling_marker: AtomicBool,
-    /// What the last commit found, so that only a change is logged.
-    pub(crate) is_disk_full: AtomicBool,
+    pub(crate) disk_space: DiskSpace,
 }
 
 /// The in-memory state that requests, peers and workers all change.
@@ -111,7 +111,7 @@ impl Replica {
             anonymous_request_count: 0.into(),
             is_replaying: false.into(),
             has_filling_marker: has_filling_marker.into(),
-            is_disk_full: false.into(),
+            disk_space: DiskSpace::new(settings.reserved_disk_bytes),
             maintenance,
             volume,
             host,
@@ -132,6 +132,7 @@ impl Replica {
             }
             self.apply_member_changes(core);
             core.replicator.set_complete(self.snapshot.load().is_complete());
+            core.replicator.set_disk_full(self.disk_space.is_full());
             core.replicator.handle_tick(now, self.host.get_wall_time());
             self.is_replaying.store(core.replicator.is_replaying(), Ordering::Relaxed);
             core.queue.refuse_expired_writes(now);
@@ -144,9 +145,8 @@ impl Replica {
             if now >= core.next_maintenance_at {
                 core.next_maintenance_at = now + MAINTENANCE_INTERVAL;
                 self.maintenance.failed_workers.lock().clear();
-                for worker in
-                    [Worker::Flush, Worker::Merge, Worker::Rebuild, Worker::Compact, Worker::Scrub]
-                {
+                // The commit worker measures the free disk space.
+                for worker in Worker::ALL.into_iter().filter(|worker| *worker != Worker::Ship) {
                     self.host.wake_worker(worker);
                 }
             }
@@ -200,6 +200,8 @@ impl Replica {
         }
         let cause = if snapshot.cluster.is_leaving {
             "was removed from the cluster, or is being removed"
+        } else if snapshot.cluster.is_stale {
+            "has fallen behind its peers, because it could not apply their entries"
         } else {
             "is catching up with its peers"
         };

@@ -21,6 +21,8 @@ pub struct ProtocolSettings {
     pub contact_timeout: Duration,
     /// How long a source may deliver nothing while a peer holds more, before it is replaced.
     pub stall_timeout: Duration,
+    /// How long a replica may apply nothing of what its peers offer before it stops serving.
+    pub stale_timeout: Duration,
     /// Minimum time between small messages of a stream that no local acknowledgement waits for.
     pub batch_interval: Duration,
     /// Bytes of one origin that may be in flight or waiting for a commit.
@@ -42,6 +44,7 @@ impl Default for ProtocolSettings {
             peer_timeout: Duration::from_secs(2),
             contact_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_millis(400),
+            stale_timeout: Duration::from_secs(3),
             batch_interval: Duration::from_millis(20),
             stream_window_bytes: 8 << 20,
             replay_entry_count: 100_000,

@@ -15,6 +15,7 @@ mod removal;
 mod replicator;
 mod sender;
 mod source;
+mod staleness;
 mod view;
 
 pub use clock::PeerClocks;

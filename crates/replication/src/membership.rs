@@ -202,9 +202,10 @@ impl Replicator {
         }
     }
 
-    /// A leaving replica serves nothing and is no second copy.
+    /// A leaving or stale replica serves nothing and is no second copy.
     pub(crate) fn get_announced_state(&self) -> ReplicaState {
-        if self.is_leaving() { ReplicaState::CatchingUp } else { self.state }
+        let is_out_of_service = self.is_leaving() || self.staleness.is_stale();
+        if is_out_of_service { ReplicaState::CatchingUp } else { self.state }
     }
 
     fn add_peer(&mut self, member: &Member) {

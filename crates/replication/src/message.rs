@@ -1,5 +1,7 @@
 //! The messages between replicas, and their encoding.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use recallstore_model::limits::MAX_FRAME_BYTES;
 use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, Timestamp};
@@ -41,6 +43,10 @@ pub struct Heartbeat {
     pub wall_time: Timestamp,
     /// Whether the sender's disk was empty or restored, and no process has been ready on it since.
     pub is_filling: bool,
+    /// Whether only the reserve of the sender's disk is free.
+    pub is_disk_full: bool,
+    /// For how long the sender has had entries to apply without making progress.
+    pub blocked_duration: Duration,
     /// Identifies the process of every member, if the sender is in contact with all.
     pub membership_digest: Option<u64>,
     /// The sender raises it when it needs reports that are later than some event.

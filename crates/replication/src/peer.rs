@@ -36,6 +36,8 @@ pub(crate) struct Report {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
     pub is_filling: bool,
+    pub is_disk_full: bool,
+    pub blocked_duration: Duration,
     pub membership_digest: Option<u64>,
     pub round: u64,
     pub echoed_round: u64,

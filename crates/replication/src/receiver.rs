@@ -46,6 +46,10 @@ impl Inbound {
         }
     }
 
+    pub fn has_queued_frames(&self) -> bool {
+        self.queued_bytes > 0
+    }
+
     pub fn release_bytes(&mut self, committed_bytes: u64) {
         self.queued_bytes -= committed_bytes;
     }

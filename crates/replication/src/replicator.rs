@@ -12,6 +12,7 @@ use crate::peer::{Connection, Peer, Report, find_connection, find_peer};
 use crate::pruning::Pruning;
 use crate::receiver::Inbound;
 use crate::recent::RecentFrames;
+use crate::staleness::Staleness;
 use crate::{
     Channel, ClusterView, FrameSpan, Heartbeat, Link, LogRead, Member, Message, ProtocolSettings,
     ReplicaState,
@@ -58,6 +59,8 @@ pub struct Replicator {
     /// See `Self::is_filling`.
     pub(crate) is_filling: bool,
     pub(crate) is_complete: bool,
+    is_disk_full: bool,
+    pub(crate) staleness: Staleness,
     pub(crate) durable: VersionVector,
     pub(crate) pruning: Pruning,
     /// Origins that may still grow or that some reachable member disagrees on. Periodic work
@@ -103,6 +106,8 @@ impl Replicator {
             catch_up_started_at: now,
             is_filling: durable.is_empty(),
             is_complete: true,
+            is_disk_full: false,
+            staleness: Staleness::default(),
             active_origins: durable.iter().map(|(origin, _)| origin).chain([origin]).collect(),
             durable,
             pruning: Pruning::default(),
@@ -122,6 +127,12 @@ impl Replicator {
     /// Call for the origins of a restored backup, whose replicas may not be members.
     pub fn finish_origins(&mut self, origins: &VersionVector) {
         self.finished.extend(origins.iter().map(|(origin, _)| origin.incarnation));
+    }
+
+    /// Says whether only the reserve of the disk is free, so that peers send no new content for it.
+    pub fn set_disk_full(&mut self, is_disk_full: bool) {
+        self.is_view_stale |= self.is_disk_full != is_disk_full;
+        self.is_disk_full = is_disk_full;
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -214,6 +225,7 @@ impl Replicator {
         }
         self.revoke_lost_removal();
         self.update_readiness(now);
+        self.update_staleness(now);
         self.detect_lost_writes();
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
@@ -251,6 +263,7 @@ impl Replicator {
             self.iter_contacts().map(|peer| peer.member.name).collect();
         let (state, membership_digest) =
             (self.get_announced_state(), self.compute_membership_digest());
+        let blocked_duration = self.get_blocked_duration(self.last_tick.0);
         let Some(connection) = find_connection(&mut self.peers, link) else { return };
         let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
             Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
@@ -261,6 +274,8 @@ impl Replicator {
             state,
             wall_time,
             is_filling: self.is_filling,
+            is_disk_full: self.is_disk_full,
+            blocked_duration,
             membership_digest,
             round: self.round,
             echoed_round: connection.report.as_ref().map_or(0, |report| report.round),
@@ -283,6 +298,8 @@ impl Replicator {
             incarnation,
             state,
             is_filling: heartbeat.is_filling,
+            is_disk_full: heartbeat.is_disk_full,
+            blocked_duration: heartbeat.blocked_duration,
             membership_digest: heartbeat.membership_digest,
             round: heartbeat.round,
             echoed_round: heartbeat.echoed_round,

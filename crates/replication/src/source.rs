@@ -63,7 +63,7 @@ impl Replicator {
         };
         region.into_iter().find(|member| match member {
             Some(peer) => peer.is_ready() && (is_link_new || reaches_remote(peer)),
-            None => self.state == ReplicaState::Ready,
+            None => self.get_announced_state() == ReplicaState::Ready,
         })?
     }
 }

@@ -32,6 +32,8 @@ pub struct ClusterView {
     pub state: ReplicaState,
     /// Whether this replica is removed, or has stopped serving for its removal.
     pub is_leaving: bool,
+    /// Whether this replica has stopped serving because it did not apply what its peers offered.
+    pub is_stale: bool,
     pub(crate) lost_writes: LostWrites,
     pub unreached_replicas: Vec<ReplicaName>,
     /// All origins except the finished ones on which all reachable members agree.
@@ -123,6 +125,12 @@ impl Replicator {
         self.get_confirmed_sequence(self.origin.incarnation, durability)
             .is_some_and(|confirmed| own.0.saturating_sub(confirmed.0) <= MAX_SECOND_COPY_LAG)
             && !self.is_leaving()
+    }
+
+    /// Whether a peer that can hold a second copy has disk space beyond its reserve.
+    pub fn has_space_for_second_copy(&self, durability: Durability) -> bool {
+        let copies = self.peers.iter().filter(|peer| peer.is_second_copy(durability));
+        copies.filter_map(Peer::report).any(|report| !report.is_disk_full)
     }
 
     /// Lists the peers that last reported the entry, each with its link if it is in contact.
@@ -226,6 +234,7 @@ impl Replicator {
         let view = ClusterView {
             state: self.get_announced_state(),
             is_leaving: self.is_leaving(),
+            is_stale: self.staleness.is_stale(),
             lost_writes: self.lost_writes.clone(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),

@@ -43,6 +43,10 @@ impl IndexBacklog {
         self.0 < BACKGROUND_LIMIT
     }
 
+    pub fn delays_writes(self) -> bool {
+        self.0 >= DELAY_THRESHOLD
+    }
+
     pub fn is_full(self) -> bool {
         self.0 >= 1.0
     }

@@ -13,8 +13,9 @@ use recallstore_storage::{LogWriter, StorageError, StorageResult};
 
 use super::pending::PendingWrite;
 use super::prepare::Plan;
-use super::queue::{DerivedSpan, LocalWrite};
+use super::queue::{DerivedSpan, ForeignSpans, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
+use crate::disk_space::may_use_reserve;
 use crate::keys::KeyTable;
 use crate::membership::is_member_change;
 use crate::replica::Core;
@@ -44,8 +45,8 @@ impl Replica {
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         self.update_core(|core, now| {
             let admission = (self.stalls.check_not_stalled(now))
-                .and_then(|()| check_peer_admission(core, &write.request))
                 .and_then(|()| backlog.check_capacity())
+                .and_then(|()| check_peer_admission(core, &write.request))
                 .and_then(|()| {
                     core.queue.check_capacity(&write, self.config.settings.write_queue_bytes)
                 });
@@ -68,9 +69,16 @@ impl Replica {
         self.seal_log_on_request(writer);
         let snapshot = self.snapshot.load_full();
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
-        let (local, foreign, is_filling) = self.update_core(|core, now| {
+        let mut space = self.disk_space.measure_budget(&*self.volume.disk)?;
+        let (mut local, foreign, is_filling) = self.update_core(|core, now| {
             let max_bytes = self.config.settings.backlog_commit_bytes;
-            let foreign = core.queue.take_foreign_spans(&core.replicator, backlog, max_bytes);
+            let foreign = core.queue.take_foreign_spans(
+                &core.replicator,
+                backlog,
+                &mut space,
+                max_bytes,
+                now,
+            );
             // Between regions, unconfirmed bytes are on the link and not in a peer's queue.
             let is_limited =
                 core.queue.has_large_writes() && core.replicator.has_ready_peer_in_region();
@@ -81,6 +89,10 @@ impl Replica {
                 core.replicator.is_filling(),
             )
         });
+        let ForeignSpans { spans: foreign, is_progress } = foreign;
+        self.refuse_for_full_disk(local.extract_if(.., |local| {
+            !space.try_admit_write(&local.write.request, local.write.byte_count())
+        }));
         if !is_filling {
             self.update_filling_marker(false)?;
         }
@@ -92,15 +104,11 @@ impl Replica {
             + foreign.iter().map(|(span, _)| span.frames().byte_count()).sum::<usize>();
         // Before the append, so that no crash leaves a partly filled log without its marker.
         match (self.update_filling_marker(is_filling))
-            .and_then(|()| self.reserve_disk_space(writer, byte_count))
+            .and_then(|()| writer.reserve_space(byte_count))
         {
             Err(StorageError::DiskFull) => {
                 self.update_core(|core, _| core.queue.restore_items(deferred, foreign));
-                for local in local {
-                    let message =
-                        format!("the disk of replica {} is full", self.config.origin.replica);
-                    (local.callback)(Err(StoreError::new(ErrorCode::DiskFull, message)));
-                }
+                self.refuse_for_full_disk(local);
                 return Ok(false);
             }
             result => result?,
@@ -123,7 +131,12 @@ impl Replica {
             )?;
             self.cache_local_entries(&spans[0], &snapshot);
             self.publish_group(applied, &snapshot, writer);
-            self.update_core(|core, now| core.replicator.handle_commit(spans, now));
+            self.update_core(|core, now| {
+                core.replicator.handle_commit(spans, now);
+                if is_progress {
+                    core.replicator.record_apply_progress();
+                }
+            });
         }
         Ok(true)
     }
@@ -167,23 +180,11 @@ impl Replica {
         Ok(())
     }
 
-    fn reserve_disk_space(&self, writer: &mut LogWriter, byte_count: usize) -> StorageResult<()> {
-        let required_bytes = self.config.settings.reserved_disk_bytes + byte_count as u64;
-        let free_bytes = self.volume.disk.get_free_bytes()?;
-        let is_full = free_bytes < required_bytes;
-        match (self.is_disk_full.swap(is_full, Ordering::Relaxed), is_full) {
-            (false, true) => tracing::warn!(
-                free_bytes,
-                required_bytes,
-                "the disk is full: below reserved_disk_bytes, the replica cannot write or catch up"
-            ),
-            (true, false) => tracing::info!(free_bytes, "the disk has free space again"),
-            _ => {}
+    fn refuse_for_full_disk(&self, writes: impl IntoIterator<Item = LocalWrite>) {
+        for local in writes {
+            let message = format!("the disk of replica {} is full", self.config.origin.replica);
+            (local.callback)(Err(StoreError::new(ErrorCode::DiskFull, message)));
         }
-        if is_full {
-            return Err(StorageError::DiskFull);
-        }
-        writer.reserve_space(byte_count)
     }
 
     /// Draws timestamps and sequences. The timestamp bound is the last cause of a refusal.
@@ -288,8 +289,14 @@ fn apply_group(
 }
 
 fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), StoreError> {
-    check_second_copy(core, request.options.durability)
-        .or_else(|error| if is_member_change(request) { Ok(()) } else { Err(error) })
+    let durability = request.options.durability;
+    check_second_copy(core, durability)
+        .or_else(|error| if is_member_change(request) { Ok(()) } else { Err(error) })?;
+    if core.replicator.has_space_for_second_copy(durability) || may_use_reserve(request) {
+        return Ok(());
+    }
+    let message = "the disk of every peer that could hold the second copy is full";
+    Err(StoreError::new(ErrorCode::DiskFull, message))
 }
 
 pub(crate) fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {

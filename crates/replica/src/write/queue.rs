@@ -9,6 +9,7 @@ use recallstore_replication::{FrameSpan, Replicator};
 use super::{IndexBacklog, PreparedWrite};
 use crate::WriteCallback;
 use crate::clock::STALL_THRESHOLD;
+use crate::disk_space::SpaceBudget;
 use crate::snapshot::DerivedBatch;
 
 /// A commit costs far more CPU than an entry, so concurrent writes wait for each other: this long
@@ -22,6 +23,9 @@ const FULL_GROUP_BYTES: usize = 1 << 20;
 const UNCONFIRMED_BYTES_FACTOR: usize = 16;
 /// For this long after a small write, large ones have low priority (journal/isolation.md).
 const PRIORITY_DURATION: Duration = Duration::from_millis(200);
+/// While the index backlog holds back the frames of other regions, one message is still committed
+/// at this interval. A replica that applied none during a long flush would go out of service.
+const THROTTLED_SPAN_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct LocalWrite {
     pub write: PreparedWrite,
@@ -33,6 +37,13 @@ pub(crate) struct LocalWrite {
 }
 
 pub(super) type DerivedSpan = (FrameSpan, DerivedBatch);
+
+/// The frames from peers in one commit.
+pub(super) struct ForeignSpans {
+    pub spans: Vec<DerivedSpan>,
+    /// Whether there are any, and neither the index backlog nor the disk space excluded an origin.
+    pub is_progress: bool,
+}
 
 #[derive(Default)]
 struct WriteQueue {
@@ -69,6 +80,10 @@ pub(crate) struct CommitQueue {
     /// The origin that was served last, so that a large backlog does not starve the others.
     last_served: Option<Origin>,
     next_commit_at: Duration,
+    next_throttled_span_at: Duration,
+    /// Bytes to commit before the next throttled message, if the index backlog delays local writes.
+    /// So those writes get at least half of the remaining index capacity.
+    throttle_debt_bytes: u64,
 }
 
 impl CommitQueue {
@@ -140,6 +155,7 @@ impl CommitQueue {
     /// A sequential writer makes groups of one item, and so never waits.
     pub(super) fn record_group(&mut self, item_count: usize, byte_count: usize, now: Duration) {
         let delay = DELAY_PER_ITEM * item_count.saturating_sub(1) as u32;
+        self.throttle_debt_bytes = self.throttle_debt_bytes.saturating_sub(byte_count as u64);
         let is_behind = byte_count >= FULL_GROUP_BYTES;
         self.next_commit_at = if is_behind { now } else { now + delay.min(MAX_COMMIT_INTERVAL) };
     }
@@ -186,31 +202,48 @@ impl CommitQueue {
     }
 
     /// Takes about `max_bytes` of frames that peers of this region wait for, and as much of the
-    /// other origins, as far as `backlog` allows.
+    /// other origins, as far as `backlog` and `space` allow.
     pub(super) fn take_foreign_spans(
         &mut self,
         replicator: &Replicator,
         backlog: IndexBacklog,
+        space: &mut SpaceBudget,
         max_bytes: usize,
-    ) -> Vec<DerivedSpan> {
+        now: Duration,
+    ) -> ForeignSpans {
         let get_budget = |is_allowed: bool| if is_allowed { max_bytes as u64 } else { 0 };
+        let is_throttled = !backlog.allows_background_work();
+        let is_throttled_span_due = now >= self.next_throttled_span_at
+            && !backlog.is_full()
+            && (!backlog.delays_writes() || self.throttle_debt_bytes == 0);
         let mut urgent_bytes = get_budget(!backlog.is_full());
-        let mut other_bytes = get_budget(backlog.allows_background_work());
+        let mut other_bytes = get_budget(!is_throttled).max(is_throttled_span_due.into());
+        let excludes_others = other_bytes == 0;
         let mut queues: Vec<_> = self.foreign.iter_mut().collect();
         let served_count = queues.partition_point(|(origin, _)| Some(**origin) <= self.last_served);
         queues.rotate_left(served_count);
-        let mut taken = Vec::new();
+        let (mut spans, mut has_excluded_origin) = (Vec::new(), false);
         for (&origin, queue) in queues {
             let is_urgent = replicator.is_urgent(origin);
+            has_excluded_origin |= !is_urgent && excludes_others;
             let budget = if is_urgent { &mut urgent_bytes } else { &mut other_bytes };
-            while let Some(item) = queue.pop_front_if(|_| *budget > 0) {
-                *budget = budget.saturating_sub(item.0.byte_count());
-                self.last_served = if is_urgent { self.last_served } else { Some(origin) };
-                taken.push(item);
+            while *budget > 0 && !queue.is_empty() {
+                let Some(item) = queue.pop_front_if(|(span, _)| space.try_admit_span(span)) else {
+                    has_excluded_origin = true;
+                    break;
+                };
+                let byte_count = item.0.byte_count();
+                *budget = budget.saturating_sub(byte_count);
+                if !is_urgent {
+                    self.last_served = Some(origin);
+                    self.next_throttled_span_at = now + THROTTLED_SPAN_INTERVAL;
+                    self.throttle_debt_bytes = if is_throttled { 2 * byte_count } else { 0 };
+                }
+                spans.push(item);
             }
         }
         self.foreign.retain(|_, queue| !queue.is_empty());
-        taken
+        ForeignSpans { is_progress: !spans.is_empty() && !has_excluded_origin, spans }
     }
 
     fn select_queue(&mut self, write: &PreparedWrite) -> &mut WriteQueue {

@@ -101,6 +101,8 @@ impl Harness {
             state: ReplicaState::Ready,
             wall_time: self.host.get_wall_time(),
             is_filling: false,
+            is_disk_full: false,
+            blocked_duration: Duration::ZERO,
             membership_digest: Some(
                 PEERS.iter().fold(own, |digest, peer| digest ^ get_origin(*peer).incarnation.0),
             ),
