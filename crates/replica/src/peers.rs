@@ -28,9 +28,9 @@ impl Replica {
         self.update_core(|core, _| core.replicator.handle_disconnect(link));
     }
 
-    /// Keeps a link open while a long message delays the heartbeats behind it.
-    pub fn handle_partial_message(&self, link: Link) {
-        self.update_core(|core, now| core.replicator.record_activity(link, now));
+    /// Reports that more of a long message has arrived, so that its source does not count as silent.
+    pub fn handle_partial_message(&self, link: Link, channel: Channel) {
+        self.update_core(|core, now| core.replicator.handle_partial_message(link, channel, now));
     }
 
     pub fn handle_message(&self, link: Link, message: Message) {

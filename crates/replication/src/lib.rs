@@ -16,6 +16,7 @@ mod replicator;
 mod sender;
 mod source;
 mod staleness;
+mod stall;
 mod view;
 
 pub use clock::PeerClocks;

@@ -55,6 +55,10 @@ pub struct Heartbeat {
     pub echoed_round: u64,
     /// The peers that the sender is in contact with.
     pub contacts: Vec<ReplicaName>,
+    /// The numbers of the receiver's streams on which frames were sent that it has not confirmed.
+    pub streams_in_transit: Vec<u64>,
+    /// Only within a region: the origins that the sender is receiving from another region.
+    pub fetched_origins: Vec<Incarnation>,
     /// The members that the sender has removed, for a receiver whose own record is damaged.
     pub removed: Vec<ReplicaName>,
     /// The sender's durable vector: whole in a link's first heartbeat, then only the changes.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVector};
 
 use crate::sender::Outbound;
-use crate::{Durability, Link, Member, ReplicaState};
+use crate::{Channel, Durability, Link, Member, ReplicaState};
 
 pub(crate) struct Peer {
     pub member: Member,
@@ -22,6 +22,8 @@ pub(crate) struct Connection {
     pub link: Link,
     pub opened_at: Duration,
     pub last_received_at: Duration,
+    /// By channel: when frames, or a part of a long message, last arrived.
+    pub last_payload_at: [Duration; 2],
     /// `None` until the first heartbeat arrives.
     pub report: Option<Report>,
     /// The durable vector that heartbeats on this link have conveyed; `None` before the first.
@@ -42,6 +44,8 @@ pub(crate) struct Report {
     pub round: u64,
     pub echoed_round: u64,
     pub contacts: Vec<ReplicaName>,
+    pub streams_in_transit: Vec<u64>,
+    pub fetched_origins: Vec<Incarnation>,
 }
 
 impl Connection {
@@ -50,6 +54,7 @@ impl Connection {
             link,
             opened_at: now,
             last_received_at: now,
+            last_payload_at: [Duration::ZERO; 2],
             report: None,
             announced: None,
             outbound: BTreeMap::new(),
@@ -103,6 +108,11 @@ impl Peer {
     pub fn has_entries_after(&self, origin: Origin, sequence: Sequence) -> bool {
         self.is_in_contact() && self.durable.get(origin.incarnation) > sequence
     }
+}
+
+/// Returns the channel of a stream. Acknowledgements wait for an origin's own stream in its region.
+pub(crate) fn select_channel(is_same_region: bool, is_sent_by_origin: bool) -> Channel {
+    if is_same_region && is_sent_by_origin { Channel::Control } else { Channel::Bulk }
 }
 
 /// Finds the peer whose open link is `link`. Events of closed links find nothing.

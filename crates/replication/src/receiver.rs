@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use recallstore_model::{Origin, Sequence};
 
+use crate::stall::StallTimer;
 use crate::{FrameSpan, Link, Message, Replicator, Stream};
 
 /// Bounds the memory of a replica that lacks thousands of finished origins.
@@ -12,8 +13,6 @@ const MAX_EXTRA_STREAM_COUNT: usize = 16;
 const MAX_URGENT_ENTRY_COUNT: u64 = 20_000;
 /// How long a replacement for a stalled source is kept before the preferred one is tried again.
 const REPLACEMENT_DURATION: Duration = Duration::from_secs(5);
-/// The stall timeout doubles up to this many times, so that a large frame can cross a slow link.
-const MAX_STALL_DOUBLINGS: u32 = 7;
 /// After this many consecutive stalls, a source that holds the entries loses its link.
 const STALLS_BEFORE_RECONNECT: u32 = 3;
 /// Lets the last `replay_entry_count` entries of a backlog arrive before the deferred merges start.
@@ -25,9 +24,7 @@ pub(crate) struct Inbound {
     queued_bytes: u64,
     window_bytes: u64,
     subscription: Option<Subscription>,
-    /// Since when a peer has held more while nothing arrived and nothing was queued.
-    waiting_since: Option<Duration>,
-    stall_count: u32,
+    stall: StallTimer,
     replacement_until: Duration,
 }
 
@@ -42,8 +39,17 @@ struct Subscription {
 impl Inbound {
     pub fn remove_link(&mut self, link: Link) {
         if self.subscription.take_if(|subscription| subscription.link == link).is_some() {
-            self.waiting_since = None;
+            self.stall.stop_waiting();
         }
+    }
+
+    /// Returns the link and the stream of the current subscription.
+    pub fn get_source(&self) -> Option<(Link, Stream)> {
+        self.subscription.map(|subscription| (subscription.link, subscription.stream))
+    }
+
+    pub fn get_stall_timer(&self) -> &StallTimer {
+        &self.stall
     }
 
     pub fn has_queued_frames(&self) -> bool {
@@ -68,7 +74,7 @@ impl Replicator {
         if is_next {
             inbound.accepted = span.last();
             inbound.queued_bytes += span.byte_count();
-            (inbound.waiting_since, inbound.stall_count) = (None, 0);
+            inbound.stall = StallTimer::default();
         } else {
             tracing::debug!(%origin, "discarding frames that are not next");
         }
@@ -174,17 +180,16 @@ impl Replicator {
 
     fn update_subscription(&mut self, origin: Origin, now: Duration) {
         let is_behind = self.is_behind(origin);
-        let stall_timeout = self.settings.stall_timeout;
+        let last_progress_at = self.find_last_progress(origin);
         let inbound = self.get_inbound(origin);
         let is_idle = inbound.queued_bytes == 0;
         let current = inbound.subscription.map(|subscription| subscription.link);
-        inbound.waiting_since =
-            (is_behind && is_idle).then(|| inbound.waiting_since.unwrap_or(now));
-        let timeout = stall_timeout * (1 << inbound.stall_count.min(MAX_STALL_DOUBLINGS));
-        if inbound.waiting_since.is_some_and(|since| now >= since + timeout) {
+        inbound.stall.update_wait(is_behind && is_idle, last_progress_at, now);
+        let (stall, replacement_until) = (inbound.stall, inbound.replacement_until);
+        if self.has_stalled(origin, current, stall, now) {
             return self.replace_stalled_source(origin, current, now);
         }
-        let is_replaced = current.is_some() && now < inbound.replacement_until;
+        let is_replaced = current.is_some() && now < replacement_until;
         if !is_behind && self.find_owner(origin).is_none() {
             if is_idle {
                 self.subscribe_to_origin(origin, None);
@@ -201,14 +206,13 @@ impl Replicator {
     fn replace_stalled_source(&mut self, origin: Origin, current: Option<Link>, now: Duration) {
         let replacement = self.choose_replacement(origin, current);
         let inbound = self.get_inbound(origin);
-        inbound.stall_count += 1;
-        inbound.waiting_since = None;
+        inbound.stall.record_stall();
         inbound.replacement_until = now + REPLACEMENT_DURATION;
         if replacement != current {
             tracing::info!(%origin, "replacing a stalled source");
             self.subscribe_to_origin(origin, replacement);
         } else if let Some(link) =
-            current.filter(|_| inbound.stall_count >= STALLS_BEFORE_RECONNECT)
+            current.filter(|_| inbound.stall.get_stall_count() >= STALLS_BEFORE_RECONNECT)
         {
             // Heartbeats cannot show that the bulk connection is broken.
             tracing::warn!(%origin, peer = %link.peer, "closing the link of a stalled source");
@@ -254,8 +258,7 @@ impl Replicator {
             queued_bytes: 0,
             window_bytes: self.settings.stream_window_bytes,
             subscription: None,
-            waiting_since: None,
-            stall_count: 0,
+            stall: StallTimer::default(),
             replacement_until: Duration::ZERO,
         })
     }

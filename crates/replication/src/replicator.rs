@@ -8,7 +8,7 @@ use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVect
 
 use crate::lost_writes::LostWrites;
 use crate::membership::Membership;
-use crate::peer::{Connection, Peer, Report, find_connection, find_peer};
+use crate::peer::{Connection, Peer, Report, find_connection, find_peer, select_channel};
 use crate::pruning::Pruning;
 use crate::receiver::Inbound;
 use crate::recent::RecentFrames;
@@ -165,14 +165,18 @@ impl Replicator {
         self.actions.push_back(Action::CloseLink(link));
     }
 
-    pub fn record_activity(&mut self, link: Link, now: Duration) {
+    /// Call while a long message arrives, so that neither its link nor its stream counts as silent.
+    pub fn handle_partial_message(&mut self, link: Link, channel: Channel, now: Duration) {
         if let Some(connection) = find_connection(&mut self.peers, link) {
             connection.last_received_at = now;
+            connection.last_payload_at[channel as usize] = now;
         }
     }
 
     pub fn handle_message(&mut self, link: Link, message: &Message, now: Duration) {
-        self.record_activity(link, now);
+        if let Some(connection) = find_connection(&mut self.peers, link) {
+            connection.last_received_at = now;
+        }
         match *message {
             Message::Heartbeat(ref heartbeat) => self.handle_heartbeat(link, heartbeat, now),
             Message::Subscribe { stream, after, credit } => {
@@ -182,10 +186,13 @@ impl Replicator {
                 self.handle_progress(link, stream, durable, credit, now);
             }
             Message::Unsubscribe { stream } => self.handle_unsubscribe(link, stream),
-            Message::Frames { .. }
-            | Message::Call(_)
-            | Message::RepairRequest { .. }
-            | Message::RepairResponse { .. } => {}
+            Message::Frames { stream, .. } => {
+                let Some(peer) = find_peer(&mut self.peers, link) else { return };
+                let is_sent_by_origin = peer.current_origin() == Some(stream.origin);
+                let channel = select_channel(peer.is_same_region, is_sent_by_origin);
+                self.handle_partial_message(link, channel, now);
+            }
+            Message::Call(_) | Message::RepairRequest { .. } | Message::RepairResponse { .. } => {}
         }
     }
 
@@ -240,6 +247,10 @@ impl Replicator {
         self.peers.iter().filter_map(Peer::link).collect()
     }
 
+    pub(crate) fn find_linked_peer(&self, link: Link) -> Option<&Peer> {
+        self.peers.iter().find(|peer| peer.link() == Some(link))
+    }
+
     pub(crate) fn iter_contacts(&self) -> impl Iterator<Item = &Peer> + Clone {
         self.peers.iter().filter(|peer| peer.is_in_contact())
     }
@@ -264,6 +275,12 @@ impl Replicator {
         let (state, membership_digest) =
             (self.get_announced_state(), self.compute_membership_digest());
         let blocked_duration = self.get_blocked_duration(self.last_tick.0);
+        let Some(peer) = self.find_linked_peer(link) else { return };
+        let streams_in_transit = peer.list_streams_in_transit();
+        let fetched_origins = (self.inbound.keys())
+            .filter(|origin| peer.is_same_region && self.is_fetching(**origin))
+            .map(|origin| origin.incarnation)
+            .collect();
         let Some(connection) = find_connection(&mut self.peers, link) else { return };
         let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
             Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
@@ -280,6 +297,8 @@ impl Replicator {
             round: self.round,
             echoed_round: connection.report.as_ref().map_or(0, |report| report.round),
             contacts,
+            streams_in_transit,
+            fetched_origins,
             removed: self.membership.removed.iter().copied().collect(),
             durable,
             finished,
@@ -304,6 +323,8 @@ impl Replicator {
             round: heartbeat.round,
             echoed_round: heartbeat.echoed_round,
             contacts: heartbeat.contacts.clone(),
+            streams_in_transit: heartbeat.streams_in_transit.clone(),
+            fetched_origins: heartbeat.fetched_origins.clone(),
         };
         let mut changed = heartbeat.durable.clone();
         let previous_state = connection.report.replace(report).map(|previous| previous.state);

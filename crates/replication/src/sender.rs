@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use recallstore_model::Sequence;
 
-use crate::peer::{find_connection, find_peer};
+use crate::peer::{Peer, find_connection, find_peer, select_channel};
 use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream};
 
 /// A log read for a stream stops at the first frame boundary after this size.
@@ -53,6 +53,16 @@ impl Outbound {
     }
 }
 
+impl Peer {
+    /// Lists the numbers of the streams on which this peer has not confirmed all sent frames.
+    pub fn list_streams_in_transit(&self) -> Vec<u64> {
+        (self.connection.iter().flat_map(|connection| &connection.outbound))
+            .filter(|(origin, outbound)| outbound.sent > self.durable.get(**origin))
+            .map(|(_, outbound)| outbound.stream.number)
+            .collect()
+    }
+}
+
 impl Replicator {
     /// `span` is `None` if the read failed. It is then retried, unless the receiver changes its
     /// source first.
@@ -79,7 +89,7 @@ impl Replicator {
         now: Duration,
     ) {
         let Some(peer) = find_peer(&mut self.peers, link) else { return };
-        let is_urgent = peer.is_same_region && stream.origin == self.origin;
+        let channel = select_channel(peer.is_same_region, stream.origin == self.origin);
         let Some(connection) = &mut peer.connection else { return };
         let current = connection.outbound.get(&stream.origin.incarnation);
         if current.is_some_and(|current| current.stream.number >= stream.number) {
@@ -87,7 +97,7 @@ impl Replicator {
         }
         let outbound = Outbound {
             stream,
-            channel: if is_urgent { Channel::Control } else { Channel::Bulk },
+            channel,
             sent: after,
             sent_bytes: 0,
             credit,

@@ -7,9 +7,32 @@ use recallstore_model::Origin;
 use crate::peer::Peer;
 use crate::{Link, ReplicaState, Replicator};
 
-/// Heartbeat intervals for which the region's peers are presumed to reach a newly connected
-/// replica too. Without this, every replica would pull the backlog across regions after a heal.
-const NEW_LINK_HEARTBEAT_COUNT: u32 = 3;
+/// For this long, the region's peers are presumed to reach a newly connected replica too. Without
+/// this, every replica would pull the backlog across regions after a heal.
+const NEW_LINK_DURATION: Duration = Duration::from_secs(3);
+/// A peer that lacks more of the entries that this replica holds is not chosen as a relay.
+const MAX_RELAY_LAG: u64 = 20_000;
+/// A relay whose commits take longer no longer asks its region to wait for it.
+const MAX_RELAY_COMMIT_DELAY: Duration = Duration::from_secs(1);
+
+/// The suitability of a member as the relay of an origin, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RelayPriority {
+    /// Another relay would request the frames that are in flight to this one again.
+    Fetching,
+    Ready,
+    CatchingUp,
+}
+
+impl RelayPriority {
+    fn new(is_fetching: bool, state: ReplicaState) -> Self {
+        match state {
+            _ if is_fetching => Self::Fetching,
+            ReplicaState::Ready => Self::Ready,
+            ReplicaState::CatchingUp => Self::CatchingUp,
+        }
+    }
+}
 
 impl Replicator {
     /// Returns the peer in contact whose running process is `origin`.
@@ -23,18 +46,36 @@ impl Replicator {
         self.peers.iter().filter(move |peer| peer.has_entries_after(origin, accepted))
     }
 
+    /// Whether entries of `origin` are on their way from another region to this replica's log.
+    pub(crate) fn is_fetching(&self, origin: Origin) -> bool {
+        let Some(inbound) = self.inbound.get(&origin) else { return false };
+        let source = inbound.get_source().and_then(|(link, _)| self.find_linked_peer(link));
+        let durable = self.durable.get(origin.incarnation);
+        source.is_some_and(|peer| !peer.is_same_region && peer.has_entries_after(origin, durable))
+            && !inbound.get_stall_timer().is_failing()
+            && self.get_blocked_duration(self.last_tick.0) < MAX_RELAY_COMMIT_DELAY
+    }
+
     pub(crate) fn choose_source(
         &self,
         origin: Origin,
         current: Option<Link>,
         now: Duration,
     ) -> Option<Link> {
-        let holder = self.find_owner(origin).or_else(|| {
-            self.iter_holders(origin)
-                .max_by_key(|peer| (peer.is_same_region, peer.link() == current))
-        })?;
-        let relay =
-            if holder.is_same_region { None } else { self.choose_relay(origin, holder, now) };
+        let nearest = (self.iter_holders(origin))
+            .max_by_key(|peer| (peer.is_same_region, peer.link() == current));
+        let owner = self.find_owner(origin).filter(|owner| {
+            // An equally near source stays while it has more, because its frames are in flight.
+            nearest.is_none_or(|peer| {
+                peer.link() != current || peer.is_same_region != owner.is_same_region
+            })
+        });
+        let holder = owner.or(nearest)?;
+        if holder.is_same_region {
+            return holder.link();
+        }
+        let relay = self.choose_relay(origin, holder, now);
+        let relay = relay.or(nearest.filter(|peer| peer.is_same_region));
         relay.unwrap_or(holder).link()
     }
 
@@ -49,8 +90,7 @@ impl Replicator {
     /// Returns the peer that pulls `origin` into this region, or `None` if this replica does.
     /// All replicas of the region rank its members alike, from a start that depends on the origin.
     fn choose_relay(&self, origin: Origin, remote: &Peer, now: Duration) -> Option<&Peer> {
-        let new_link_duration = self.settings.heartbeat_interval * NEW_LINK_HEARTBEAT_COUNT;
-        let is_link_new = now < remote.connection.as_ref()?.opened_at + new_link_duration;
+        let is_link_new = now < remote.connection.as_ref()?.opened_at + NEW_LINK_DURATION;
         let mut region: Vec<Option<&Peer>> =
             self.peers.iter().filter(|peer| peer.is_same_region).map(Some).chain([None]).collect();
         region.sort_by_key(|member| member.map_or(self.origin.replica, |peer| peer.member.name));
@@ -58,12 +98,24 @@ impl Replicator {
             |peer: &&Peer| !peer.is_same_region && peer.member.name < origin.replica;
         let start = self.peers.iter().filter(precedes_origin).count() % region.len();
         region.rotate_left(start);
-        let reaches_remote = |peer: &Peer| {
-            peer.report().is_some_and(|report| report.contacts.contains(&remote.member.name))
+        let min_sequence = self.durable.get(origin.incarnation).0.saturating_sub(MAX_RELAY_LAG);
+        let get_priority = |member: Option<&Peer>| {
+            let Some(peer) = member else {
+                return Some(RelayPriority::new(
+                    self.is_fetching(origin),
+                    self.get_announced_state(),
+                ));
+            };
+            let report = peer.report()?;
+            let is_fetching = report.fetched_origins.contains(&origin.incarnation);
+            let is_eligible =
+                (is_fetching || is_link_new || report.contacts.contains(&remote.member.name))
+                    && report.blocked_duration < self.settings.stale_timeout
+                    && peer.durable.get(origin.incarnation).0 >= min_sequence;
+            is_eligible.then(|| RelayPriority::new(is_fetching, report.state))
         };
-        region.into_iter().find(|member| match member {
-            Some(peer) => peer.is_ready() && (is_link_new || reaches_remote(peer)),
-            None => self.get_announced_state() == ReplicaState::Ready,
-        })?
+        let candidates =
+            region.into_iter().filter_map(|member| Some((get_priority(member)?, member)));
+        candidates.min_by_key(|(priority, _)| *priority)?.1
     }
 }

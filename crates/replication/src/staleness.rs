@@ -14,6 +14,8 @@ use crate::{ReplicaState, Replicator};
 pub(crate) struct Staleness {
     /// Since when received frames have waited without a commit that counts as progress.
     commit_blocked_since: Option<Duration>,
+    /// Since when no source has delivered frames that other replicas of the region have received.
+    reception_blocked_since: Option<Duration>,
     state: State,
 }
 
@@ -46,7 +48,8 @@ impl Replicator {
 
     /// For how long this replica has had entries to apply without making progress.
     pub(crate) fn get_blocked_duration(&self, now: Duration) -> Duration {
-        let since = self.staleness.commit_blocked_since;
+        let Staleness { commit_blocked_since, reception_blocked_since, .. } = self.staleness;
+        let since = commit_blocked_since.into_iter().chain(reception_blocked_since).min();
         since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
@@ -54,6 +57,9 @@ impl Replicator {
         let has_queued_frames = self.inbound.values().any(|inbound| inbound.has_queued_frames());
         let since = &mut self.staleness.commit_blocked_since;
         *since = has_queued_frames.then(|| since.unwrap_or(now));
+        let has_reception_failure = self.has_reception_failure();
+        let since = &mut self.staleness.reception_blocked_since;
+        *since = has_reception_failure.then(|| since.unwrap_or(now));
 
         let (duration, timeout) = (self.get_blocked_duration(now), self.settings.stale_timeout);
         let is_behind_peer = self.peers.iter().filter_map(|peer| peer.report()).any(|report| {

@@ -108,6 +108,8 @@ impl Harness {
             ),
             round: 0,
             echoed_round: 0,
+            streams_in_transit: Vec::new(),
+            fetched_origins: Vec::new(),
             removed: Vec::new(),
             contacts: PEERS.map(|peer| get_origin(peer).replica).to_vec(),
             durable: self.replica.get_status().watermark.iter().collect(),

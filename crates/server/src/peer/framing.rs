@@ -1,6 +1,7 @@
 //! Length-prefixed messages on a byte stream.
 
 use std::io;
+use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
@@ -8,7 +9,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
 /// Smaller parts are coalesced into one write. Larger ones are not copied.
 const COALESCING_BYTES: usize = 64 << 10;
 
-const PROGRESS_BYTES: usize = 256 << 10;
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct MessageWriter<W>(BufWriter<W>);
 
@@ -31,7 +32,7 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
 }
 
 /// Each message gets its own allocation, so that one that is kept does not retain others.
-/// `report_progress` is called for each `PROGRESS_BYTES` of a long message.
+/// `report_progress` is called when a part of the message arrives, at most once per interval.
 pub(super) async fn read_message(
     reader: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
@@ -43,10 +44,10 @@ pub(super) async fn read_message(
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
     }
     let mut buffer = Vec::with_capacity(byte_count).limit(byte_count);
-    let mut reported_bytes = 0;
+    let mut reported_at = Instant::now();
     while buffer.has_remaining_mut() {
-        if buffer.get_ref().len() >= reported_bytes + PROGRESS_BYTES {
-            reported_bytes = buffer.get_ref().len();
+        if reported_at.elapsed() >= PROGRESS_INTERVAL {
+            reported_at = Instant::now();
             report_progress();
         }
         if reader.read_buf(&mut buffer).await? == 0 {
@@ -77,15 +78,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_long_message_reports_progress_before_it_ends() {
-        let (sender, mut receiver) = tokio::io::duplex(COALESCING_BYTES);
+        let (mut sender, mut receiver) = tokio::io::duplex(COALESCING_BYTES);
         let send = async {
-            let mut writer = MessageWriter::new(sender);
-            writer.append_message(b"", &vec![0; 5 * PROGRESS_BYTES / 2]).await?;
-            writer.flush().await
+            sender.write_u32_le(3).await?;
+            for _ in 0..3 {
+                tokio::time::sleep(2 * PROGRESS_INTERVAL).await;
+                sender.write_u8(0).await?;
+            }
+            Ok(())
         };
-        let mut report_count = 0;
-        tokio::try_join!(send, read_message(&mut receiver, usize::MAX, || report_count += 1))
-            .unwrap();
-        assert_eq!(report_count, 2);
+        let mut has_reported = false;
+        tokio::try_join!(send, read_message(&mut receiver, 3, || has_reported = true)).unwrap();
+        assert!(has_reported);
     }
 }

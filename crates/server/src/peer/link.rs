@@ -57,7 +57,7 @@ pub(super) async fn run_link(
     let channels = connections.map(|connection| {
         let (sender, receiver) = mpsc::unbounded_channel();
         queues.push((connection.channel, sender));
-        run_channel(replica.clone(), link, connection.stream, receiver)
+        run_channel(replica.clone(), link, connection.channel, connection.stream, receiver)
     });
     let (close_signal, closed) = oneshot::channel();
     host.links.0.write().insert(link.id, OpenLink { queues, _close_signal: close_signal });
@@ -87,12 +87,13 @@ pub(super) async fn run_link(
 async fn run_channel(
     replica: Arc<Replica>,
     link: Link,
+    channel: Channel,
     stream: PeerStream,
     queue: mpsc::UnboundedReceiver<Message>,
 ) -> Result<()> {
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
-        result = receive_messages(replica, link, reader) => result,
+        result = receive_messages(replica, link, channel, reader) => result,
         result = send_messages(queue, writer) => result,
     }
 }
@@ -121,12 +122,13 @@ async fn send_messages(
 async fn receive_messages(
     replica: Arc<Replica>,
     link: Link,
+    channel: Channel,
     mut reader: ReadHalf<PeerStream>,
 ) -> Result<()> {
     let mut in_progress: Option<JoinHandle<Result<()>>> = None;
     loop {
         let previous = in_progress.take();
-        let report_progress = || replica.handle_partial_message(link);
+        let report_progress = || replica.handle_partial_message(link, channel);
         let (bytes, ()) = tokio::try_join!(
             async { Ok(read_message(&mut reader, MAX_MESSAGE_BYTES, report_progress).await?) },
             async { if let Some(task) = previous { task.await? } else { Ok(()) } },
