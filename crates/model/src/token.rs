@@ -28,6 +28,9 @@ impl TokenKey {
 pub struct Token {
     /// The session's next write is stamped later than this.
     pub timestamp: Timestamp,
+    /// The most members, removed ones included, that a replica which answered the session knew.
+    /// A replica that knows fewer cannot conclude that a write of the session is lost.
+    pub known_member_count: usize,
     /// The session's last acknowledged write on each origin, oldest first. It omits the writes that
     /// a listed one depends on, directly or not, because no replica serves that one without them.
     writes: SmallVec<[(Incarnation, Sequence); 4]>,
@@ -67,28 +70,20 @@ impl Token {
         self.writes.push((incarnation, sequence));
     }
 
-    /// Lowers the session's write on `incarnation` to `held`, unless it is later than `lost`.
-    /// Returns whether it did. The writes that only a lost entry depended on are listed again.
-    pub fn lower_write(
-        &mut self,
-        incarnation: Incarnation,
-        lost: Sequence,
-        held: Sequence,
-    ) -> bool {
-        let is_lost = |write: (Incarnation, Sequence)| {
-            write.0 == incarnation && held < write.1 && write.1 <= lost
-        };
-        let Some(write) = self.writes.iter_mut().find(|write| is_lost(**write)) else {
-            return false;
-        };
-        write.1 = held;
+    /// Removes the session's writes on `incarnation` after the sequence `surviving`. The writes that
+    /// only a removed one depended on are listed again.
+    pub fn roll_back_write(&mut self, incarnation: Incarnation, surviving: Sequence) {
+        let is_lost =
+            |write: (Incarnation, Sequence)| write.0 == incarnation && write.1 > surviving;
+        if let Some(write) = self.writes.iter_mut().find(|write| is_lost(**write)) {
+            write.1 = surviving;
+        }
         self.writes.retain(|write| write.1 > Sequence(0));
         let restored: Vec<_> =
             self.omitted.extract_if(.., |omitted| is_lost(omitted.dependent)).collect();
         for OmittedWrite { write, .. } in restored {
             self.record_write(write.0, write.1);
         }
-        true
     }
 
     pub fn record_read(&mut self, read: ReadPosition) {
@@ -104,6 +99,10 @@ impl Token {
         self.reads.retain(predicate);
     }
 
+    pub fn writes(&self) -> &[(Incarnation, Sequence)] {
+        &self.writes
+    }
+
     pub fn reads(&self) -> &[ReadPosition] {
         &self.reads
     }
@@ -116,6 +115,7 @@ impl Token {
 
     pub fn merge_token(&mut self, other: &Self) {
         self.timestamp = self.timestamp.max(other.timestamp);
+        self.known_member_count = self.known_member_count.max(other.known_member_count);
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
         for &(incarnation, sequence) in &other.writes {
             self.record_write(incarnation, sequence);
@@ -129,6 +129,7 @@ impl Token {
             self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
         };
         self.timestamp >= other.timestamp
+            && self.known_member_count >= other.known_member_count
             && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
             && other.writes.iter().all(includes_write)
             && other.reads.iter().all(|read| self.includes_read(read))
@@ -175,7 +176,13 @@ impl Token {
     }
 
     pub fn encode(&self, key: &TokenKey) -> String {
-        let content = (self.timestamp, self.writes.as_slice(), &self.omitted, &self.reads);
+        let content = (
+            self.timestamp,
+            self.writes.as_slice(),
+            &self.omitted,
+            &self.reads,
+            self.known_member_count,
+        );
         let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
         bytes.extend(key.sign_payload(&bytes));
@@ -211,8 +218,10 @@ impl Token {
     }
 
     fn decode_payload(payload: &[u8]) -> Option<Self> {
-        let (timestamp, writes, omitted, reads): (_, Vec<_>, _, _) =
-            postcard::from_bytes(payload).ok()?;
-        Some(Self { timestamp, writes: writes.into(), omitted, reads })
+        let ((timestamp, writes, omitted, reads), remainder): ((_, Vec<_>, _, _), _) =
+            postcard::take_from_bytes(payload).ok()?;
+        // The tokens of release 0.1.0 end here.
+        let known_member_count = postcard::from_bytes(remainder).unwrap_or(0);
+        Some(Self { timestamp, known_member_count, writes: writes.into(), omitted, reads })
     }
 }

@@ -12,6 +12,7 @@ mod disk_space;
 mod error;
 mod host;
 mod keys;
+mod lost_writes;
 mod maintenance;
 mod membership;
 mod peers;
@@ -30,6 +31,7 @@ pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};
 pub use keys::{ApiKey, KeyState, REVOCATION_SUFFIX};
+pub use lost_writes::SessionLoss;
 pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,
     SearchRequest, Trace,

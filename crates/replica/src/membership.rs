@@ -8,9 +8,7 @@ use recallstore_model::{
     ErrorCode, KEY_ASSISTANT, MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, ReplicaName,
     StoreError,
 };
-use recallstore_replication::{
-    AdmissionError, DrainTarget, Durability, Greeting, LostRanges, RemovalError,
-};
+use recallstore_replication::{AdmissionError, DrainTarget, Durability, Greeting, RemovalError};
 use recallstore_storage::ReadMode;
 
 use crate::replica::Core;
@@ -61,10 +59,6 @@ impl Replica {
     /// Whether damage hides entries from before this start, which may be membership changes.
     pub fn has_hidden_member_changes(&self) -> bool {
         self.update_core(|core, _| core.replicator.has_hidden_changes())
-    }
-
-    pub fn get_lost_ranges(&self) -> LostRanges {
-        self.update_core(|core, _| core.replicator.get_lost_ranges().clone())
     }
 
     /// Whether this replica is removed, or has stopped serving for its removal.

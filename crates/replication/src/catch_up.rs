@@ -39,7 +39,7 @@ impl Replicator {
     }
 
     pub(crate) fn update_readiness(&mut self, now: Duration) {
-        let mut is_caught_up = self.is_complete;
+        let mut is_caught_up = self.is_complete && !self.staleness.is_stale();
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let target = &mut connection.catch_up_target;
             while target.pop_if(|last| self.durable.contains(last.0.incarnation, last.1)).is_some()

@@ -21,7 +21,7 @@ mod view;
 
 pub use clock::PeerClocks;
 pub use config::{Durability, ProtocolSettings};
-pub use lost_writes::LostRanges;
+pub use lost_writes::{LossCheck, LostWrite};
 pub use membership::{AdmissionError, Greeting};
 pub use message::{
     Call, Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, Stream,

@@ -1,112 +1,64 @@
-//! Releases the sessions whose acknowledged writes were lost with a forcibly removed member.
+//! Decides whether a write that a session token names is lost for good.
 //!
 //! A write is acknowledged before its token exists. So if every member reports, after a request
-//! with that token was refused, that it lacks the write, then no known member will ever hold it.
-//! One whose addition all others have lost still can, so the operator must have accepted the loss.
+//! with that token arrived, that it lacks the write, then no known member will ever hold it.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::task::Poll;
 
-use parking_lot::Mutex;
-use recallstore_model::{Incarnation, ReplicaName, Sequence, Token, VersionVector};
+use recallstore_model::{Incarnation, Sequence, Token};
 
-use crate::{ClusterView, Replicator};
+use crate::Replicator;
+use crate::peer::Peer;
 
-/// Bounds the memory of a long partition. A refused request reports its write again.
-const MAX_SUSPECT_COUNT: usize = 4096;
-
-/// For each origin, the last sequence that all members hold, and the last that is lost.
-pub type LostRanges = BTreeMap<Incarnation, (Sequence, Sequence)>;
-type WriteId = (Incarnation, Sequence);
-/// The writes that refused requests needed, each with the round that asks the peers for it.
-type Suspects = BTreeMap<WriteId, Option<u64>>;
-
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LostWrites {
-    /// The members that were removed with force. Only their own writes can count as lost.
-    forced_members: BTreeSet<ReplicaName>,
-    suspects: Arc<Mutex<Suspects>>,
-    ranges: LostRanges,
+/// A request to all members for reports that are later than a token.
+#[derive(Clone, Copy, Debug)]
+pub struct LossCheck {
+    round: u64,
 }
 
-impl LostWrites {
-    pub fn accept_loss(&mut self, name: ReplicaName) {
-        self.forced_members.insert(name);
-    }
-
-    /// A member that was unknown until now may hold any of the writes.
-    pub fn clear_ranges(&mut self) {
-        self.ranges.clear();
-    }
-
-    /// The session's earlier writes on the same origin may have survived, so those stay.
-    pub fn remove_from_token(&self, token: &mut Token) {
-        // Lowering a write can list an omitted one again.
-        while self
-            .ranges
-            .iter()
-            .any(|(&origin, &(held, lost))| token.lower_write(origin, lost, held))
-        {}
-    }
-}
-
-impl ClusterView {
-    /// Returns a write of `token` that `watermark` lacks and that is not known to be lost.
-    pub fn find_missing_write(&self, token: &Token, watermark: &VersionVector) -> Option<WriteId> {
-        let missing = token.find_missing_write(watermark)?;
-        let LostWrites { forced_members, suspects, .. } = &self.lost_writes;
-        if forced_members.is_empty() {
-            return Some(missing);
-        }
-        let mut token = token.clone();
-        self.lost_writes.remove_from_token(&mut token);
-        let missing = token.find_missing_write(watermark)?;
-        if forced_members.iter().any(|name| missing.0.may_belong_to(*name))
-            && !self.is_active(missing.0)
-        {
-            let mut suspects = suspects.lock();
-            if suspects.len() < MAX_SUSPECT_COUNT {
-                suspects.entry(missing).or_default();
-            }
-        }
-        Some(missing)
-    }
+/// An acknowledged write that no member holds.
+#[derive(Clone, Copy, Debug)]
+pub struct LostWrite {
+    pub incarnation: Incarnation,
+    pub sequence: Sequence,
+    /// The last sequence of the same origin that some member holds.
+    pub surviving_sequence: Sequence,
 }
 
 impl Replicator {
-    pub fn get_lost_ranges(&self) -> &LostRanges {
-        &self.lost_writes.ranges
+    /// Returns `None` if each write of `token` may still arrive.
+    pub fn start_loss_check(&mut self, token: &Token) -> Option<LossCheck> {
+        self.find_unreported_write(token)?;
+        self.round += 1;
+        Some(LossCheck { round: self.round })
     }
 
-    pub(crate) fn detect_lost_writes(&mut self) {
-        if self.lost_writes.forced_members.is_empty() {
-            return;
-        }
-        // A peer may have received the writes from a member that this replica does not know yet.
-        self.lost_writes.ranges.retain(|&incarnation, &mut (held, _)| {
-            let is_lost = self.peers.iter().all(|peer| peer.durable.get(incarnation) <= held);
-            self.is_view_stale |= !is_lost;
-            is_lost
-        });
-        if self.find_agreed_digest().is_none() {
-            return;
-        }
-        self.lost_writes.suspects.lock().retain(|&(incarnation, sequence), round| {
-            let round = *round.get_or_insert_with(|| {
-                self.round += 1;
-                self.round
-            });
-            let held = self.durable.get(incarnation);
-            let is_lost = held < sequence
-                && self.peers.iter().all(|peer| peer.has_echoed_round(round))
-                && self.peers.iter().all(|peer| peer.durable.get(incarnation) == held);
-            if is_lost {
-                tracing::warn!(%incarnation, %sequence, "no member holds an acknowledged write");
-                let range = self.lost_writes.ranges.entry(incarnation).or_default();
-                *range = (held, sequence.max(range.1));
-                self.is_view_stale = true;
+    /// Once all members have answered, removes the lost writes from `token` and returns them.
+    pub fn poll_loss_check(&self, check: LossCheck, token: &mut Token) -> Poll<Vec<LostWrite>> {
+        let mut lost_writes = Vec::new();
+        while let Some(write) = self.find_unreported_write(token) {
+            if !self.peers.iter().all(|peer| peer.has_echoed_round(check.round)) {
+                return Poll::Pending;
             }
-            held < sequence && !is_lost
-        });
+            token.roll_back_write(write.incarnation, write.surviving_sequence);
+            lost_writes.push(write);
+        }
+        Poll::Ready(lost_writes)
+    }
+
+    /// Returns a write of `token` that is in no member's latest report, if all are connected.
+    fn find_unreported_write(&self, token: &Token) -> Option<LostWrite> {
+        self.find_agreed_digest()?;
+        // After their disks were restored, all known members can have forgotten an added one.
+        let knows_all_members = self.count_known_members() >= token.known_member_count;
+        let running = self.peers.iter().filter_map(Peer::current_origin).chain([self.origin]);
+        token.writes().iter().find_map(|&(incarnation, sequence)| {
+            let reported = self.peers.iter().map(|peer| peer.durable.get(incarnation));
+            let surviving_sequence = reported.fold(self.durable.get(incarnation), Ord::max);
+            let is_lost = surviving_sequence < sequence
+                && running.clone().all(|origin| origin.incarnation != incarnation)
+                && (knows_all_members || self.was_removed_with_force(incarnation));
+            is_lost.then_some(LostWrite { incarnation, sequence, surviving_sequence })
+        })
     }
 }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use recallstore_model::{Member, MemberChange, ReplicaName};
+use recallstore_model::{Incarnation, Member, MemberChange, ReplicaName};
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
@@ -13,6 +13,7 @@ pub(crate) struct Membership {
     pub own: Member,
     additions: BTreeMap<ReplicaName, Member>,
     pub removed: BTreeSet<ReplicaName>,
+    removed_with_force: BTreeSet<ReplicaName>,
     pub is_draining: bool,
     /// Set while only greetings have removed this replica: the peers whose last greeting did so.
     removal_reporters: Option<BTreeSet<ReplicaName>>,
@@ -27,6 +28,7 @@ impl Membership {
             own,
             additions: BTreeMap::new(),
             removed: BTreeSet::new(),
+            removed_with_force: BTreeSet::new(),
             is_draining: false,
             removal_reporters: None,
             has_hidden_changes: false,
@@ -71,8 +73,7 @@ impl Replicator {
                 self.remove_member(*name);
             }
             MemberChange::RemoveWithForce(name) => {
-                self.lost_writes.accept_loss(*name);
-                self.is_view_stale = true;
+                self.membership.removed_with_force.insert(*name);
                 self.remove_member(*name);
             }
         }
@@ -132,6 +133,16 @@ impl Replicator {
 
     pub fn is_removed(&self, name: ReplicaName) -> bool {
         self.membership.removed.contains(&name)
+    }
+
+    /// Counts the present and the removed members, so the result grows with what a replica knows.
+    pub(crate) fn count_known_members(&self) -> usize {
+        self.iter_members().count() + self.membership.removed.len()
+    }
+
+    /// Whether the operator has accepted the loss of the writes of `origin`.
+    pub(crate) fn was_removed_with_force(&self, origin: Incarnation) -> bool {
+        self.membership.removed_with_force.iter().any(|name| origin.may_belong_to(*name))
     }
 
     /// Says whether damage hides stored entries, any of which may be a removal.
@@ -215,7 +226,6 @@ impl Replicator {
         let found = self.peers.binary_search_by_key(&member.name, |peer| peer.member.name);
         if let Err(index) = found {
             tracing::info!(member = %member.name, "added a member");
-            self.lost_writes.clear_ranges();
             self.peers.insert(index, Peer::new(member, &self.membership.own));
         }
         self.is_view_stale = true;
@@ -244,7 +254,7 @@ impl Replicator {
 
 #[cfg(test)]
 mod tests {
-    use recallstore_model::{Incarnation, Origin};
+    use recallstore_model::Origin;
 
     use super::*;
 

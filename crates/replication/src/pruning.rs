@@ -24,8 +24,24 @@ impl Replicator {
     }
 
     pub(crate) fn compute_membership_digest(&self) -> Option<u64> {
-        let own = (!self.pruning.is_salvaging).then_some(self.origin.incarnation.0)?;
+        if self.pruning.is_salvaging || self.has_only_copy_in_queue() {
+            return None;
+        }
+        let own = self.origin.incarnation.0;
         self.peers.iter().try_fold(own, |digest, peer| Some(digest ^ peer.report()?.incarnation.0))
+    }
+
+    /// Whether received frames wait for a commit after every peer has lost them.
+    fn has_only_copy_in_queue(&self) -> bool {
+        self.inbound.iter().any(|(&origin, inbound)| {
+            let accepted = self.get_accepted_sequence(origin);
+            inbound.has_queued_frames()
+                && self.find_owner(origin).is_none()
+                && self
+                    .peers
+                    .iter()
+                    .all(|peer| !peer.durable.contains(origin.incarnation, accepted))
+        })
     }
 
     pub(crate) fn update_held_by_all(&mut self) {

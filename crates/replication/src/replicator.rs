@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
 
-use crate::lost_writes::LostWrites;
 use crate::membership::Membership;
 use crate::peer::{Connection, Peer, Report, find_connection, find_peer, select_channel};
 use crate::pruning::Pruning;
@@ -51,7 +50,6 @@ pub struct Replicator {
     /// Sorted by name.
     pub(crate) peers: Vec<Peer>,
     pub(crate) membership: Membership,
-    pub(crate) lost_writes: LostWrites,
     /// See `Heartbeat::round`.
     pub(crate) round: u64,
     pub(crate) state: ReplicaState,
@@ -100,7 +98,6 @@ impl Replicator {
             origin,
             peers,
             membership: Membership::new(own.clone()),
-            lost_writes: LostWrites::default(),
             round: 0,
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
@@ -231,9 +228,8 @@ impl Replicator {
             self.close_link(link);
         }
         self.revoke_lost_removal();
-        self.update_readiness(now);
         self.update_staleness(now);
-        self.detect_lost_writes();
+        self.update_readiness(now);
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
             self.publish_view();

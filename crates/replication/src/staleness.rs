@@ -67,12 +67,18 @@ impl Replicator {
                 && duration.saturating_sub(report.blocked_duration) >= timeout
         });
         self.staleness.state = match &self.staleness.state {
-            State::Current | State::Recovering { .. } if is_behind_peer => {
+            State::Current if is_behind_peer => {
                 tracing::warn!(
                     ?duration,
                     "out of service: entries from peers are not being applied"
                 );
                 State::Blocked { since: now - duration }
+            }
+            State::Recovering { deadline, .. } if is_behind_peer => {
+                // The unused time carries over, so that a short stall does not end a long recovery.
+                State::Blocked {
+                    since: (now - duration).saturating_sub(deadline.saturating_sub(now)),
+                }
             }
             State::Blocked { since } if duration < timeout => {
                 State::Recovering { target: self.list_offered(), deadline: now + (now - *since) }

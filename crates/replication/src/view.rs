@@ -9,7 +9,6 @@ use recallstore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::lost_writes::LostWrites;
 use crate::peer::Peer;
 use crate::{Action, Durability, Link, PeerClocks, Replicator};
 
@@ -34,7 +33,7 @@ pub struct ClusterView {
     pub is_leaving: bool,
     /// Whether this replica has stopped serving because it did not apply what its peers offered.
     pub is_stale: bool,
-    pub(crate) lost_writes: LostWrites,
+    known_member_count: usize,
     pub unreached_replicas: Vec<ReplicaName>,
     /// All origins except the finished ones on which all reachable members agree.
     pub active_origins: Vec<Origin>,
@@ -61,7 +60,7 @@ impl ClusterView {
     }
 
     pub fn prune_token(&self, token: &mut Token) {
-        self.lost_writes.remove_from_token(token);
+        token.known_member_count = token.known_member_count.max(self.known_member_count);
         token.prune_omitted_writes(&self.held_by_all);
         token.retain_reads(|read| self.is_replicating(read));
     }
@@ -235,7 +234,7 @@ impl Replicator {
             state: self.get_announced_state(),
             is_leaving: self.is_leaving(),
             is_stale: self.staleness.is_stale(),
-            lost_writes: self.lost_writes.clone(),
+            known_member_count: self.count_known_members(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),
             held_by_all: self.pruning.held_by_all.clone(),

@@ -57,7 +57,7 @@ impl Replica {
 }
 
 pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
-    let missing = snapshot.cluster.find_missing_write(token, &snapshot.watermark);
+    let missing = token.find_missing_write(&snapshot.watermark);
     missing.map_or(Ok(()), |(origin, sequence)| Err(build_behind_error(snapshot, origin, sequence)))
 }
 

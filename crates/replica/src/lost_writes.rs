@@ -1,0 +1,43 @@
+//! Tells a session that an acknowledged write of it is on no member any more.
+
+use std::task::Poll;
+
+use recallstore_model::{ErrorCode, StoreError, Token};
+use recallstore_replication::{LossCheck, LostWrite};
+
+use crate::read::build_context;
+use crate::{ReadContext, Replica};
+
+/// The answer to a request whose session has lost writes.
+pub struct SessionLoss {
+    pub lost_writes: Vec<LostWrite>,
+    pub error: StoreError,
+    /// Its token names only the session's other writes.
+    pub context: ReadContext,
+}
+
+impl Replica {
+    /// Call after a request was refused with `behind_token`. Returns `None` if that refusal stands.
+    pub fn start_loss_check(&self, token: &Token) -> Option<LossCheck> {
+        self.update_core(|core, _| core.replicator.start_loss_check(token))
+    }
+
+    /// It is pending for about two heartbeat intervals and one round trip to the farthest member.
+    pub fn poll_loss_check(&self, check: LossCheck, token: &Token) -> Poll<Option<SessionLoss>> {
+        let mut token = token.clone();
+        let result = self.update_core(|core, _| core.replicator.poll_loss_check(check, &mut token));
+        result.map(|lost_writes| {
+            let LostWrite { incarnation, sequence, .. } = *lost_writes.first()?;
+            tracing::warn!(%incarnation, %sequence, "no member holds an acknowledged write");
+            let message = format!(
+                "Recall-Token needs sequence {sequence} of incarnation {incarnation}, but every \
+                 copy of that write is lost; continue with the token of this response"
+            );
+            Some(SessionLoss {
+                lost_writes,
+                error: StoreError::new(ErrorCode::SessionWriteLost, message),
+                context: build_context(&self.snapshot.load(), &token),
+            })
+        })
+    }
+}

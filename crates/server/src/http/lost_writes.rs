@@ -1,0 +1,31 @@
+//! Turns a `behind_token` refusal into `session_write_lost` if waiting cannot help.
+
+use std::task::Poll;
+use std::time::Duration;
+
+use http::HeaderMap;
+use tokio::time::{sleep, timeout};
+
+use super::Api;
+use super::headers::parse_token;
+use super::response::{Response, render_error};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A member that does not answer within this time is about to count as unreachable.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Returns the response for a request whose token names a lost write, and otherwise `None`.
+pub(super) async fn report_lost_write(api: &Api, headers: &HeaderMap) -> Option<Response> {
+    let token = parse_token(headers, api).ok()?;
+    let check = api.replica.start_loss_check(&token)?;
+    let wait_for_members = async {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            if let Poll::Ready(loss) = api.replica.poll_loss_check(check, &token) {
+                return loss;
+            }
+        }
+    };
+    let loss = timeout(CHECK_TIMEOUT, wait_for_members).await.ok()??;
+    Some(render_error(loss.error, Some(api.build_read_fields(&loss.context, false))))
+}
