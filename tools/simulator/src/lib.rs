@@ -4,6 +4,7 @@
 //! scripted steps. A broken promise panics with `violation`, then the promise's label in
 //! `docs/guarantees.md`. `journal/simulator.md` describes the design and what is faked.
 
+mod bandwidth;
 mod checkers;
 mod clients;
 mod compaction;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use recallstore_model::{Incarnation, VersionVector};
 use recallstore_replica::{Channel, Link, Message, ReplicaState};
 
+use crate::bandwidth::SharedLink;
 use crate::random::Draw;
 use crate::simulation::POLL_INTERVAL;
 use crate::{Crash, Simulation};
@@ -18,6 +19,7 @@ pub struct Network {
     connection_count: u64,
     /// Indexed by sender, then receiver.
     blocked_until: Vec<Vec<Duration>>,
+    region_link: SharedLink,
     /// When a message other than a heartbeat was last sent.
     pub last_activity_at: Duration,
     pub cross_region_frame_bytes: usize,
@@ -33,6 +35,8 @@ pub struct Endpoint {
     pub watermark_at_open: VersionVector,
     /// The state in the last heartbeat that this end received.
     pub peer_state: Option<ReplicaState>,
+    pub peer_blocked_duration: Duration,
+    is_peer_disk_full: bool,
     /// What the peer reported up to its first heartbeat as a ready replica.
     pub reported_when_ready: Option<VersionVector>,
     reported: VersionVector,
@@ -58,7 +62,11 @@ struct Address {
 
 enum Packet {
     Open,
-    Message(Bytes),
+    /// `unsent_bytes` of its payload have yet to cross the link between the regions.
+    Message {
+        bytes: Bytes,
+        unsent_bytes: usize,
+    },
     Close,
 }
 
@@ -68,6 +76,7 @@ impl Network {
             connections: BTreeMap::new(),
             connection_count: 0,
             blocked_until: vec![vec![Duration::ZERO; node_count]; node_count],
+            region_link: SharedLink::default(),
             last_activity_at: Duration::ZERO,
             cross_region_frame_bytes: 0,
         }
@@ -114,7 +123,23 @@ impl Simulation {
         }
     }
 
+    /// Makes all frames between regions share `bytes_per_second` until `duration` has passed.
+    pub fn limit_bandwidth(&mut self, bytes_per_second: usize, duration: Duration) {
+        self.network.region_link =
+            SharedLink::new(bytes_per_second, self.now.saturating_add(duration));
+    }
+
+    /// Whether a peer of `node` last reported a full disk, although its disk has no limit.
+    pub(crate) fn has_outdated_disk_report(&self, node: usize) -> bool {
+        self.get_process(node).links.iter().any(|link| {
+            let (own, peer) = self.network.get_endpoints(node, *link);
+            own.is_peer_disk_full
+                && self.nodes[peer.node].disk.lock().faults.capacity_bytes.is_none()
+        })
+    }
+
     pub fn heal_network(&mut self) {
+        self.network.region_link = SharedLink::default();
         self.network.blocked_until.iter_mut().for_each(|row| row.fill(Duration::ZERO));
         let ends = self.network.connections.values_mut().flatten();
         ends.flat_map(|end| &mut end.queues).for_each(|queue| queue.stalled_until = Duration::ZERO);
@@ -177,15 +202,15 @@ impl Simulation {
             self.network.last_activity_at = self.now;
         }
         let (head, payload) = message.encode();
-        if !self.is_same_region(node, self.network.get_endpoints(node, link).1.node) {
-            self.network.cross_region_frame_bytes += payload.len();
-        }
+        let is_local = self.is_same_region(node, self.network.get_endpoints(node, link).1.node);
+        let unsent_bytes = if is_local { 0 } else { payload.len() };
+        self.network.cross_region_frame_bytes += unsent_bytes;
         let bytes = Bytes::from([&head[..], &payload].concat());
         if self.is_fault_phase && self.rng.draw_percent(self.parameters.duplicate_percent) {
             tracing::debug!("network: duplicated a message");
-            self.send_packet(address, Packet::Message(bytes.clone()));
+            self.send_packet(address, Packet::Message { bytes: bytes.clone(), unsent_bytes });
         }
-        self.send_packet(address, Packet::Message(bytes));
+        self.send_packet(address, Packet::Message { bytes, unsent_bytes });
     }
 
     pub(crate) fn close_link(&mut self, node: usize, link: Link) {
@@ -228,7 +253,8 @@ impl Simulation {
         let [first, second] = self.get_connection(address).each_ref().map(|end| end.node);
         let mut delay = self.rng.draw_micros(50, self.parameters.max_local_delay_micros);
         if !self.is_same_region(first, second) {
-            delay += self.parameters.region_delay;
+            delay +=
+                self.parameters.region_delay + self.network.region_link.get_queue_delay(self.now);
         }
         let arrival = self.now + delay;
         let queue =
@@ -252,6 +278,15 @@ impl Simulation {
         if self.now < queue.stalled_until.max(self.network.blocked_until[sender][receiver]) {
             return self.schedule_delivery(address, POLL_INTERVAL);
         }
+        if let Some((_, Packet::Message { unsent_bytes, .. })) = queue.packets.front_mut()
+            && let Some(delay) = self.network.region_link.transmit_chunk(unsent_bytes, self.now)
+        {
+            self.schedule_delivery(address, delay);
+            let link = Link { peer: self.nodes[sender].member.name, id: address.connection_id };
+            return self.call_replica(receiver, |replica| {
+                replica.handle_partial_message(link, address.channel)
+            });
+        }
         let (_, packet) = queue.packets.pop_front().expect("a delivery has a packet");
         if let Some(&(arrival, _)) = queue.packets.front() {
             self.schedule_delivery(address, arrival.saturating_sub(self.now));
@@ -272,11 +307,15 @@ impl Simulation {
                 process.links.insert(link);
                 self.call_replica(node, |replica| replica.handle_connect(link));
             }
-            Packet::Message(bytes) => {
+            Packet::Message { bytes, .. } => {
                 let message = Message::decode(bytes).expect("an encoded message decodes");
+                let process = self.nodes[node].process.as_mut().expect("the end is open");
+                process.apply_delays.record_message(&message, &process.watermark, self.now);
                 match &message {
                     Message::Heartbeat(heartbeat) => {
                         end.peer_state = Some(heartbeat.state);
+                        end.peer_blocked_duration = heartbeat.blocked_duration;
+                        end.is_peer_disk_full = heartbeat.is_disk_full;
                         end.reported.extend(heartbeat.durable.iter().copied());
                         if heartbeat.state == ReplicaState::Ready {
                             end.reported_when_ready.get_or_insert_with(|| end.reported.clone());

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use recallstore_model::{Incarnation, Origin, VersionVector};
 use recallstore_replica::{Link, Member, Replica, ReplicaConfig, StorageError};
 
+use crate::checkers::ApplyDelays;
 use crate::disk::{DiskState, ProcessDisk};
 use crate::host::{Output, SimulatedHost};
 use crate::model::EntryId;
@@ -78,6 +79,7 @@ pub struct Process {
     pub pause_ends_at: Duration,
     pub has_paused_since_ready: bool,
     pub last_tick_at: Duration,
+    pub apply_delays: ApplyDelays,
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
     pub watermark: VersionVector,
@@ -142,6 +144,7 @@ impl Simulation {
                     pause_ends_at: Duration::ZERO,
                     has_paused_since_ready: false,
                     last_tick_at: self.now,
+                    apply_delays: ApplyDelays::default(),
                     logged: watermark.clone(),
                     watermark_at_start: watermark.clone(),
                     watermark,

@@ -98,6 +98,17 @@ impl Simulation {
         self.complete_write(write, node)
     }
 
+    /// Writes one frame of `memory_count` puts.
+    pub(crate) fn put_batch(&mut self, node: usize, memory_count: usize) -> Result<(), ErrorCode> {
+        let build_put = |index| Operation::Put {
+            id: format!("batch{index}"),
+            memory: MemoryInput { text: "likes tea".to_owned(), ..MemoryInput::default() },
+        };
+        let (session, operations) = (self.create_session(), (0..memory_count).map(build_put));
+        let write = self.begin_action(session, WriteAction::Batch(operations.collect()), None);
+        self.complete_write(write, node)
+    }
+
     /// Returns the file names in ascending order.
     pub fn list_files(&self, node: usize, directory: Directory) -> Vec<String> {
         self.nodes[node].disk.lock().image.get_names(directory).keys().cloned().collect()
@@ -139,6 +150,9 @@ impl Simulation {
                 let (returned, entries) = (&response.context.token, response.value.as_slice());
                 self.clients.sessions[session].record_answer(&token, returned, entries);
                 Ok(response.value.ok_or(ErrorCode::NotFound)?.as_entry().text().to_owned())
+            }
+            Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {
+                Err(self.run_loss_check(node, session))
             }
             Err(RequestError::Failed(error)) => Err(error.code),
             Err(RequestError::WouldBlock) => unreachable!("the mode is Blocking"),

@@ -8,7 +8,8 @@ use crate::model::holds_all;
 pub fn check_service(simulation: &Simulation, node: usize, is_serving: bool) {
     let process = simulation.get_process(node);
     let is_leaving = simulation.operator.has_sent_request && process.replica.is_leaving();
-    let should_serve = may_serve(simulation, node) && !is_leaving;
+    let should_serve =
+        may_serve(simulation, node) && !is_leaving && !process.apply_delays.may_be_stale();
     if !is_serving && should_serve && !process.has_paused_since_ready {
         tracing::debug!("compaction: a skip stopped a replica with an old disk");
         // A new member's disk is an empty one, although it has lost nothing.

@@ -21,6 +21,7 @@ mod r1_sequences;
 mod r2_no_orphans;
 mod r3_convergence;
 mod r4_catch_up;
+mod r5_staleness;
 mod s1_exact_reads;
 mod s2_monotonic_watermark;
 mod s3_read_your_writes;
@@ -44,8 +45,9 @@ use recallstore_model::{
 };
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState};
 
+pub use r5_staleness::ApplyDelays;
 pub use s1_exact_reads::check_log_page;
-pub use s3_read_your_writes::check_session_writes;
+pub use s3_read_your_writes::{check_session_loss, check_session_writes};
 pub use s6_damage::check_refusal_cause;
 pub use t2_abandoned_attempts::check_attempt_order;
 pub use w4_availability::check_exit_cause;
@@ -66,8 +68,6 @@ pub struct Observations {
     compacted: e1_retention::CompactedEntries,
     /// The processes that started with an empty or partly filled disk and have not been ready since.
     empty_processes: BTreeSet<Incarnation>,
-    /// Checked ranges of writes that a replica found on none of the members that it knew.
-    lost_ranges: BTreeSet<(Incarnation, (Sequence, Sequence))>,
     member_changes: Vec<(MemberChange, OwnedEntry)>,
     drains: BTreeMap<Incarnation, m2_drain::Drain>,
 }
@@ -114,8 +114,8 @@ pub fn observe_tick(simulation: &mut Simulation, node: usize) {
     if simulation.operator.has_sent_request {
         m1_agreement::check_known_members(simulation, node);
         m2_drain::record_holders(simulation, node);
-        s3_read_your_writes::check_lost_ranges(simulation, node);
     }
+    r5_staleness::check_serving_state(simulation, node);
     if r4_catch_up::check_readiness_change(simulation, node) {
         w1_durability::record_ready_copy(simulation, node);
     }
@@ -213,7 +213,10 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     w3_atomic_batches::check_watermark(simulation, &status.watermark);
     w5_backpressure::check_memory_bounds(simulation, node, &status);
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
-    simulation.get_process_mut(node).watermark = status.watermark;
+    let now = simulation.now;
+    let process = simulation.get_process_mut(node);
+    process.apply_delays.record_commit(&process.watermark, &status.watermark, now);
+    process.watermark = status.watermark;
     let is_serving = status.state == ReplicaState::Ready;
     if is_serving {
         let process = simulation.get_process_mut(node);
@@ -274,6 +277,9 @@ pub fn observe_audit(simulation: &mut Simulation, node: usize, report: &AuditRep
 /// Checks what holds only in a converged cluster without faults.
 pub fn check_steady_state(simulation: &mut Simulation) {
     traffic::check_region_crossings(simulation);
+    if simulation.rng.bool() {
+        simulation.check_slow_heal(1, 20);
+    }
     w4_availability::check_partitioned_writes(simulation);
 }
 

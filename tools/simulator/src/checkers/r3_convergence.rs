@@ -65,6 +65,8 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
             ("R3", "lacks contact with a peer".to_owned())
         } else if let Some(cause) = s6_damage::find_remaining_damage(simulation, node, &status) {
             ("S6", cause)
+        } else if simulation.has_outdated_disk_report(node) {
+            ("W5", "still takes a peer's disk for full".to_owned())
         } else if status.rebuild.is_some() {
             ("S4", "has not finished its rebuild".to_owned())
         } else if simulation.get_process(node).compaction_request.is_some() {

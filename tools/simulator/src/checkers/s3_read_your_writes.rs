@@ -1,11 +1,11 @@
 //! S3: a read with a token reflects every acknowledged write of its session.
 
 use recallstore_model::{ErrorCode, MemberChange, VersionVector};
+use recallstore_replica::SessionLoss;
 
-use super::holds_removal;
 use crate::Simulation;
 use crate::clients::Session;
-use crate::model::holds_entry;
+use crate::model::holds_all;
 
 pub fn check_session_writes(
     simulation: &Simulation,
@@ -14,52 +14,48 @@ pub fn check_session_writes(
     watermark: &VersionVector,
 ) {
     let acknowledged = &session.acknowledged;
-    let is_reflected = acknowledged.iter().all(|(origin, written)| {
-        let answered = watermark.get(origin.incarnation);
-        written <= answered
-            || simulation.observations.lost_ranges.iter().any(|&(incarnation, (held, lost))| {
-                incarnation == origin.incarnation && held <= answered && written <= lost
-            })
-    });
     require!(
         "S3",
-        is_reflected,
+        holds_all(watermark, acknowledged),
         "node {node} answered at {watermark:?}, but the session wrote {acknowledged:?}"
     );
 }
 
-/// Call after each tick. A replica may take a write for lost only after the forced removal of its
-/// origin's replica, and only if no member that it knows holds the write.
-pub fn check_lost_ranges(simulation: &mut Simulation, node: usize) {
-    for range @ (incarnation, (held, _)) in simulation.get_replica(node).get_lost_ranges() {
-        if !simulation.observations.lost_ranges.insert(range) {
-            continue;
-        }
-        let watermark = &simulation.get_process(node).watermark;
-        let origin = simulation.observations.written.find_origin(incarnation);
+/// A replica may report a write as lost only if no member holds it. After the forced removal of its
+/// origin, only the members that the replica knows count. The session is released from those writes.
+pub fn check_session_loss(
+    simulation: &mut Simulation,
+    node: usize,
+    session: usize,
+    loss: &SessionLoss,
+) {
+    let known = simulation.get_replica(node).list_members();
+    let session = &mut simulation.clients.sessions[session];
+    for write in &loss.lost_writes {
+        let origin = simulation.observations.written.find_origin(write.incarnation);
         let removal = origin.map(|origin| MemberChange::RemoveWithForce(origin.replica));
-        let has_cause = simulation.observations.member_changes.iter().any(|(change, entry)| {
-            Some(change) == removal.as_ref() && holds_entry(watermark, entry.as_entry())
+        let is_loss_accepted = (simulation.observations.member_changes.iter())
+            .any(|(change, _)| Some(change) == removal.as_ref());
+        let members = simulation.nodes.iter().filter(|other| {
+            known.contains(&other.member) || !(other.is_retired || is_loss_accepted)
         });
-        require!("S3", has_cause, "node {node} takes {range:?} for lost without {removal:?}");
-        let known = simulation.get_replica(node).list_members();
-        let is_unknown_holder = |&other: &usize| {
-            !known.contains(&simulation.nodes[other].member)
-                && !holds_removal(simulation, watermark, other)
-                && simulation.nodes[other].ever_held.get(incarnation) > held
-        };
-        for machine in simulation.nodes.iter().filter(|other| known.contains(&other.member)) {
-            let Some(process) = &machine.process else { continue };
-            // An unknown member may have supplied the write since the last heartbeat.
+        for machine in members {
+            let logged =
+                machine.process.as_ref().map_or(&machine.logged_at_exit, |process| &process.logged);
             require!(
                 "S3",
-                process.watermark.get(incarnation) <= held
-                    || process.watermarks_at_addition.keys().any(is_unknown_holder),
-                "node {node} takes {range:?} for lost, but {} holds a part",
+                logged.get(write.incarnation) <= write.surviving_sequence,
+                "node {node} reports {write:?}, but {} holds {logged:?}",
                 machine.member.name
             );
         }
+        let previous = std::mem::take(&mut session.acknowledged);
+        session.acknowledged.extend(previous.iter().map(|(origin, sequence)| {
+            let is_affected = origin.incarnation == write.incarnation;
+            (origin, if is_affected { sequence.min(write.surviving_sequence) } else { sequence })
+        }));
     }
+    session.token = loss.context.token.clone();
 }
 
 /// A converged replica must serve every session.

@@ -1,14 +1,18 @@
 //! Sends reads, and passes their answers to the checkers.
 
+use std::task::Poll;
 use std::time::Duration;
 
-use recallstore_model::{KEY_ASSISTANT, Sequence, StoreError};
+use recallstore_model::{ErrorCode, KEY_ASSISTANT, Sequence, StoreError, Token};
 use recallstore_replica::{ReadMode, Replica, RequestError, RequestResult};
 
 use super::Query;
 use crate::Simulation;
 use crate::checkers::{self, Read};
 use crate::random::Draw;
+
+/// Enough for a loss check on links without faults.
+const LOSS_CHECK_DURATION: Duration = Duration::from_millis(600);
 
 impl Simulation {
     pub(crate) fn send_query(&mut self, session: usize, node: usize, query: Query) {
@@ -79,7 +83,12 @@ impl Simulation {
         let token = read.session.token.clone();
         let call = move |replica: &Replica, mode| query.execute_on(replica, &token, mode);
         self.execute_request(node, call, move |this, result| match result {
-            Err(error) => this.record_read_refusal(node, &error),
+            Err(error) => {
+                this.record_read_refusal(node, &error);
+                if error.code == ErrorCode::BehindToken {
+                    this.check_no_write_is_lost(node, read.session.token);
+                }
+            }
             Ok(response) => {
                 tracing::debug!("read: {}", read.query.get_name());
                 checkers::observe_read(this, &read, &response);
@@ -89,6 +98,34 @@ impl Simulation {
                     &response.context.token,
                     &response.value.entries,
                 );
+            }
+        });
+    }
+
+    /// Does what the server does after `behind_token`, and returns the code of its response.
+    pub(crate) fn run_loss_check(&mut self, node: usize, session: usize) -> ErrorCode {
+        let token = self.clients.sessions[session].token.clone();
+        let Some(check) = self.get_replica(node).start_loss_check(&token) else {
+            return ErrorCode::BehindToken;
+        };
+        let poll_check = |this: &Self| this.get_replica(node).poll_loss_check(check, &token);
+        _ = self.run_until(LOSS_CHECK_DURATION, |this| poll_check(this).is_ready());
+        let Poll::Ready(Some(loss)) = poll_check(self) else { return ErrorCode::BehindToken };
+        checkers::check_session_loss(self, node, session, &loss);
+        loss.error.code
+    }
+
+    /// Random faults leave a copy of every acknowledged write, so none may be reported as lost.
+    fn check_no_write_is_lost(&mut self, node: usize, token: Token) {
+        let Some(check) = self.call_replica(node, |replica| replica.start_loss_check(&token))
+        else {
+            return;
+        };
+        let delay = self.rng.draw_millis(1, LOSS_CHECK_DURATION.as_millis() as u64);
+        self.schedule_on_process(node, delay, move |this| {
+            let result = this.call_replica(node, |replica| replica.poll_loss_check(check, &token));
+            if let Poll::Ready(Some(loss)) = result {
+                panic!("violation S3: node {node} reports {:?}", loss.lost_writes);
             }
         });
     }

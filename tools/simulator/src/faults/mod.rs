@@ -32,6 +32,7 @@ define_faults!(
     FlappingPartition,
     ChannelStall,
     LinkReset,
+    SlowLink,
     Crash,
     CrashAtDiskStep,
     CrashDuringRecovery,
@@ -43,6 +44,7 @@ define_faults!(
     SlowSync,
     FailedSync,
     FullDisk,
+    LastingFullDisk,
     LogBitFlip,
     RowBitFlip,
     IndexBitFlip,
@@ -64,6 +66,15 @@ impl Simulation {
     pub fn fill_disk(&mut self, node: usize, free_bytes: usize) {
         let disk = &mut *self.nodes[node].disk.lock();
         disk.faults.capacity_bytes = Some(disk.count_used_bytes() + free_bytes);
+    }
+
+    /// Restarts `node` on an empty disk, even if that loses an acknowledged write.
+    pub fn replace_disk(&mut self, node: usize) {
+        self.crash_process(node, Crash::Kill);
+        let frames = list_recoverable_frames(self, node);
+        self.nodes[node].destroyed_frames.extend(frames);
+        self.nodes[node].disk.lock().image.replace_directories(&Image::default(), &Directory::ALL);
+        self.start_process(node);
     }
 
     pub(crate) fn set_clock_offset(&mut self, node: usize, nanoseconds: i64) {
@@ -147,6 +158,10 @@ impl Simulation {
                     this.reset_random_link(node)
                 });
             }
+            Fault::SlowLink => {
+                let bytes_per_second = self.rng.draw_item(&[300, 2000, 20_000]);
+                self.limit_bandwidth(bytes_per_second, 2 * duration);
+            }
             Fault::Crash => self.crash_and_restart(node),
             Fault::CrashAtDiskStep => {
                 disk.lock().faults.steps_until_crash = Some(self.rng.u32(..40))
@@ -175,6 +190,11 @@ impl Simulation {
                 let free_bytes = self.rng.draw_item(&[0, 500, 6000]);
                 self.fill_disk(node, free_bytes);
                 self.schedule_event(duration, move |_| disk.lock().faults.capacity_bytes = None);
+            }
+            Fault::LastingFullDisk => {
+                let free_bytes = self.rng.draw_item(&[0, 1500, 3500]);
+                let nodes = if self.rng.bool() { vec![node] } else { self.draw_side(node) };
+                nodes.into_iter().for_each(|node| self.fill_disk(node, free_bytes));
             }
             Fault::LogBitFlip => self.flip_random_bit(node, Directory::Log),
             Fault::RowBitFlip => self.flip_random_bit(node, Directory::Rows),

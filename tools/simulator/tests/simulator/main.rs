@@ -10,6 +10,8 @@ mod merges;
 mod readiness;
 mod retries;
 mod seeds;
+mod slow_links;
+mod staleness;
 mod tokens;
 
 use std::time::Duration;

@@ -2,6 +2,7 @@
 
 use recallstore_model::ErrorCode::{
     self, BehindToken, CatchingUp, NotFound, PreconditionFailed, Repairing, ReplicationTimeout,
+    SessionWriteLost,
 };
 use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::MemberRequest::{self, Add, Drain, Force, RemoveUnreachable};
@@ -151,10 +152,8 @@ fn a_session_continues_without_the_writes_that_were_lost_with_a_region() {
     }
 
     cluster.heal_network();
-    for _ in 0..2 {
-        cluster.run_for(2 * SECOND);
-        _ = cluster.get_text_in_session(session, 0, "kept");
-    }
+    cluster.run_for(4 * SECOND);
+    assert_eq!(cluster.get_text_in_session(session, 0, "kept"), Err(SessionWriteLost));
     assert_eq!(cluster.get_text_in_session(session, 0, "kept").unwrap(), "tea");
     // The returned token no longer names the lost writes.
     assert_eq!(cluster.get_text_in_session(session, 1, "lost"), Err(NotFound));
@@ -178,7 +177,7 @@ fn a_write_is_no_longer_lost_once_an_unknown_holder_connects() {
     sessions.iter().for_each(|session| put_in_session(&mut cluster, *session, 2, "drink"));
     cluster.retire_node(2);
     execute_request(&mut cluster, Force, 2, 0).unwrap();
-    for expected in [BehindToken, NotFound] {
+    for expected in [SessionWriteLost, NotFound] {
         cluster.run_for(SECOND);
         assert_eq!(cluster.get_text_in_session(sessions[1], 0, "drink"), Err(expected));
     }

@@ -1,8 +1,8 @@
 //! S3 and C2: a token omits older writes, and is released from lost ones, without a wrong answer.
 
-use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NotFound};
+use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NotFound, SessionWriteLost};
 use recallstore_model::TokenKey;
-use recallstore_replica::Directory;
+use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::MemberRequest::{Add, Force, RemoveUnreachable};
 use recallstore_simulator::{Crash, Simulation, get_count};
 
@@ -140,7 +140,7 @@ fn members_that_forgot_an_addition_do_not_take_its_writes_for_lost() {
 }
 
 #[test]
-fn only_a_forced_removal_releases_a_session() {
+fn a_write_that_an_unknown_member_may_hold_is_lost_only_after_a_forced_removal() {
     let mut cluster = Simulation::start_cluster(&[2, 1]);
     let (unknown, session) = (cluster.create_node(2, "b"), cluster.create_session());
     cluster.partition_nodes(&[2, unknown], UNTIL_HEALED);
@@ -149,13 +149,67 @@ fn only_a_forced_removal_releases_a_session() {
     cluster.run_for(3 * SECOND);
     put_in_session(&mut cluster, session, 2, "drink");
     cluster.retire_node(2);
-    for (request, expected) in [(RemoveUnreachable, BehindToken), (Force, NotFound)] {
+    for (request, answers) in
+        [(RemoveUnreachable, [BehindToken; 2]), (Force, [SessionWriteLost, NotFound])]
+    {
         execute_request(&mut cluster, request, 2, 0).unwrap();
-        for expected in [BehindToken, expected] {
+        for expected in answers {
             cluster.run_for(SECOND);
             assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(expected));
         }
     }
+}
+
+#[test]
+fn a_session_is_told_once_that_its_write_was_lost_with_both_disks() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let session = cluster.create_session();
+    put_in_session(&mut cluster, session, 2, "kept");
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    put_in_session(&mut cluster, session, 2, "lost");
+    cluster.replace_disk(2);
+    cluster.crash_process(3, Crash::Kill);
+    cluster.heal_network();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.get_text_in_session(session, 0, "kept"), Err(BehindToken));
+
+    cluster.replace_disk(3);
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_text_in_session(session, 0, "kept"), Err(SessionWriteLost));
+    assert_eq!(cluster.get_token(session).writes().len(), 1);
+    assert_eq!(cluster.get_text_in_session(session, 3, "kept").unwrap(), "tea");
+}
+
+#[test]
+fn a_write_that_waits_for_a_commit_on_some_member_is_not_lost() {
+    let mut cluster = Simulation::start_cluster(&[1, 1, 2]);
+    let session = cluster.create_session();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    cluster.starve_worker(1, Worker::Commit, UNTIL_HEALED);
+    put_in_session(&mut cluster, session, 2, "drink");
+    cluster.run_for(SECOND);
+    [2, 3].into_iter().for_each(|node| cluster.replace_disk(node));
+    cluster.heal_network();
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(BehindToken));
+    cluster.check_recovery();
+}
+
+#[test]
+fn a_write_on_a_process_that_the_replica_has_not_met_is_not_lost() {
+    let mut cluster = Simulation::start_cluster(&[1, 2]);
+    let session = cluster.create_session();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.crash_process(1, Crash::Kill);
+    cluster.start_process(1);
+    cluster.run_for(SECOND * 5 / 4);
+    put_in_session(&mut cluster, session, 1, "drink");
+    assert!(cluster.get_replica(0).start_loss_check(cluster.get_token(session)).is_some());
+    assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(BehindToken));
+    cluster.check_recovery();
 }
 
 #[test]
@@ -172,7 +226,7 @@ fn a_released_session_still_needs_the_writes_that_its_lost_write_depended_on() {
         cluster.retire_node(node);
         execute_request(&mut cluster, Force, node, 0).unwrap();
     }
-    for expected in [BehindToken, NotFound] {
+    for expected in [SessionWriteLost, NotFound] {
         cluster.run_for(SECOND);
         assert_eq!(cluster.get_text_in_session(session, 0, "lost"), Err(expected));
     }

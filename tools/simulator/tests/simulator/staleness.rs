@@ -1,0 +1,117 @@
+//! R5 and W5: a replica that applies nothing stops serving, and removals use the disk reserve.
+
+use recallstore_model::ErrorCode::{CatchingUp, DiskFull, NotFound};
+use recallstore_replica::{Operation, Worker};
+use recallstore_simulator::{DiskFaults, Parameters, Simulation, get_count};
+
+use crate::{SECOND, UNTIL_HEALED, put_memories};
+
+const OUT_OF_SERVICE: &str = "out of service: entries from peers are not being applied";
+
+#[test]
+fn a_replica_with_a_full_or_hung_disk_stops_serving_until_it_has_caught_up() {
+    let faults: [fn(&mut Simulation); 2] = [
+        |cluster| cluster.fill_disk(0, 0),
+        |cluster| cluster.starve_worker(0, Worker::Commit, UNTIL_HEALED),
+    ];
+    for inject_fault in faults {
+        let mut cluster = Simulation::start_cluster(&[1, 2]);
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        inject_fault(&mut cluster);
+        put_memories(&mut cluster, 1, 30);
+        cluster.run_for(20 * SECOND);
+        cluster.put_memory(1, "drink", "coffee").unwrap();
+        assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+
+        // It knows that it is stale, also when no peer can show that any more.
+        cluster.partition_nodes(&[0], 5 * SECOND);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+
+        cluster.run_for(3 * SECOND);
+        cluster.heal_faults();
+        let is_ready = |cluster: &Simulation| cluster.get_replica(0).check_ready().is_ok();
+        assert!(cluster.run_until(10 * SECOND, is_ready));
+        assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+        cluster.check_recovery();
+    }
+}
+
+#[test]
+fn a_replica_that_receives_nothing_stops_serving_only_if_its_region_has_the_entries() {
+    for (region_sizes, expected) in [(&[3][..], CatchingUp), (&[1, 2], NotFound)] {
+        let mut parameters = Parameters::for_script(region_sizes);
+        parameters.settings.protocol.recent_frame_bytes = 0;
+        let mut cluster = Simulation::new(parameters);
+        cluster.wait_for_convergence();
+        cluster.partition_nodes(&[0], UNTIL_HEALED);
+        cluster.run_for(3 * SECOND);
+        cluster.put_memory(1, "drink", "tea").unwrap();
+        [1, 2].into_iter().for_each(|node| cluster.starve_worker(node, Worker::Ship, UNTIL_HEALED));
+        cluster.heal_network();
+        cluster.run_for(6 * SECOND);
+        assert_eq!(cluster.get_text(0, "drink"), Err(expected));
+        cluster.check_recovery();
+    }
+}
+
+#[test]
+fn replicas_whose_disks_fill_together_keep_serving() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    for node in [0, 2] {
+        cluster.put_memory(node, "drink", "tea").unwrap();
+    }
+    cluster.list_nodes().for_each(|node| cluster.fill_disk(node, 0));
+    cluster.heal_network();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(get_count(OUT_OF_SERVICE), 0);
+    assert!(cluster.list_nodes().all(|node| cluster.get_text(node, "drink").is_ok()));
+
+    cluster.set_disk_faults(0, DiskFaults::default());
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_text(1, "drink"), Err(CatchingUp));
+    cluster.check_recovery();
+}
+
+#[test]
+fn a_backlog_that_waits_for_a_long_flush_takes_no_replica_out_of_service() {
+    let mut parameters = Parameters::for_script(&[1, 2]);
+    parameters.settings.tail_bytes = 16 << 10;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    put_memories(&mut cluster, 1, 300);
+    cluster.starve_worker(0, Worker::Flush, UNTIL_HEALED);
+    cluster.heal_network();
+    let is_throttled =
+        |cluster: &Simulation| cluster.get_replica(0).get_status().index.backlog >= 0.55;
+    assert!(cluster.run_until(20 * SECOND, is_throttled));
+    cluster.run_for(6 * SECOND);
+    assert!(cluster.get_replica(0).get_status().lag > 0);
+    cluster.check_recovery();
+    assert_eq!(get_count(OUT_OF_SERVICE), 0);
+}
+
+#[test]
+fn deletes_and_erases_use_the_reserve_of_both_copies() {
+    for full_nodes in [&[0][..], &[1], &[0, 1]] {
+        let mut parameters = Parameters::for_script(&[2]);
+        parameters.settings.reserved_disk_bytes = 1 << 20;
+        let mut cluster = Simulation::new(parameters);
+        cluster.wait_for_convergence();
+        put_memories(&mut cluster, 0, 2);
+        full_nodes.iter().for_each(|node| cluster.fill_disk(*node, 1 << 16));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.put_memory(0, "drink", "tea"), Err(DiskFull));
+        cluster.run_for(5 * SECOND);
+        let session = cluster.create_session();
+        let delete = cluster.begin_write(session, Operation::Delete { id: "m0".to_owned() });
+        cluster.complete_write(delete, 0).unwrap();
+        assert_eq!(cluster.get_text(1, "m0"), Err(NotFound));
+        let erase = cluster.begin_erase();
+        cluster.complete_write(erase, 0).unwrap();
+        assert_eq!(cluster.get_text(1, "m1"), Err(NotFound));
+        cluster.check_recovery();
+    }
+}
