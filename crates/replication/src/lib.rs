@@ -19,7 +19,7 @@ mod staleness;
 mod stall;
 mod view;
 
-pub use clock::PeerClocks;
+pub use clock::{ClockReport, PeerClocks};
 pub use config::{Durability, ProtocolSettings};
 pub use lost_writes::{LossCheck, LostWrite};
 pub use membership::{AdmissionError, Greeting};

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use recallstore_model::limits::MAX_FRAME_BYTES;
-use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, Timestamp};
+use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::ReplicaState;
+use crate::{ClockReport, ReplicaState};
 
 /// A message can hold the largest frame and the smaller ones that were read with it.
 pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_FRAME_BYTES;
@@ -40,7 +40,7 @@ pub struct Heartbeat {
     /// The sender's current incarnation.
     pub incarnation: Incarnation,
     pub state: ReplicaState,
-    pub wall_time: Timestamp,
+    pub clock: ClockReport,
     /// Whether the sender's disk was empty or restored, and no process has been ready on it since.
     pub is_filling: bool,
     /// Whether only the reserve of the sender's disk is free.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVector};
 
+use crate::clock::ClockSample;
 use crate::sender::Outbound;
 use crate::{Channel, Durability, Link, Member, ReplicaState};
 
@@ -14,7 +15,7 @@ pub(crate) struct Peer {
     /// The last reported durable vector. Each link starts it afresh, since a disk may be replaced.
     pub durable: VersionVector,
     /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
-    pub clock_offset: Option<i128>,
+    pub clock: Option<ClockSample>,
     pub connection: Option<Connection>,
 }
 
@@ -69,7 +70,7 @@ impl Peer {
             member: member.clone(),
             is_same_region: own.region == member.region,
             durable: VersionVector::default(),
-            clock_offset: None,
+            clock: None,
             connection: None,
         }
     }

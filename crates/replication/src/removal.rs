@@ -48,7 +48,7 @@ impl Replicator {
         self.round += 1;
         self.publish_view();
         // Before any further `Progress`, which a peer would take for a ready replica's copy.
-        self.send_heartbeats(self.last_tick.1);
+        self.send_heartbeats();
         self.build_drain_target()
     }
 

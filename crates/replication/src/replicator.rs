@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
 
+use crate::clock::{ClockSample, OwnClock};
 use crate::membership::Membership;
 use crate::peer::{Connection, Peer, Report, find_connection, find_peer, select_channel};
 use crate::pruning::Pruning;
@@ -75,8 +76,7 @@ pub struct Replicator {
     /// Whether the state, the contacts or the active origins changed since the last view.
     pub(crate) is_view_stale: bool,
     next_heartbeat_at: Duration,
-    /// The monotonic time and the wall time of the last tick.
-    pub(crate) last_tick: (Duration, Timestamp),
+    pub(crate) clock: OwnClock,
 }
 
 impl Replicator {
@@ -117,7 +117,7 @@ impl Replicator {
             actions: VecDeque::new(),
             is_view_stale: true,
             next_heartbeat_at: now,
-            last_tick: (now, Timestamp(0)),
+            clock: OwnClock::new(now),
         }
     }
 
@@ -145,8 +145,9 @@ impl Replicator {
             self.close_link(older);
         }
         self.peers[index].connection = Some(Connection::new(link, now));
+        self.clock.record_reading(now, wall_time);
         // All peers learn that the membership digest changed before they get another `Progress`.
-        self.send_heartbeats(wall_time);
+        self.send_heartbeats();
     }
 
     pub fn handle_disconnect(&mut self, link: Link) {
@@ -218,7 +219,7 @@ impl Replicator {
     }
 
     pub fn handle_tick(&mut self, now: Duration, wall_time: Timestamp) {
-        self.last_tick = (now, wall_time);
+        self.clock.record_reading(now, wall_time);
         let is_silent = |connection: &&Connection| {
             now.saturating_sub(connection.last_received_at) > self.settings.peer_timeout
         };
@@ -233,7 +234,7 @@ impl Replicator {
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
             self.publish_view();
-            self.send_heartbeats(wall_time);
+            self.send_heartbeats();
         }
         self.update_subscriptions(now);
         self.send_frames(now);
@@ -259,19 +260,20 @@ impl Replicator {
         self.is_view_stale |= self.active_origins.insert(origin);
     }
 
-    pub(crate) fn send_heartbeats(&mut self, wall_time: Timestamp) {
+    pub(crate) fn send_heartbeats(&mut self) {
         for link in self.list_links() {
-            self.send_heartbeat(link, wall_time);
+            self.send_heartbeat(link);
         }
     }
 
-    fn send_heartbeat(&mut self, link: Link, wall_time: Timestamp) {
+    fn send_heartbeat(&mut self, link: Link) {
         let contacts: Vec<ReplicaName> =
             self.iter_contacts().map(|peer| peer.member.name).collect();
         let (state, membership_digest) =
             (self.get_announced_state(), self.compute_membership_digest());
-        let blocked_duration = self.get_blocked_duration(self.last_tick.0);
+        let blocked_duration = self.get_blocked_duration(self.clock.get_monotonic_time());
         let Some(peer) = self.find_linked_peer(link) else { return };
+        let clock = self.clock.build_report(peer.clock.filter(|_| peer.is_in_contact()));
         let streams_in_transit = peer.list_streams_in_transit();
         let fetched_origins = (self.inbound.keys())
             .filter(|origin| peer.is_same_region && self.is_fetching(**origin))
@@ -285,7 +287,7 @@ impl Replicator {
         let heartbeat = Heartbeat {
             incarnation: self.origin.incarnation,
             state,
-            wall_time,
+            clock,
             is_filling: self.is_filling,
             is_disk_full: self.is_disk_full,
             blocked_duration,
@@ -303,12 +305,12 @@ impl Replicator {
     }
 
     fn handle_heartbeat(&mut self, link: Link, heartbeat: &Heartbeat, now: Duration) {
-        let Some(Peer { durable, clock_offset, connection: Some(connection), .. }) =
+        let Some(Peer { durable, clock, connection: Some(connection), .. }) =
             find_peer(&mut self.peers, link)
         else {
             return;
         };
-        let &Heartbeat { incarnation, state, wall_time, .. } = heartbeat;
+        let &Heartbeat { incarnation, state, .. } = heartbeat;
         let report = Report {
             incarnation,
             state,
@@ -335,7 +337,7 @@ impl Replicator {
         if previous_state == Some(ReplicaState::CatchingUp) && state == ReplicaState::Ready {
             connection.catch_up_target = durable.iter().collect();
         }
-        *clock_offset = Some(crate::PeerClocks::compute_offset(wall_time, now));
+        *clock = Some(ClockSample { report: heartbeat.clock, received_at: now });
         self.finished.extend(&heartbeat.finished);
         for (origin, _) in changed {
             self.activate_origin(origin);

@@ -53,7 +53,7 @@ impl Replicator {
         let durable = self.durable.get(origin.incarnation);
         source.is_some_and(|peer| !peer.is_same_region && peer.has_entries_after(origin, durable))
             && !inbound.get_stall_timer().is_failing()
-            && self.get_blocked_duration(self.last_tick.0) < MAX_RELAY_COMMIT_DELAY
+            && self.get_blocked_duration(self.clock.get_monotonic_time()) < MAX_RELAY_COMMIT_DELAY
     }
 
     pub(crate) fn choose_source(

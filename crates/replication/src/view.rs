@@ -219,13 +219,9 @@ impl Replicator {
         let mut active_origins = std::mem::take(&mut self.active_origins);
         active_origins.retain(|&origin| !self.settle_origin(origin));
         self.active_origins = active_origins;
-        // Stale offsets count only if too few peers are in contact to outvote a wrong clock.
-        let needs_stale_clocks = self.iter_contacts().count() < 2;
-        let clock_peers =
-            self.peers.iter().filter(|peer| needs_stale_clocks || peer.is_in_contact());
         let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
-        let clocks = PeerClocks::new(clock_peers.filter_map(|peer| peer.clock_offset).collect());
-        let physical_time = clocks.correct_wall_time(self.last_tick.1, self.last_tick.0);
+        let clocks = PeerClocks::new(&self.clock, self.peers.iter().map(|peer| peer.clock));
+        let physical_time = self.clock.get_corrected_time(&clocks);
         let reported_before = match self.find_agreed_digest() {
             Some(_) => physical_time.0.saturating_sub(MAX_ANNOUNCEMENT_DELAY.as_nanos() as u64),
             None => 0,

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use recallstore_model::filter::Filter;
 use recallstore_model::{ClusterId, Incarnation, Origin, OwnedEntry, Sequence, Timestamp, Token};
 use recallstore_replica::*;
-use recallstore_replication::Heartbeat;
+use recallstore_replication::{ClockReport, Heartbeat};
 use recallstore_storage::MemoryDisk;
 
 use crate::filters::FILTERS;
@@ -99,7 +99,7 @@ impl Harness {
         Heartbeat {
             incarnation: get_origin(peer).incarnation,
             state: ReplicaState::Ready,
-            wall_time: self.host.get_wall_time(),
+            clock: ClockReport { wall_time: self.host.get_wall_time(), ..ClockReport::default() },
             is_filling: false,
             is_disk_full: false,
             blocked_duration: Duration::ZERO,
