@@ -193,6 +193,16 @@ impl Replica {
         self.load_ready_snapshot().map(drop)
     }
 
+    /// A stale replica still compacts, because a full disk may be what keeps it from catching up.
+    pub(crate) fn may_compact(&self) -> bool {
+        let was_paused = self.was_paused(self.host.get_monotonic_time());
+        let snapshot = self.snapshot.load();
+        let cluster = &snapshot.cluster;
+        (cluster.state == ReplicaState::Ready || cluster.is_stale && !cluster.is_leaving)
+            && snapshot.is_complete()
+            && !was_paused
+    }
+
     pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
         self.borrow_ready_snapshot().map(Guard::into_inner)
     }

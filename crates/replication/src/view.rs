@@ -229,7 +229,7 @@ impl Replicator {
         let view = ClusterView {
             state: self.get_announced_state(),
             is_leaving: self.is_leaving(),
-            is_stale: self.staleness.is_stale(),
+            is_stale: self.staleness.is_stale() && self.state == ReplicaState::Ready,
             known_member_count: self.count_known_members(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),

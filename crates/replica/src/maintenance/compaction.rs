@@ -105,7 +105,7 @@ impl Replica {
     pub(crate) fn compact_log(&self) -> StorageResult<bool> {
         // The clock of a replica that is not ready has not been compared with its peers.
         // Salvage files may hold dead content, and may still put it back into the log.
-        if self.check_ready().is_err() || self.maintenance.has_salvage_files() {
+        if !self.may_compact() || self.maintenance.has_salvage_files() {
             return Ok(false);
         }
         let state = &mut *self.maintenance.compaction.state.lock();
