@@ -29,6 +29,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);
 /// process: worker threads are not joined, because the storage is safe to stop at any instant.
 pub fn run_server(config: ServerConfig) -> Result<()> {
     abort_on_panic();
+    ignore_hangup()?;
     let resources = Resources::allocate(&config)?;
     let tls = watch_certificates(&config)?;
     let member = config.get_own_member()?;
@@ -104,6 +105,14 @@ fn abort_on_panic() {
         print_panic(panic);
         std::process::abort();
     }));
+}
+
+/// Hooks that renew certificates or rotate logs often send SIGHUP, and a replica needs no signal.
+fn ignore_hangup() -> std::io::Result<()> {
+    let runtime = Builder::new_current_thread().enable_io().build()?;
+    let _context = runtime.enter();
+    // tokio never restores the default action, even after the stream and the runtime are dropped.
+    signal(SignalKind::hangup()).map(drop)
 }
 
 fn open_replica(

@@ -100,6 +100,10 @@ impl ReplicaProcess {
         self.send_signal(Signal::CONT);
     }
 
+    pub fn send_hangup(&self) {
+        self.send_signal(Signal::HUP);
+    }
+
     fn send_signal(&self, signal: Signal) {
         let id = self.get_process_id().and_then(|id| Pid::from_raw(id as i32));
         let id = id.unwrap_or_else(|| panic!("replica {} is not running", self.name));

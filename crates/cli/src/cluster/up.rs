@@ -1,12 +1,13 @@
 //! `cluster up`: runs one `serve` process for each replica of a directory.
 
+use std::io::{self, IsTerminal};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use recallstore_client::api::{PeerState, ReplicaState, StatusResponse};
 use recallstore_client::{Client, ClientOptions};
 use recallstore_server::init_cluster;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::{Instant, sleep};
 
 use super::directory::quote_path;
@@ -22,12 +23,14 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 pub async fn run_up(arguments: &ClusterArguments) -> Result<()> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let (hangup, has_terminal) = (signal(SignalKind::hangup())?, is_attached_to_terminal());
     let cluster = load_or_create_cluster(arguments)?;
     let mut processes = Vec::new();
     let result = tokio::select! {
         biased;
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
+        () = wait_for_closed_terminal(hangup), if has_terminal => Ok(()),
         result = supervise_replicas(&cluster, &mut processes) => result,
     };
     processes.iter().for_each(ReplicaProcess::request_stop);
@@ -36,6 +39,19 @@ pub async fn run_up(arguments: &ClusterArguments) -> Result<()> {
         process.wait_for_exit(deadline).await;
     }
     result
+}
+
+fn is_attached_to_terminal() -> bool {
+    io::stdin().is_terminal() || io::stdout().is_terminal() || io::stderr().is_terminal()
+}
+
+/// SIGHUP alone is no reason to stop, because hooks send it to every process of a program.
+async fn wait_for_closed_terminal(mut hangup: Signal) {
+    hangup.recv().await;
+    // The signal can precede the close, after which the descriptors are no terminals any more.
+    while is_attached_to_terminal() {
+        sleep(POLL_INTERVAL).await;
+    }
 }
 
 fn load_or_create_cluster(arguments: &ClusterArguments) -> Result<LocalCluster> {

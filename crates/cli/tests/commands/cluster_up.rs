@@ -55,10 +55,11 @@ fn no_replica_outlives_the_command() {
 }
 
 #[test]
-fn killed_replica_is_reported_and_the_others_keep_serving() {
+fn killed_replica_is_reported_and_the_others_keep_serving_after_sighup() {
     let cluster = build_pair().with_topology(1, 3).create_stopped().unwrap();
     let mut supervisor = Supervisor::start(cluster.directory());
     let row = supervisor.wait_for_line("r1-1");
+    kill_process(Pid::from_child(&supervisor.child), Signal::HUP).unwrap();
     let process_id = row.split_whitespace().nth(2).unwrap().parse().unwrap();
     kill_process(Pid::from_raw(process_id).unwrap(), Signal::KILL).unwrap();
     supervisor.wait_for_line("replica r1-1 exited");
