@@ -5,6 +5,7 @@ use std::fs;
 use std::ops::Index;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -14,7 +15,7 @@ use tempfile::TempDir;
 
 use crate::cgroup::Cgroup;
 use crate::ports::PortBlock;
-use crate::proxy::Proxy;
+use crate::proxy::{Proxy, SharedLink};
 use crate::{DEFAULT_TIMEOUT, ReplicaProcess, try_wait_until, wait_until};
 
 #[derive(Clone, Debug)]
@@ -271,6 +272,14 @@ impl Cluster {
     pub fn set_delay(&self, first: &str, second: &str, one_way_delay: Duration) {
         for proxy in self.select_proxies(first, second).chain(self.select_proxies(second, first)) {
             proxy.modify_conditions(|conditions| conditions.one_way_delay = one_way_delay);
+        }
+    }
+
+    /// Makes all traffic between two selections share one link of `bytes_per_second`.
+    pub fn limit_bandwidth(&self, first: &str, second: &str, bytes_per_second: u64) {
+        let link = Arc::new(SharedLink::new(bytes_per_second));
+        for proxy in self.select_proxies(first, second).chain(self.select_proxies(second, first)) {
+            proxy.modify_conditions(|conditions| conditions.link = Some(link.clone()));
         }
     }
 

@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -18,12 +18,35 @@ use crate::RUNTIME;
 
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_QUEUED_CHUNKS: usize = 1024;
+/// Connections take turns on a shared link after this many bytes.
+const LINK_PACKET_BYTES: usize = 16 << 10;
 
-#[derive(Clone, Copy, Default)]
+/// A link of limited bandwidth that several connections share.
+pub(crate) struct SharedLink {
+    bytes_per_second: u64,
+    busy_until: Mutex<Instant>,
+}
+
+impl SharedLink {
+    pub fn new(bytes_per_second: u64) -> Self {
+        Self { bytes_per_second, busy_until: Instant::now().into() }
+    }
+
+    /// Queues `byte_count` bytes, and returns the time at which they have crossed the link.
+    fn enqueue_bytes(&self, byte_count: usize) -> Instant {
+        let mut busy_until = self.busy_until.lock().expect("no holder panics");
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second as f64);
+        *busy_until = Instant::now().max(*busy_until) + duration;
+        *busy_until
+    }
+}
+
+#[derive(Clone, Default)]
 pub(crate) struct Conditions {
     /// Nothing is delivered and no connection is reset, so only a timeout detects the partition.
     pub is_partitioned: bool,
     pub one_way_delay: Duration,
+    pub link: Option<Arc<SharedLink>>,
 }
 
 #[derive(Default)]
@@ -120,12 +143,19 @@ impl Shared {
             let mut conditions = self.conditions.subscribe();
             while let Some((arrival, chunk)) = receiver.recv().await {
                 let healed = conditions.wait_for(|conditions| !conditions.is_partitioned);
-                let delay = healed.await.map_err(io::Error::other)?.one_way_delay;
+                let Conditions { one_way_delay: delay, link, .. } =
+                    healed.await.map_err(io::Error::other)?.clone();
                 if !delay.is_zero() {
                     tokio::time::sleep_until(arrival + delay).await;
                 }
-                writer.write_all(&chunk).await?;
-                byte_count.fetch_add(chunk.len() as u64, Ordering::Relaxed);
+                let packet_bytes = if link.is_some() { LINK_PACKET_BYTES } else { chunk.len() };
+                for packet in chunk.chunks(packet_bytes) {
+                    if let Some(link) = &link {
+                        tokio::time::sleep_until(link.enqueue_bytes(packet.len())).await;
+                    }
+                    writer.write_all(packet).await?;
+                    byte_count.fetch_add(packet.len() as u64, Ordering::Relaxed);
+                }
             }
             writer.shutdown().await
         };
