@@ -142,7 +142,6 @@ impl Simulation {
         }) {
             Ok(response) => {
                 check_session_writes(
-                    self,
                     node,
                     &self.clients.sessions[session],
                     &response.context.watermark,

@@ -256,7 +256,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
 pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadResponse<Answer>) {
     let (answer, watermark) = (&response.value, &response.context.watermark);
     s2_monotonic_watermark::check_watermark(read.node, &read.watermark_at_arrival, watermark);
-    check_session_writes(simulation, read.node, &read.session, watermark);
+    check_session_writes(read.node, &read.session, watermark);
     for entry in &answer.entries {
         s6_damage::check_served_entry(simulation, entry.as_entry());
         s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());

@@ -7,12 +7,7 @@ use crate::Simulation;
 use crate::clients::Session;
 use crate::model::holds_all;
 
-pub fn check_session_writes(
-    simulation: &Simulation,
-    node: usize,
-    session: &Session,
-    watermark: &VersionVector,
-) {
+pub fn check_session_writes(node: usize, session: &Session, watermark: &VersionVector) {
     let acknowledged = &session.acknowledged;
     require!(
         "S3",
