@@ -2,11 +2,12 @@
 
 import functools
 import itertools
+import json
 import os
 import re
 import time
 from pathlib import Path
-from urllib.parse import urljoin
+from urllib.parse import unquote, urljoin, urlsplit
 
 import requests
 import schemathesis
@@ -19,12 +20,16 @@ INEXPRESSIBLE_REFUSALS = {
     r"searchable memories have|has a client embedding": "It depends on the stored embeddings.",
     r"embedding is all zero|must be a finite f32": "It depends on the bits of the f32 values.",
     r"filter has no condition": "It depends on all levels of a recursive schema.",
-    r"(0000-01-01|9999-12-3).*expected an RFC 3339": "A date-time format has no range.",
+    r"(0000-|0001-01-01|9999-12-3).*expected an RFC 3339": "A date-time format has no range.",
     r"_at\W+ is .*, but must be an RFC 3339": "All fields of a filter share one condition schema.",
     r"length in bytes is [1-9]": "maxLength counts characters, not bytes.",
+    r"needs the path segment|as in the path": "It relates a path parameter to another value.",
+    r"(assistant|id) length in bytes is 0": "A query value may be empty unless its segment is -.",
 }
 IDEMPOTENCY_KEYS = itertools.count(time.time_ns())
 MAX_IDEMPOTENCY_KEY_BYTES = 256
+# The body field that repeats the preceding path segment, by the last segment.
+TARGET_FIELDS = {"erase": "assistant", "revoke": "id"}
 TIMESTAMP_OFFSETS_S = {"Recall-Replay-After": -2, "Recall-After": -1, "Recall-Not-After": 9}
 
 
@@ -38,8 +43,17 @@ def fetch_token(url):
     return send_request("GET", url).json()["token"]
 
 
-def substitute_headers(request, *, is_stateful):
+def substitute_target(request):
+    """Makes the body of an erase or a revocation name the same target as its path."""
+    *_, target, action = urlsplit(request.url).path.split("/")
+    if action in TARGET_FIELDS and request.method == "POST":
+        request.prepare_body(json.dumps({TARGET_FIELDS[action]: unquote(target)}), None)
+
+
+def substitute_values(request, *, is_stateful, is_valid):
     """Replaces generated values that only a replica can supply, so that requests get past them."""
+    if is_valid:
+        substitute_target(request)
     headers = request.headers
     if "Recall-Token" in headers:
         headers["Recall-Token"] = fetch_token(urljoin(request.url, "/v1/assistants"))
@@ -59,8 +73,11 @@ def substitute_headers(request, *, is_stateful):
 @schemathesis.hook
 def before_call(context, case, kwargs):
     is_stateful = case.meta.phase.name.value == "stateful"
+    is_valid = case.meta.generation.mode.is_positive
     # Editing the case would make Schemathesis restore the Authorization header that it removed.
-    kwargs["auth"] = functools.partial(substitute_headers, is_stateful=is_stateful)
+    kwargs["auth"] = functools.partial(
+        substitute_values, is_stateful=is_stateful, is_valid=is_valid
+    )
 
 
 @schemathesis.hook

@@ -12,6 +12,7 @@ import pytest
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 MEMBERS = "/v1/cluster/members"
+REMOVAL = MEMBERS + "/{name}/remove"
 
 
 async def fetch_document(cluster):
@@ -62,7 +63,7 @@ async def run_schemathesis(cluster, directory, document, *options):
 async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
     # A replica would dial generated addresses, and generated names could remove its peers.
-    del document["paths"][MEMBERS], document["paths"][MEMBERS + "/{name}"]
+    del document["paths"][MEMBERS], document["paths"][REMOVAL]
     await add_backup_example(cluster, document)
     exit_code, _ = await run_schemathesis(cluster, tmp_path, document)
     assert exit_code == 0
@@ -81,7 +82,7 @@ async def test_membership_changes_conform_to_the_document(cluster):
         for method, template, path, body in [
             ("POST", MEMBERS, MEMBERS, member),
             ("GET", MEMBERS, MEMBERS, None),
-            ("DELETE", MEMBERS + "/{name}", MEMBERS + "/r9?mode=force", None),
+            ("POST", REMOVAL, REMOVAL.format(name="r9"), {"name": "r9", "mode": "force"}),
         ]:
             status, receipt = await cluster.transport.send_request("r1-1", method, path, body)
             assert status == 200

@@ -40,6 +40,16 @@ pub struct CreateKeyResponse {
     pub receipt: KeyReceipt,
 }
 
+/// The body of `POST /v1/keys/{id}/revoke`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RevokeKeyRequest {
+    /// The id in the path.
+    // It is parsed later, because serde's error would repeat a key that was sent by mistake.
+    #[schema(value_type = KeyId)]
+    pub id: String,
+}
+
 /// An acknowledged creation or revocation.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyReceipt {

@@ -30,8 +30,10 @@ pub use cluster::{
 };
 pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
-pub use keys::{CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse};
-pub use members::{Member, MemberReceipt, MembersResponse, RemovalMode};
+pub use keys::{
+    CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse, RevokeKeyRequest,
+};
+pub use members::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
 pub use memory::{LogEntry, Memory};
 pub use parse::parse_object;
 pub use read::{
@@ -49,5 +51,5 @@ pub use status::{
 pub use url::{ReplicaUrl, is_loopback_host, strip_brackets};
 pub use write::{
     BatchOperation, BatchOperationKind, BatchRequest, BatchResponse, DeleteMatchingRequest,
-    DeleteMatchingResponse, MemoryBody, MemoryPatch, Receipt,
+    DeleteMatchingResponse, EraseRequest, MemoryBody, MemoryPatch, Receipt,
 };

@@ -21,7 +21,18 @@ pub struct MemberReceipt {
     pub pending_replicas: Vec<ReplicaName>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// The body of `POST /v1/cluster/members/{name}/remove`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RemoveMemberRequest {
+    /// The name in the path.
+    pub name: ReplicaName,
+    #[serde(default)]
+    pub mode: RemovalMode,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum RemovalMode {
     /// The member is running, and first waits until two others hold its entries.
     #[default]
@@ -30,20 +41,4 @@ pub enum RemovalMode {
     Unreachable,
     /// The member is dead. Writes that only dead members held are lost.
     Force,
-}
-
-impl RemovalMode {
-    pub const ALL: [Self; 3] = [Self::Drain, Self::Unreachable, Self::Force];
-
-    pub fn as_str(self) -> &'static str {
-        ["drain", "unreachable", "force"][self as usize]
-    }
-}
-
-impl std::str::FromStr for RemovalMode {
-    type Err = ();
-
-    fn from_str(text: &str) -> Result<Self, ()> {
-        Self::ALL.into_iter().find(|mode| mode.as_str() == text).ok_or(())
-    }
 }

@@ -83,6 +83,7 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         "DeleteMatchingRequest": {
             "properties": {"filter": {"minProperties": 1, "description": "Needs a condition."}},
         },
+        "EraseRequest": {"properties": {"assistant": name_limits}},
         "SearchRequest": {
             "oneOf": [require_field("text", json!("string")), require_field("embedding", json!(["array", "string"]))],
             "properties": {

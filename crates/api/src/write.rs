@@ -102,6 +102,14 @@ pub struct DeleteMatchingRequest {
     pub filter: Box<RawValue>,
 }
 
+/// The body of `POST A/erase`.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EraseRequest {
+    /// The name in the path.
+    pub assistant: String,
+}
+
 /// One acknowledged operation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Receipt<'a> {

@@ -57,7 +57,8 @@ impl ReplicaClient {
     }
 
     pub async fn cancel_cluster_audit(&self) -> Result<ClusterAuditResponse, Error> {
-        self.send_with_timeout(Request::new(Method::DELETE, CLUSTER_AUDIT_PATH.to_owned())?).await
+        let request = Request::new(Method::POST, format!("{CLUSTER_AUDIT_PATH}/cancel"))?;
+        self.send_with_timeout(request).await
     }
 
     /// Starts an online rebuild of the index. The status shows its progress.
@@ -98,7 +99,7 @@ impl ReplicaClient {
     }
 
     pub async fn close_backup(&self, id: u32) -> Result<(), Error> {
-        let request = Request::new(Method::DELETE, format!("/v1/backups/{id}"))?;
+        let request = Request::new(Method::POST, format!("/v1/backups/{id}/close"))?;
         self.send_with_timeout::<OkResponse>(request).await.map(drop)
     }
 

@@ -1,10 +1,13 @@
 //! The operations on API keys, which need the admin role.
 
 use http::Method;
-use recallstore_api::{CreateKeyRequest, CreateKeyResponse, KeyReceipt, KeysResponse};
+use recallstore_api::{
+    CreateKeyRequest, CreateKeyResponse, KeyReceipt, KeysResponse, RevokeKeyRequest,
+};
 use recallstore_model::KeyId;
 
-use crate::request::{Request, encode_component};
+use crate::request::Request;
+use crate::target::Target;
 use crate::{Error, Session, WriteOptions};
 
 impl Session {
@@ -20,8 +23,10 @@ impl Session {
 
     /// Returns a page of the keys within the caller's scope, revoked ones included.
     pub async fn list_keys(&self, cursor: Option<&str>) -> Result<KeysResponse, Error> {
-        let path = format!("/v1/keys?limit=1000&cursor={}", encode_component(cursor.unwrap_or("")));
-        self.send_request(Request::new(Method::GET, path)?.mark_long_if(true)).await
+        let target = Target::new("/v1/keys")
+            .with_parameter("limit", "1000")
+            .with_parameter("cursor", cursor.unwrap_or_default());
+        self.send_request(Request::new(Method::GET, target.into())?.mark_long_if(true)).await
     }
 
     pub async fn revoke_key(
@@ -29,7 +34,8 @@ impl Session {
         id: KeyId,
         options: WriteOptions<'_>,
     ) -> Result<KeyReceipt, Error> {
-        let request = Request::new(Method::DELETE, format!("/v1/keys/{id}"))?;
+        let request = Request::new(Method::POST, format!("/v1/keys/{id}/revoke"))?
+            .with_body(&RevokeKeyRequest { id: id.to_string() })?;
         self.send_request(request.mark_long_if(true).into_write(options)?).await
     }
 }

@@ -13,6 +13,7 @@ mod members;
 mod request;
 mod routing;
 mod session;
+mod target;
 mod token;
 
 pub use admin::ReplicaClient;

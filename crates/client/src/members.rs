@@ -1,7 +1,7 @@
 //! The operations on the membership. Repeating a change has no further effect.
 
 use http::{Method, StatusCode};
-use recallstore_api::{Member, MemberReceipt, MembersResponse, RemovalMode};
+use recallstore_api::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
 use recallstore_model::ReplicaName;
 use serde::de::DeserializeOwned;
 
@@ -27,8 +27,8 @@ impl Client {
         name: ReplicaName,
         mode: RemovalMode,
     ) -> Result<MemberReceipt, Error> {
-        let path = format!("{MEMBERS_PATH}/{name}?mode={}", mode.as_str());
-        let request = Request::new(Method::DELETE, path)?;
+        let request = Request::new(Method::POST, format!("{MEMBERS_PATH}/{name}/remove"))?
+            .with_body(&RemoveMemberRequest { name, mode })?;
         self.send_member_request(request.into_write(WriteOptions::default())?).await
     }
 

@@ -1,11 +1,8 @@
 //! A request in the form that all of its attempts share.
 
-use std::fmt::Display;
-
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use http_body_util::Full;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use recallstore_api::headers;
 use recallstore_model::EntityTag;
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
@@ -39,12 +36,6 @@ pub struct WriteOptions<'a> {
     /// Identifies the write across calls. By default each call draws a random key.
     pub idempotency_key: Option<&'a str>,
     pub durability: Durability,
-}
-
-/// Percent-encodes a path segment or a query value.
-pub(crate) fn encode_component(text: &str) -> impl Display {
-    const RESERVED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
-    utf8_percent_encode(text, RESERVED)
 }
 
 pub(crate) struct Request {

@@ -3,16 +3,17 @@
 use http::{Method, StatusCode};
 use recallstore_api::{
     AssistantSelection, AssistantsResponse, BatchRequest, BatchResponse, DeleteMatchingRequest,
-    DeleteMatchingResponse, GetResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch,
-    Receipt, SearchRequest, SearchResponse, TraceResponse,
+    DeleteMatchingResponse, EraseRequest, GetResponse, ListRequest, ListResponse, MemoryBody,
+    MemoryPatch, Receipt, SearchRequest, SearchResponse, TraceResponse,
 };
 use recallstore_model::{EntityTag, ErrorCode, limits};
 use serde::de::DeserializeOwned;
 
 use crate::client::parse_body;
 use crate::dispatch::dispatch_request;
-use crate::request::{Request, encode_component};
+use crate::request::Request;
 use crate::routing::hash_assistant;
+use crate::target::Target;
 use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
 
 /// A sequence of requests that sees its own acknowledged writes on every replica.
@@ -39,7 +40,7 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_assistant_request(Method::POST, assistant, "/memories")?;
+        let request = build_assistant_request(assistant, "/memories")?;
         self.send_request(request.with_body(memory)?.into_write(options)?).await
     }
 
@@ -51,7 +52,7 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_memory_request(Method::PUT, assistant, id, "")?;
+        let request = build_memory_request(Method::PUT, assistant, id)?;
         self.send_request(request.with_body(memory)?.into_write(options)?).await
     }
 
@@ -64,7 +65,7 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_memory_request(Method::PUT, assistant, id, "")?.with_body(memory)?;
+        let request = build_memory_request(Method::PUT, assistant, id)?.with_body(memory)?;
         self.send_request(request.with_precondition(precondition).into_write(options)?).await
     }
 
@@ -77,7 +78,7 @@ impl Session {
         patch: &MemoryPatch,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_memory_request(Method::PATCH, assistant, id, "")?.with_body(patch)?;
+        let request = build_memory_request(Method::PATCH, assistant, id)?.with_body(patch)?;
         let request = request.with_precondition(Precondition::Matches(etag));
         self.send_request(request.into_write(options)?).await
     }
@@ -89,7 +90,7 @@ impl Session {
         id: &str,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_memory_request(Method::DELETE, assistant, id, "")?;
+        let request = build_memory_request(Method::DELETE, assistant, id)?;
         self.send_request(request.into_write(options)?).await
     }
 
@@ -100,7 +101,7 @@ impl Session {
         batch: &BatchRequest,
         options: WriteOptions<'_>,
     ) -> Result<BatchResponse<'static>, Error> {
-        let request = build_assistant_request(Method::POST, assistant, "/batch")?;
+        let request = build_assistant_request(assistant, "/batch")?;
         self.send_request(request.with_body(batch)?.into_write(options)?).await
     }
 
@@ -111,7 +112,7 @@ impl Session {
         selection: &DeleteMatchingRequest,
         options: WriteOptions<'_>,
     ) -> Result<DeleteMatchingResponse, Error> {
-        let request = build_assistant_request(Method::POST, assistant, "/delete")?;
+        let request = build_assistant_request(assistant, "/delete")?;
         let request = request.with_body(selection)?.mark_long_if(true);
         self.send_request(request.into_write(options)?).await
     }
@@ -122,7 +123,8 @@ impl Session {
         assistant: &str,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_assistant_request(Method::DELETE, assistant, "")?;
+        let request = build_assistant_request(assistant, "/erase")?
+            .with_body(&EraseRequest { assistant: assistant.to_owned() })?;
         self.send_request(request.into_write(options)?).await
     }
 
@@ -131,7 +133,7 @@ impl Session {
         assistant: &str,
         id: &str,
     ) -> Result<Option<GetResponse<'static>>, Error> {
-        self.get_optional(assistant, id, "").await
+        self.get_optional(assistant, build_memory_target(assistant, id)?).await
     }
 
     pub async fn get_memory_with_embedding(
@@ -139,7 +141,8 @@ impl Session {
         assistant: &str,
         id: &str,
     ) -> Result<Option<GetResponse<'static>>, Error> {
-        self.get_optional(assistant, id, "?include_embedding=true").await
+        let target = build_memory_target(assistant, id)?;
+        self.get_optional(assistant, target.with_parameter("include_embedding", "true")).await
     }
 
     /// Returns the log entries of a memory, also of a deleted one.
@@ -148,7 +151,7 @@ impl Session {
         assistant: &str,
         id: &str,
     ) -> Result<Option<TraceResponse<'static>>, Error> {
-        self.get_optional(assistant, id, "/trace").await
+        self.get_optional(assistant, build_memory_target(assistant, id)?.with_path("/trace")).await
     }
 
     pub async fn search_memories(
@@ -156,7 +159,7 @@ impl Session {
         assistant: &str,
         search: &SearchRequest,
     ) -> Result<SearchResponse<'static>, Error> {
-        let request = build_assistant_request(Method::POST, assistant, "/search")?;
+        let request = build_assistant_request(assistant, "/search")?;
         self.send_request(request.with_body(search)?).await
     }
 
@@ -175,7 +178,7 @@ impl Session {
         assistant: &str,
         listing: &ListRequest,
     ) -> Result<ListResponse<'static>, Error> {
-        let request = build_assistant_request(Method::POST, assistant, "/list")?;
+        let request = build_assistant_request(assistant, "/list")?;
         let is_long = listing.limit.is_some_and(|limit| limit > limits::MAX_K);
         self.send_request(request.with_body(listing)?.mark_long_if(is_long)).await
     }
@@ -195,20 +198,18 @@ impl Session {
         prefix: &str,
         cursor: Option<&str>,
     ) -> Result<AssistantsResponse, Error> {
-        let mut path = format!("/v1/assistants?prefix={}", encode_component(prefix));
-        if let Some(cursor) = cursor {
-            path += &format!("&cursor={}", encode_component(cursor));
-        }
-        self.send_request(Request::new(Method::GET, path)?.mark_long_if(true)).await
+        let target = Target::new("/v1/assistants")
+            .with_parameter("prefix", prefix)
+            .with_parameter("cursor", cursor.unwrap_or_default());
+        self.send_request(Request::new(Method::GET, target.into())?.mark_long_if(true)).await
     }
 
     async fn get_optional<T: SessionResponse>(
         &self,
         assistant: &str,
-        id: &str,
-        suffix: &str,
+        target: Target,
     ) -> Result<Option<T>, Error> {
-        match self.send_request(build_memory_request(Method::GET, assistant, id, suffix)?).await {
+        match self.send_request(build_request(Method::GET, assistant, target)?).await {
             Err(error) if error.refusal_code() == Some(ErrorCode::NotFound) => Ok(None),
             result => result.map(Some),
         }
@@ -229,27 +230,28 @@ impl Session {
 }
 
 // Names are checked here because an empty path segment could select another route.
-fn build_assistant_request(
-    method: Method,
-    assistant: &str,
-    suffix: &str,
-) -> Result<Request, Error> {
+fn build_assistant_target(assistant: &str) -> Result<Target, Error> {
     limits::check_assistant(assistant).map_err(Error::from_limit)?;
-    let path = format!("/v1/assistants/{}{suffix}", encode_component(assistant));
-    let mut request = Request::new(method, path)?;
+    Ok(Target::new("/v1/assistants").with_segment("assistant", assistant))
+}
+
+fn build_memory_target(assistant: &str, id: &str) -> Result<Target, Error> {
+    limits::check_id(id).map_err(Error::from_limit)?;
+    Ok(build_assistant_target(assistant)?.with_path("/memories").with_segment("id", id))
+}
+
+fn build_request(method: Method, assistant: &str, target: Target) -> Result<Request, Error> {
+    let mut request = Request::new(method, target.into())?;
     request.assistant_hash = hash_assistant(assistant);
     Ok(request)
 }
 
-fn build_memory_request(
-    method: Method,
-    assistant: &str,
-    id: &str,
-    suffix: &str,
-) -> Result<Request, Error> {
-    limits::check_id(id).map_err(Error::from_limit)?;
-    let suffix = format!("/memories/{}{suffix}", encode_component(id));
-    build_assistant_request(method, assistant, &suffix)
+fn build_assistant_request(assistant: &str, suffix: &str) -> Result<Request, Error> {
+    build_request(Method::POST, assistant, build_assistant_target(assistant)?.with_path(suffix))
+}
+
+fn build_memory_request(method: Method, assistant: &str, id: &str) -> Result<Request, Error> {
+    build_request(method, assistant, build_memory_target(assistant, id)?)
 }
 
 pub(crate) trait SessionResponse: DeserializeOwned {

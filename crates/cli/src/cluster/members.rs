@@ -44,7 +44,7 @@ pub struct RemoveMemberArguments {
 }
 
 fn parse_mode(text: &str) -> Result<RemovalMode, &'static str> {
-    text.parse().map_err(|()| "expected drain, unreachable or force")
+    serde_json::from_value(text.into()).map_err(|_| "expected drain, unreachable or force")
 }
 
 pub async fn run_list_members(arguments: ClientArguments) -> Result<()> {

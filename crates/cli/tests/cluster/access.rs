@@ -48,27 +48,31 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("POST /v1/audit", "", UnscopedAdmins),
     ("POST /v1/cluster/audit", "", UnscopedAdmins),
     ("GET /v1/cluster/audit", "", UnscopedAdmins),
-    ("DELETE /v1/cluster/audit", "", UnscopedAdmins),
+    ("POST /v1/cluster/audit/cancel", "", UnscopedAdmins),
     ("GET /v1/cluster/members", "", UnscopedAdmins),
     ("POST /v1/cluster/members", "$MEMBER", UnscopedAdmins),
-    ("DELETE /v1/cluster/members/r9-1?mode=force", "", UnscopedAdmins),
+    (
+        "POST /v1/cluster/members/r9-1/remove",
+        r#"{"name": "r9-1", "mode": "force"}"#,
+        UnscopedAdmins,
+    ),
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
     ("POST /v1/backups", "", UnscopedAdmins),
     ("GET /v1/backups/$BACKUP/pages/0", "", UnscopedAdmins),
-    ("DELETE /v1/backups/0", "", UnscopedAdmins),
+    ("POST /v1/backups/0/close", "", UnscopedAdmins),
     ("GET /v1/keys", "", Admins),
     ("POST /v1/keys", r#"{"role": "admin", "assistant": "team/ada"}"#, Admins),
     ("POST /v1/keys", r#"{"role": "read", "prefix": "team"}"#, UnscopedAdmins),
     ("POST /v1/keys", r#"{"role": "read"}"#, UnscopedAdmins),
-    ("DELETE /v1/keys/$KEY", "", Admins),
+    ("POST /v1/keys/$KEY/revoke", r#"{"id": "$KEY"}"#, Admins),
     ("PATCH /v1/assistants/$A/memories/m", r#"{"text": "private"}"#, Writers),
     ("POST /v1/assistants/$A/memories", r#"{"text": "private"}"#, Writers),
     ("PUT /v1/assistants/$A/memories/n", r#"{"text": "private"}"#, Writers),
     ("POST /v1/assistants/$A/batch", r#"{"operations": [{"op": "delete", "id": "n"}]}"#, Writers),
     ("POST /v1/assistants/$A/delete", r#"{"filter": {"kind": "fact"}}"#, Writers),
     ("DELETE /v1/assistants/$A/memories/m", "", Writers),
-    ("DELETE /v1/assistants/$A", "", Writers),
+    ("POST /v1/assistants/$A/erase", r#"{"assistant": "$A"}"#, Writers),
 ];
 
 /// The names extend or shorten the scopes `team/ada` and `team/`, to catch a sloppy comparison.
@@ -169,9 +173,8 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                 if route.starts_with("PATCH") {
                     request = request.with_header("if-match", &tags[index]);
                 }
-                let response = request
-                    .with_body(body.replace("$A", assistant).replace("$MEMBER", &member))
-                    .send();
+                let json = body.replace("$A", assistant).replace("$MEMBER", &member);
+                let response = request.with_body(json.replace("$KEY", &keys[0].id)).send();
                 let (text, role, count) = (&response.text, caller.role, caller.assistant_count);
                 let context =
                     format!("{route} {body} by {role:?} of {count} assistants: {text:.2000}");
@@ -210,7 +213,7 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
     let secret = &callers[0].key.text;
     assert_eq!(replica.send_json("POST A/memories", r#"{"private to": 1}"#).status, 400);
     assert_eq!(replica.send_empty(&format!("GET /v1/status?key={secret}")).status, 400);
-    let response = replica.send_empty(&format!("DELETE /v1/keys/{secret}"));
+    let response = replica.send_empty(&format!("POST /v1/keys/{secret}/revoke"));
     assert!(response.status == 400 && !response.text.contains(secret));
     for replica in cluster.replicas() {
         let (output, data) = (replica.read_output(), read_files(&replica.directory));
@@ -305,7 +308,8 @@ fn cursors_and_tokens_of_a_wider_key_reveal_nothing() {
         (collect_field(&page["keys"], "id"), &page["next_cursor"]),
         (json!([single.id]), &Value::Null)
     );
-    let response = single.build_route(replica, &format!("DELETE /v1/keys/{}", team.id)).send();
+    let revocation = single.build_route(replica, &format!("POST /v1/keys/{}/revoke", team.id));
+    let response = revocation.with_body(json!({"id": team.id})).send();
     assert_error(&response, 404, "not_found", &team.id);
 
     // The name under which keys are stored is refused even for the root key.

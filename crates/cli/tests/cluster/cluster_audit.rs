@@ -48,10 +48,10 @@ fn alter_entry(replica: &ReplicaProcess, suffix: &str, replacement: &str) {
 }
 
 fn send_conflicting_write(replica: &ReplicaProcess, index: usize) {
-    let assistant = format!("/v1/assistants/a{}", index % 7);
-    let memory = format!("{assistant}/memories/m{}", index % 5);
+    let assistant = format!("a{}", index % 7);
+    let memory = format!("/v1/assistants/{assistant}/memories/m{}", index % 5);
     match index % 23 {
-        0 => replica.send_empty(&format!("DELETE {assistant}")),
+        0 => replica.build_erase(&assistant).send(),
         1 => replica.send_empty("POST /v1/compact"),
         2..6 => replica.send_empty(&format!("DELETE {memory}")),
         _ => replica.send_json(&format!("PUT {memory}"), json!({"text": format!("note {index}")})),

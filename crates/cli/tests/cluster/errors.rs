@@ -25,8 +25,8 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
     ("POST A/memories", r#"{"text": "x", "embedding": "AAAA"}"#, "base64"),
     ("PUT A/memories/%FF", r#"{"text": "x"}"#, "%FF"),
     ("DELETE A/memories/", "", "id"),
-    ("DELETE A", r#"{"filter": {"a": 1}}"#, "filter"),
-    ("DELETE A?id=m", "", "\"id\""),
+    ("POST A/erase", r#"{"assistant": "a", "filter": {"a": 1}}"#, "filter"),
+    ("POST A/erase?id=m", r#"{"assistant": "a"}"#, "\"id\""),
     ("POST A/batch", r#"{"operations": []}"#, "operations"),
     ("POST A/batch", r#"{"operations": [{"op": "merge"}]}"#, "operations[0].op"),
     ("POST A/batch", r#"{"operations": [{"op": "put", "text": "x"}]}"#, "id is required"),
@@ -99,9 +99,7 @@ fn each_limit_is_accepted_and_one_more_is_refused() {
     };
     let send_filter = |filter: Value| replica.send_json("POST A/list", json!({"filter": filter}));
 
-    check_limit("assistant", 256, &|size| {
-        replica.send_empty(&format!("DELETE /v1/assistants/{}", build_text(size)))
-    });
+    check_limit("assistant", 256, &|size| replica.build_erase(&build_text(size)).send());
     check_limit("id", 512, &|size| replica.build_put(&build_text(size), "x").send());
     check_limit("text", 65_536, &|size| replica.build_put("m", &build_text(size)).send());
     check_limit("Idempotency-Key", 256, &|size| {
@@ -173,7 +171,7 @@ fn versioned_routes_need_the_key_and_no_secret_is_logged() {
     let cluster = start_pair();
     let replica = &cluster["r1-1"];
     let send_anonymous = |route| replica.build_route(route).without_header("authorization").send();
-    for route in ["GET /v1/status", "DELETE A", "GET /v1/unknown"] {
+    for route in ["GET /v1/status", "POST A/erase", "GET /v1/unknown"] {
         assert_error(&send_anonymous(route), 401, "unauthorized", "Authorization");
         let response =
             replica.build_route(route).with_header("authorization", "Bearer secret").send();

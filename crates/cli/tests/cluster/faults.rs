@@ -81,7 +81,7 @@ fn lone_replica_refuses_writes_and_keeps_nothing_of_them() {
     wait_until_unreachable(replica, 2);
     let durable = replica.get_status()["durable"].take();
     assert_error(&replica.build_put("refused", "note").send(), 503, "no_peer", "");
-    assert_error(&replica.send_empty("DELETE A"), 503, "no_peer", "");
+    assert_error(&replica.build_erase("a").send(), 503, "no_peer", "");
     assert_eq!(replica.get_status()["durable"], durable);
     assert_eq!(replica.get_text("acknowledged").unwrap(), "note");
 

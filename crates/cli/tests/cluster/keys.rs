@@ -37,7 +37,7 @@ pub fn create_key(replica: &ReplicaProcess, request: Value) -> Key {
 
 #[track_caller]
 pub fn revoke_key(replica: &ReplicaProcess, key: &Key) -> Value {
-    replica.send_empty(&format!("DELETE /v1/keys/{}", key.id)).expect_ok()
+    replica.build_revocation(&key.id).send().expect_ok()
 }
 
 /// Fails if the replica accepts the key even once.
@@ -160,12 +160,14 @@ fn a_retry_on_a_replica_that_holds_the_first_attempt_gets_its_receipt() {
     });
     assert!(responses.iter().all(|response| response["key"] == responses[0]["key"]));
 
-    let route = format!("DELETE /v1/keys/{}", get_string(&responses[0], "id"));
+    let send_revocation = |replica: &ReplicaProcess, id: &str| {
+        replica.build_revocation(id).with_header("idempotency-key", "revoke").send()
+    };
     for replica in replicas {
-        build_request(replica, &route, "revoke").send().expect_ok();
+        send_revocation(replica, get_string(&responses[0], "id")).expect_ok();
     }
-    let route = format!("DELETE /v1/keys/{}", create_key(replicas[0], json!({"role": "read"})).id);
-    let response = build_request(replicas[0], &route, "revoke").send();
+    let response =
+        send_revocation(replicas[0], &create_key(replicas[0], json!({"role": "read"})).id);
     assert_error(&response, 409, "idempotency_conflict", "Idempotency-Key was already used");
 }
 
@@ -254,12 +256,7 @@ fn keys_are_validated_listed_and_rate_limited() {
     let limited =
         Key { id: get_string(&response, "id").into(), text: get_string(&response, "key").into() };
     let mistyped = format!("{}{}", if admin.id.starts_with('0') { 1 } else { 0 }, &admin.id[1..]);
-    assert_error(
-        &replica.send_empty(&format!("DELETE /v1/keys/{mistyped}")),
-        404,
-        "not_found",
-        &mistyped,
-    );
+    assert_error(&replica.build_revocation(&mistyped).send(), 404, "not_found", &mistyped);
 
     let mut acknowledged_count = 0;
     wait_until("the rate limit refuses a write", || {

@@ -9,6 +9,7 @@ mod faults;
 mod keys;
 mod maintenance;
 mod monitoring;
+mod paths;
 mod reads;
 mod support;
 mod timeouts;

@@ -51,6 +51,15 @@ pub trait ReplicaRequests {
         self.send_json("POST A/batch", json!({"operations": operations}))
     }
 
+    fn build_erase(&self, assistant: &str) -> Request {
+        self.build_route(&format!("POST /v1/assistants/{assistant}/erase"))
+            .with_body(json!({"assistant": assistant}))
+    }
+
+    fn build_revocation(&self, key_id: &str) -> Request {
+        self.build_route(&format!("POST /v1/keys/{key_id}/revoke")).with_body(json!({"id": key_id}))
+    }
+
     /// Returns `None` for a 404.
     #[track_caller]
     fn get_text(&self, id: &str) -> Option<String> {

@@ -114,7 +114,7 @@ fn deletes_by_id_by_filter_and_by_assistant() {
     assert_converged(&cluster, 6);
 
     replica.send_json("POST /v1/assistants/other/memories", json!({"text": "kept"})).expect_ok();
-    assert_eq!(replica.send_empty("DELETE A").expect_ok().get("id"), None);
+    assert_eq!(replica.build_erase("a").send().expect_ok().get("id"), None);
     replica.put_text("m-9", "written after the erase");
     assert_converged(&cluster, 2);
 }

@@ -272,6 +272,6 @@ fn an_open_backup_is_unchanged_by_writes_and_closed_by_an_erasure() {
     let id = open_backup();
     let statuses = [(); 8].map(|()| send_request(&cluster, "POST", "/v1/backups").status);
     assert_eq!(statuses[6..], [200, 429]);
-    send_request(&cluster, "DELETE", &format!("/v1/backups/{id}")).expect_ok();
+    send_request(&cluster, "POST", &format!("/v1/backups/{id}/close")).expect_ok();
     assert_eq!(read_page(&id).status, 404);
 }

@@ -173,7 +173,8 @@ fn a_new_member_lists_a_removed_one_until_the_command_confirms_its_removal() {
     let cluster = builder.start().unwrap();
     let run_line = |line: &str| run_command(cluster.directory(), &Vec::from_iter(line.split(' ')));
     // The files do not change, as after a `cluster remove` with an unknown outcome.
-    cluster["r1-1"].build_request("DELETE", "/v1/cluster/members/r1-3").send().expect_ok();
+    let removal = cluster["r1-1"].build_request("POST", "/v1/cluster/members/r1-3/remove");
+    removal.with_body(r#"{"name": "r1-3"}"#).send().expect_ok();
     let removed_port = cluster["r1-3"].address.port();
     run_line(&format!("cluster add r1-4 --region r1 --replica r1-1 --port {removed_port}"))
         .expect_failure(1, "recallstore cluster remove r1-3");

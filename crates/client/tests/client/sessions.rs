@@ -40,11 +40,14 @@ async fn imported_token_is_sent_to_the_preferred_replica() {
 }
 
 #[tokio::test]
-async fn names_are_percent_encoded_and_an_absent_memory_is_none() {
+async fn reserved_characters_are_sent_in_the_query_and_an_absent_memory_is_none() {
     let ([mut replica], session) = start_replicas(build_untimed_options());
     let get = tokio::spawn(async move { session.get_memory("a/b é", "../?").await });
     let request = replica.receive_request().await;
-    assert_eq!(request.head.uri, "/v1/assistants/a%2Fb%20%C3%A9/memories/%2E%2E%2F%3F");
+    assert_eq!(
+        request.head.uri,
+        "/v1/assistants/-/memories/-?assistant=a%2Fb%20%C3%A9&id=%2E%2E%2F%3F"
+    );
     request.send_error(ErrorCode::NotFound);
     assert!(get.await.unwrap().unwrap().is_none());
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use http::HeaderMap;
 use recallstore_api::{
     CreateKeyRequest, CreateKeyResponse, DEFAULT_LIMIT, KeyDescription, KeyReceipt, KeysResponse,
+    RevokeKeyRequest,
 };
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_IDEMPOTENCY_KEY_BYTES, MAX_LIST_LIMIT, check_assistant, check_range,
@@ -18,7 +19,7 @@ use super::body::RequestBody;
 use super::cursor::CursorKind;
 use super::execution::Workload;
 use super::response::{render_json, render_small_json};
-use super::route::{KeyRoute, Parameters};
+use super::route::{KeyRoute, Parameters, check_target};
 use super::{Api, ApiResult, headers};
 use crate::random::generate_random_bytes;
 
@@ -42,7 +43,11 @@ impl Api {
         match route {
             KeyRoute::Create => self.create_key(&caller, headers, body.parse_json().await?).await,
             KeyRoute::List => self.list_keys(caller, headers, parameters).await,
-            KeyRoute::Revoke { id } => self.revoke_key(&caller, headers, id).await,
+            KeyRoute::Revoke { id } => {
+                let request: RevokeKeyRequest = body.parse_json().await?;
+                check_target("id", &request.id.parse()?, &id)?;
+                self.revoke_key(&caller, headers, id).await
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_api::{MemberReceipt, MembersResponse, RemovalMode};
+use recallstore_api::{MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
 use recallstore_model::{ErrorCode, Member, ReplicaName, StoreError};
 use recallstore_replica::PreparedWrite;
 use tokio::sync::oneshot;
@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::body::RequestBody;
 use super::response::render_small_json;
-use super::route::{MemberRoute, Parameters};
+use super::route::{MemberRoute, check_target};
 use super::{Api, ApiResult};
 use crate::config::{check_member_count, check_new_member};
 use crate::peer_calls::PeerRequest;
@@ -26,7 +26,6 @@ impl Api {
     pub(super) async fn handle_members(
         &self,
         route: MemberRoute,
-        parameters: &Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
         let (name, write) = match route {
@@ -41,7 +40,9 @@ impl Api {
                 (member.name, self.prepare_addition(member)?)
             }
             MemberRoute::Remove { name } => {
-                (name, self.prepare_removal(name, parameters.mode).await?)
+                let request: RemoveMemberRequest = body.parse_json().await?;
+                check_target("name", &request.name, &name)?;
+                (name, self.prepare_removal(name, request.mode).await?)
             }
         };
         let response = self.commit_write(write).await.map_err(|error| {

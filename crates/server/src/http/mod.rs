@@ -147,7 +147,8 @@ impl Api {
             Err(error) if is_versioned => return Err(error),
             result => result,
         };
-        let route = Route::parse(head.method.as_str(), head.uri.path())?;
+        let query = head.uri.query().unwrap_or_default();
+        let route = Route::parse(head.method.as_str(), head.uri.path(), query)?;
         observation.set_route(&route);
         match route.get_required_access() {
             Access::Public => {}
@@ -156,7 +157,6 @@ impl Api {
         if let Ok(Caller::Key(key)) = &caller {
             body.key = Some(key.clone());
         }
-        let query = head.uri.query().unwrap_or_default();
         let parameters = Parameters::parse(query, route.list_parameter_names())?;
         if !route.has_body() {
             body.check_empty().await?;
@@ -184,7 +184,7 @@ impl Api {
             }
             Route::Cluster(route) => Box::pin(self.handle_cluster(route, body)).await,
             Route::Backup(route) => Box::pin(self.handle_backup(route, body)).await,
-            Route::Members(route) => Box::pin(self.handle_members(route, &parameters, body)).await,
+            Route::Members(route) => Box::pin(self.handle_members(route, body)).await,
             Route::Metrics => Ok(self.handle_metrics()),
             Route::Console(file) => Ok(file.to_response()),
             Route::OpenApi => Ok(self.openapi_response.clone()),

@@ -1,12 +1,12 @@
 //! Parses a request's method, path and query.
 
+use std::fmt::Display;
 use std::str::FromStr;
 
 use http::HeaderValue;
 use percent_encoding::percent_decode_str;
-use recallstore_api::RemovalMode;
 use recallstore_model::{ErrorCode, KeyId, Origin, ReplicaName, StoreError};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::ApiResult;
 use super::console::ConsoleFile;
@@ -77,27 +77,41 @@ pub(super) enum KeyRoute {
 }
 
 impl Route {
-    pub fn parse(method: &str, path: &str) -> ApiResult<Self> {
-        find_route(method, path)?.ok_or_else(|| match list_allowed_methods(path) {
-            allowed if allowed.is_empty() => {
-                StoreError::new(ErrorCode::NotFound, format!("path {path:?} matches no route"))
+    pub fn parse(method: &str, path: &str, query: &str) -> ApiResult<Self> {
+        let mut route = find_route(method, path)?.ok_or_else(|| build_route_error(method, path))?;
+        if !query.is_empty() {
+            for (name, segment) in route.list_name_segments() {
+                substitute_segment(name, segment, query)?;
             }
-            allowed => StoreError::new(
-                ErrorCode::MethodNotAllowed,
-                format!("method is {method}, but path {path:?} allows only {allowed:?}"),
-            ),
-        })
+        }
+        Ok(route)
+    }
+
+    /// Returns the path segments that hold arbitrary text, each with the name of the query
+    /// parameter that can supply it.
+    fn list_name_segments(&mut self) -> SmallVec<[(&'static str, &mut String); 2]> {
+        match self {
+            Self::Read(ReadRoute::Get { assistant, id } | ReadRoute::Trace { assistant, id })
+            | Self::Write {
+                assistant,
+                route: WriteRoute::Put { id } | WriteRoute::Patch { id } | WriteRoute::Delete { id },
+            } => smallvec![("assistant", assistant), ("id", id)],
+            Self::Read(
+                ReadRoute::Search { assistant: Some(assistant) }
+                | ReadRoute::List { assistant: Some(assistant) },
+            )
+            | Self::Write { assistant, .. } => smallvec![("assistant", assistant)],
+            _ => SmallVec::new(),
+        }
     }
 
     pub fn has_body(&self) -> bool {
         match self {
             Self::Read(route) => matches!(route, ReadRoute::Search { .. } | ReadRoute::List { .. }),
-            Self::Write { route, .. } => {
-                !matches!(route, WriteRoute::Delete { .. } | WriteRoute::Erase)
-            }
+            Self::Write { route, .. } => !matches!(route, WriteRoute::Delete { .. }),
             Self::Cluster(route) => matches!(route, ClusterRoute::StartAudit),
-            Self::Members(route) => matches!(route, MemberRoute::Add),
-            Self::Keys(route) => matches!(route, KeyRoute::Create),
+            Self::Members(route) => !matches!(route, MemberRoute::List),
+            Self::Keys(route) => !matches!(route, KeyRoute::List),
             Self::Backup(route) => matches!(route, BackupRoute::Open),
             _ => false,
         }
@@ -105,15 +119,25 @@ impl Route {
 
     pub fn list_parameter_names(&self) -> &'static [&'static str] {
         match self {
-            Self::Read(ReadRoute::Get { .. }) => &["include_embedding", "full_watermark"],
+            Self::Read(ReadRoute::Get { .. }) => {
+                &["assistant", "id", "include_embedding", "full_watermark"]
+            }
+            Self::Read(ReadRoute::Trace { .. }) => &["assistant", "id", "full_watermark"],
+            Self::Read(
+                ReadRoute::Search { assistant: Some(_) } | ReadRoute::List { assistant: Some(_) },
+            )
+            | Self::Write { route: WriteRoute::DeleteMatching, .. } => {
+                &["assistant", "full_watermark"]
+            }
+            Self::Write {
+                route: WriteRoute::Put { .. } | WriteRoute::Patch { .. } | WriteRoute::Delete { .. },
+                ..
+            } => &["assistant", "id"],
+            Self::Write { .. } => &["assistant"],
             Self::Read(ReadRoute::Assistants) => &["prefix", "cursor", "limit", "full_watermark"],
             Self::Keys(KeyRoute::List) => &["cursor", "limit", "full_watermark"],
-            Self::Members(MemberRoute::Remove { .. }) => &["mode"],
             Self::Log(_) => &["from", "limit", "full_watermark"],
-            Self::Read(_)
-            | Self::Write { route: WriteRoute::DeleteMatching, .. }
-            | Self::Status
-            | Self::Audit => &["full_watermark"],
+            Self::Read(_) | Self::Status | Self::Audit => &["full_watermark"],
             _ => &[],
         }
     }
@@ -126,9 +150,44 @@ pub(super) fn list_allowed_methods(path: &str) -> HeaderValue {
     methods.join(", ").try_into().expect("method names are ASCII")
 }
 
+fn split_path(path: &str) -> SmallVec<[&str; MAX_SEGMENTS]> {
+    path.split('/').skip(1).take(MAX_SEGMENTS).collect()
+}
+
+fn build_route_error(method: &str, path: &str) -> StoreError {
+    let allowed = list_allowed_methods(path);
+    let message = match find_replacement(method, path) {
+        Some(replacement) => {
+            format!("{method} {path} is not supported; use POST {path}{replacement}")
+        }
+        None if allowed.is_empty() => {
+            return StoreError::new(ErrorCode::NotFound, format!("path {path:?} matches no route"));
+        }
+        None => format!("method is {method}, but path {path:?} allows only {allowed:?}"),
+    };
+    StoreError::new(ErrorCode::MethodNotAllowed, message)
+}
+
+/// Returns the path suffix and the body of the `POST` that does what a `DELETE` of `path` suggests.
+fn find_replacement(method: &str, path: &str) -> Option<&'static str> {
+    match split_path(path)[..] {
+        _ if method != "DELETE" => None,
+        ["v1", "assistants", _] => Some(r#"/erase with the body {"assistant": NAME}"#),
+        ["v1", "keys", _] => Some(r#"/revoke with the body {"id": ID}"#),
+        ["v1", "cluster", "members", _] => {
+            Some(r#"/remove with the body {"name": NAME, "mode": MODE}"#)
+        }
+        ["v1", "cluster", "audit"] => Some("/cancel"),
+        ["v1", "backups", _] => Some("/close"),
+        _ => None,
+    }
+}
+
+/// Proxies and HTTP libraries resolve `..` in a path, so a request whose path ends in an id can
+/// arrive with any path. `PUT`, `PATCH` and `DELETE` therefore have only the route of one memory,
+/// and every `POST` route ends in a fixed segment, which such a normalization leaves unchanged.
 fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
-    let segments: SmallVec<[&str; MAX_SEGMENTS]> =
-        path.split('/').skip(1).take(MAX_SEGMENTS).collect();
+    let segments = split_path(path);
     Ok(Some(match (method, &segments[..]) {
         (_, ["v1", "assistants", assistant, segments @ ..]) => {
             return find_assistant_route(method, decode_text("assistant", assistant)?, segments);
@@ -138,7 +197,7 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("POST", ["v1", "list"]) => Route::Read(ReadRoute::List { assistant: None }),
         ("POST", ["v1", "keys"]) => Route::Keys(KeyRoute::Create),
         ("GET", ["v1", "keys"]) => Route::Keys(KeyRoute::List),
-        ("DELETE", ["v1", "keys", id]) => Route::Keys(KeyRoute::Revoke { id: id.parse()? }),
+        ("POST", ["v1", "keys", id, "revoke"]) => Route::Keys(KeyRoute::Revoke { id: id.parse()? }),
         ("GET", ["v1", "log", origin]) => Route::Log(decode_text("origin", origin)?.parse()?),
         ("GET", ["v1", "status"]) => Route::Status,
         ("POST", ["v1", "audit"]) => Route::Audit,
@@ -147,18 +206,18 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("GET", ["v1", "cluster"]) => Route::Cluster(ClusterRoute::Overview),
         ("POST", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::StartAudit),
         ("GET", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::GetAudit),
-        ("DELETE", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::CancelAudit),
+        ("POST", ["v1", "cluster", "audit", "cancel"]) => Route::Cluster(ClusterRoute::CancelAudit),
         ("POST", ["v1", "backups"]) => Route::Backup(BackupRoute::Open),
         ("GET", ["v1", "backups", id, "pages", index]) => Route::Backup(BackupRoute::ReadPage {
             id: parse_value("backup_id", id, "an unsigned integer")?,
             index: parse_value("page_index", index, "an unsigned integer")?,
         }),
-        ("DELETE", ["v1", "backups", id]) => Route::Backup(BackupRoute::Close {
+        ("POST", ["v1", "backups", id, "close"]) => Route::Backup(BackupRoute::Close {
             id: parse_value("backup_id", id, "an unsigned integer")?,
         }),
         ("GET", ["v1", "cluster", "members"]) => Route::Members(MemberRoute::List),
         ("POST", ["v1", "cluster", "members"]) => Route::Members(MemberRoute::Add),
-        ("DELETE", ["v1", "cluster", "members", name]) => {
+        ("POST", ["v1", "cluster", "members", name, "remove"]) => {
             Route::Members(MemberRoute::Remove { name: name.parse()? })
         }
         ("GET", ["metrics"]) => Route::Metrics,
@@ -195,10 +254,50 @@ fn find_assistant_route(
         ("DELETE", ["memories", id]) => WriteRoute::Delete { id: decode_id(id)? },
         ("POST", ["batch"]) => WriteRoute::Batch,
         ("POST", ["delete"]) => WriteRoute::DeleteMatching,
-        ("DELETE", []) => WriteRoute::Erase,
+        ("POST", ["erase"]) => WriteRoute::Erase,
         _ => return Ok(None),
     };
     Ok(Some(Route::Write { assistant, route }))
+}
+
+/// Replaces a `segment` of `-` with the value of the query parameter `name`, if there is one.
+/// Unlike a path, a query reaches the server unchanged.
+fn substitute_segment(name: &str, segment: &mut String, query: &str) -> ApiResult<()> {
+    let mut values = split_query(query).filter(|pair| pair.0 == name).map(|(_, value)| value);
+    let message = match (values.next(), values.next()) {
+        (_, Some(_)) => format!("query parameter {name:?} is repeated"),
+        // An empty value is substituted too, so that it is refused instead of selecting `-`.
+        (Some(value), _) if segment == "-" => {
+            *segment = decode_query_value(name, value)?;
+            return Ok(());
+        }
+        (None | Some(""), _) => return Ok(()),
+        _ => format!("query parameter {name:?} needs the path segment \"-\", not {segment:?}"),
+    };
+    Err(StoreError::invalid_request(message))
+}
+
+/// Refuses an irreversible request whose body names another target than its path, which a proxy
+/// may have rewritten.
+pub(super) fn check_target<T: PartialEq + Display>(
+    field: &str,
+    in_body: &T,
+    in_path: &T,
+) -> ApiResult<()> {
+    if in_body == in_path {
+        return Ok(());
+    }
+    let expected = format!("{:?}, as in the path", in_path.to_string());
+    Err(build_value_error(field, &in_body.to_string(), &expected))
+}
+
+fn split_query(query: &str) -> impl Iterator<Item = (&str, &str)> {
+    let pairs = query.split('&').filter(|pair| !pair.is_empty());
+    pairs.map(|pair| pair.split_once('=').unwrap_or((pair, "")))
+}
+
+fn decode_query_value(name: &str, encoded: &str) -> ApiResult<String> {
+    decode_text(name, &encoded.replace('+', " "))
 }
 
 fn decode_text(name: &str, encoded: &str) -> ApiResult<String> {
@@ -214,7 +313,6 @@ pub(super) struct Parameters {
     pub include_embedding: bool,
     pub prefix: String,
     pub cursor: Option<String>,
-    pub mode: RemovalMode,
     pub from: Option<u64>,
     pub limit: Option<usize>,
 }
@@ -222,23 +320,21 @@ pub(super) struct Parameters {
 impl Parameters {
     pub fn parse(query: &str, allowed_names: &[&str]) -> ApiResult<Self> {
         let mut parameters = Self::default();
-        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
-            let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
+        for (name, value) in split_query(query) {
             if !allowed_names.contains(&name) {
                 return Err(StoreError::invalid_request(format!(
                     "unknown query parameter {name:?}; this route accepts {allowed_names:?}"
                 )));
             }
-            let value = decode_text(name, &value.replace('+', " "))?;
+            let value = decode_query_value(name, value)?;
             // Python's HTTP libraries send `True`.
             let parse_flag = || parse_value(name, &value.to_lowercase(), "true or false");
             match name {
                 _ if value.is_empty() => {}
                 "full_watermark" => parameters.full_watermark = parse_flag()?,
                 "include_embedding" => parameters.include_embedding = parse_flag()?,
-                "mode" => {
-                    parameters.mode = parse_value(name, &value, "drain, unreachable or force")?
-                }
+                // `Route::parse` has applied these.
+                "assistant" | "id" => {}
                 "prefix" => parameters.prefix = value,
                 "cursor" => parameters.cursor = Some(value),
                 "from" => parameters.from = Some(parse_value(name, &value, "an unsigned integer")?),

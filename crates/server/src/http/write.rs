@@ -5,7 +5,8 @@ use std::sync::Arc;
 use http::HeaderMap;
 use recallstore_api::{
     self as api, BatchOperation, BatchOperationKind, BatchRequest, BatchResponse,
-    DeleteMatchingRequest, DeleteMatchingResponse, Embedding, MemoryBody, MemoryPatch,
+    DeleteMatchingRequest, DeleteMatchingResponse, Embedding, EraseRequest, MemoryBody,
+    MemoryPatch,
 };
 use recallstore_model::filter::Filter;
 use recallstore_model::{ErrorCode, StoreError};
@@ -19,7 +20,7 @@ use tokio::sync::oneshot;
 use super::body::RequestBody;
 use super::execution::Workload;
 use super::response::{add_entity_tag, render_small_json};
-use super::route::{Parameters, WriteRoute};
+use super::route::{Parameters, WriteRoute, check_target};
 use super::{Api, ApiResult, Response, headers};
 use crate::queue_delay::check_queue_delay;
 
@@ -35,7 +36,7 @@ impl Api {
         let admission = check_queue_delay();
         let is_batch = matches!(route, WriteRoute::Batch);
         let options = headers::parse_write_options(headers, self)?;
-        let action = parse_action(route, headers, body).await?;
+        let action = parse_action(&assistant, route, headers, body).await?;
         let workload = if options.idempotency_key.is_some() {
             Workload::KeyedWrite
         } else {
@@ -103,6 +104,7 @@ impl Api {
 }
 
 async fn parse_action(
+    assistant: &str,
     route: WriteRoute,
     headers: &HeaderMap,
     body: &mut RequestBody,
@@ -131,7 +133,11 @@ async fn parse_action(
             let parse_filter = |body: DeleteMatchingRequest| Filter::parse(body.filter.get());
             return body.parse_and_convert(parse_filter).await.map(WriteAction::DeleteMatching);
         }
-        (WriteRoute::Erase, _) => return Ok(WriteAction::Erase),
+        (WriteRoute::Erase, _) => {
+            let request: EraseRequest = body.parse_json().await?;
+            check_target("assistant", &request.assistant.as_str(), &assistant)?;
+            return Ok(WriteAction::Erase);
+        }
     };
     Ok(WriteAction::Batch(vec![operation]))
 }

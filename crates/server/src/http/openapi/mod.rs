@@ -53,7 +53,7 @@ impl Document {
     fn add_operation(&mut self, method: &str, template: &str, id: &str) -> Operation<'_> {
         let fill_segment = |segment| parse_placeholder(segment).map_or(segment, get_sample_value);
         let path = template.split('/').map(fill_segment).collect::<Vec<_>>().join("/");
-        let route = Route::parse(method, &path).expect("every operation has a route");
+        let route = Route::parse(method, &path, "").expect("every operation has a route");
         let tag = match route {
             Route::Read(_) | Route::Write { .. } => "memories",
             Route::Keys(_) => "keys",

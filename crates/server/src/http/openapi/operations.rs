@@ -54,8 +54,9 @@ fn add_writes(document: &mut Document) {
         .with_request::<DeleteMatchingRequest>()
         .with_response::<DeleteMatchingResponse>();
     document
-        .add_operation("DELETE", ASSISTANT, "erase_assistant")
+        .add_operation("POST", &format!("{ASSISTANT}/erase"), "erase_assistant")
         .with_summary("Erase all that was written earlier, in any region")
+        .with_request::<EraseRequest>()
         .with_response::<Receipt>();
 }
 
@@ -108,8 +109,9 @@ fn add_keys(document: &mut Document) {
         .with_summary("List a page of the keys, revoked ones included")
         .with_response::<KeysResponse>();
     document
-        .add_operation("DELETE", "/v1/keys/{key_id}", "revoke_key")
+        .add_operation("POST", "/v1/keys/{key_id}/revoke", "revoke_key")
         .with_summary("Revoke a key")
+        .with_request::<RevokeKeyRequest>()
         .with_response::<KeyReceipt>();
 }
 
@@ -124,7 +126,7 @@ fn add_backups(document: &mut Document) {
         .with_summary("Read up to 4 MiB of a pinned log")
         .with_untyped_response("application/octet-stream");
     document
-        .add_operation("DELETE", "/v1/backups/{backup_id}", "close_backup")
+        .add_operation("POST", "/v1/backups/{backup_id}/close", "close_backup")
         .with_summary("Release a pinned log, also if it is not open")
         .with_response::<OkResponse>();
 }
@@ -141,8 +143,9 @@ fn add_members(document: &mut Document) {
         .with_response::<MemberReceipt>()
         .with_errors(&[412, 504]);
     document
-        .add_operation("DELETE", "/v1/cluster/members/{name}", "remove_member")
+        .add_operation("POST", "/v1/cluster/members/{name}/remove", "remove_member")
         .with_summary("Remove a replica permanently")
+        .with_request::<RemoveMemberRequest>()
         .with_response::<MemberReceipt>()
         .with_errors(&[412, 504]);
 }
@@ -183,7 +186,7 @@ fn add_administration(document: &mut Document) {
         .with_response::<ClusterAuditResponse>()
         .with_errors(&[404]);
     document
-        .add_operation("DELETE", "/v1/cluster/audit", "cancel_cluster_audit")
+        .add_operation("POST", "/v1/cluster/audit/cancel", "cancel_cluster_audit")
         .with_summary("Cancel the running cluster audit. Its report remains")
         .with_response::<ClusterAuditResponse>()
         .with_errors(&[404]);

@@ -1,6 +1,5 @@
 //! The path, query and header parameters of a route.
 
-use recallstore_api::RemovalMode;
 use recallstore_api::schema::{build_reference, describe_limit, describe_string};
 use recallstore_model::limits::{MAX_ASSISTANT_BYTES, MAX_ID_BYTES, MAX_IDEMPOTENCY_KEY_BYTES};
 use serde_json::{Value, json};
@@ -28,6 +27,11 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
         });
         if location == "query" {
             parameter["allowEmptyValue"] = true.into();
+            if matches!(name, "assistant" | "id") {
+                let description = "Replaces the path parameter of the same name, which must be `-`. \
+                    Proxies rewrite a path that has a dot segment or an encoded slash.";
+                parameter["description"] = description.into();
+            }
         }
         parameters.push(parameter);
     };
@@ -94,11 +98,6 @@ fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
             ("From 0 to the backup's `page_count`, exclusive.", describe_integer(u64::MAX))
         }
         "name" => ("The name of the member.", build_reference("ReplicaName")),
-        "mode" => (
-            "`drain` for a running member, `unreachable` for a dead one, and `force` to also accept \
-             the loss of writes that only dead members held.",
-            json!({"type": "string", "enum": RemovalMode::ALL.map(RemovalMode::as_str), "default": "drain"}),
-        ),
         "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
         "include_embedding" => ("Also return the embedding.", flag),
         "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),
