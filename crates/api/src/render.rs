@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use crate::ReadFields;
 use crate::embedding::{Embedding, decode_f32_values};
+use crate::serde_adapters::MIN_DATE_TIME;
 
 pub struct MemoryRenderer {
     output: Vec<u8>,
@@ -81,10 +82,11 @@ impl MemoryRenderer {
         self.write_raw(r#","metadata":"#);
         // The origin validated it, and the entry's checksum covers it.
         self.write_raw(entry.metadata());
+        // Entries of format 1 can have a time in year 0, which clients cannot decode.
         self.write_raw(r#","created_at":""#);
-        entry.created_at().append_text(&mut self.output);
+        entry.created_at().max(MIN_DATE_TIME).append_text(&mut self.output);
         self.write_raw(r#"","updated_at":""#);
-        entry.updated_at().append_text(&mut self.output);
+        entry.updated_at().max(MIN_DATE_TIME).append_text(&mut self.output);
         self.write_origin(r#"","origin":""#, entry.origin());
         self.write_value(r#"","sequence":"#, &entry.sequence());
         let vector_id = entry.vector_id();
@@ -186,8 +188,10 @@ mod tests {
         let origin: Origin = "r1-1.0a".parse().unwrap();
         let mut builder = FrameBuilder::new(origin, None);
         for character in ('\0'..='\u{80}').chain(['東']) {
-            let (text, created_at) =
-                (format!("a{character}"), Some(DateTime(-1000 * character as i64)));
+            let (text, created_at) = (
+                format!("a{character}"),
+                Some(DateTime(MIN_DATE_TIME.0 + 1000 * (character as i64 - 9))),
+            );
             let (embedding_kind, embedding_bytes) = (EmbeddingKind::Client, &0.1_f32.to_le_bytes());
             let content = match character {
                 ',' => Content::default(),
@@ -238,7 +242,7 @@ mod tests {
                 assert_eq!((&*memory.id, &*memory.text), (entry.id(), entry.text()));
                 assert_eq!(
                     (memory.created_at, memory.updated_at),
-                    (entry.created_at(), entry.updated_at())
+                    (entry.created_at().max(MIN_DATE_TIME), entry.updated_at())
                 );
                 assert_eq!(
                     (memory.vector_id, memory.etag),

@@ -26,12 +26,12 @@ macro_rules! implement_text_form {
     };
 }
 
-/// 0000-01-01T00:00:00Z. An earlier instant has no RFC 3339 form in UTC.
-const MIN_DATE_TIME: DateTime = DateTime(-62_167_219_200_000_000);
+/// 0001-01-01T00:00:00Z, where the date types of Python and .NET start.
+pub(crate) const MIN_DATE_TIME: DateTime = DateTime(-62_135_596_800_000_000);
 
 implement_text_form!(
     DateTime,
-    "an RFC 3339 timestamp with Z or an offset, from 0000-01-01T00:00Z to 9999-12-30T22:00Z",
+    "an RFC 3339 timestamp with Z or an offset, from 0001-01-01T00:00Z to 9999-12-30T22:00Z",
     |text| DateTime::parse(text).filter(|date| *date >= MIN_DATE_TIME)
 );
 implement_text_form!(EntityTag, "an ETag", EntityTag::parse);

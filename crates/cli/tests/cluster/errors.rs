@@ -18,6 +18,8 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
     ("POST A/memories", r#"{"text": "x", "colour": 1}"#, "colour"),
     ("POST A/memories", r#"{"text": "x", "metadata": [1]}"#, "metadata"),
     ("POST A/memories", r#"{"text": "x", "created_at": "yesterday"}"#, "yesterday"),
+    ("POST A/memories", r#"{"text": "x", "created_at": "0001-01-01T00:00:00+01:00"}"#, "from 0001"),
+    ("POST A/memories", r#"{"text": "x", "updated_at": "9999-12-31T23:00:00-02:00"}"#, "to 9999"),
     ("POST A/memories", r#"{"text": "x", "embedding": [1, 2, 3]}"#, "--dimension"),
     ("POST A/memories", r#"{"text": "x", "embedding": [0, 0]}"#, "all zero"),
     ("POST A/memories", r#"{"text": "x", "embedding": [1, 1e39]}"#, "embedding[1]"),
