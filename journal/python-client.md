@@ -48,3 +48,20 @@ These runs found a [fault in the server](retries-and-clocks.md#a-retried-delete-
 Of four runs with all faults on a 32-core machine (57,742 entries), three passed, and one failed C2 twice. A run weighted toward updates gave one such
 violation and one of `check_preconditions`. Both of those are updates that a replica wrote again for `Recall-Replay-After`. The repeat keeps its generation and
 does not evaluate `If-Match` again, as designed, while the two checkers took it for a new write on that replica.
+
+## Paths behind proxies
+
+The wrong guess above was that a path which leaves the client unchanged also arrives unchanged. Traefik resolves dot segments, even encoded ones. nginx with a
+trailing slash in `proxy_pass` also decodes `%2F`, which broke every call of the mem0 adapter. Names and ids with any reserved character now travel in the query.
+
+The tests' `client` fixture runs through both real proxies. With the 0.1.0 client and binary, 9 of the 20 tests in `test_paths.py` fail: five through nginx with
+the slash, four through Traefik, and none directly or through nginx without it. My first version of these tests also failed without a proxy, because it asserted
+`erased_count`, and so proved nothing about paths.
+
+## One timestamp for a write
+
+The timestamp moved into the idempotency key, which removed the windows, their widening, and the delay before a retry. While no attempt is in doubt, each attempt
+gets a new key, so a backoff cannot make the timestamp stale. Tokens are no longer wholly opaque: the client reads their first integer, the session's timestamp.
+
+A 410 `session_write_lost` can answer the retry of a write that is in doubt. One exception cannot report both, so that call raises `UnknownOutcomeError` and
+keeps the token. The next read then reports the loss.

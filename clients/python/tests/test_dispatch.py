@@ -1,14 +1,16 @@
 """The retry rule and failover, with scripted responses and a virtual clock."""
 
+import base64
 import itertools
 import json
 import pickle
 import random
+import re
 from pathlib import Path
 
 import pytest
 
-from recallstore import RefusedError, UnavailableError, UnknownOutcomeError
+from recallstore import RefusedError, SessionWriteLostError, UnavailableError, UnknownOutcomeError
 from recallstore._dispatch import Dispatcher
 from recallstore._session import Session
 from recallstore._settings import load_settings
@@ -24,7 +26,8 @@ NO_RESPONSES = {
     "timeout": NoResponse("timed out", was_sent=True, is_timeout=True),
 }
 IN_DOUBT = ["lost", "timeout", "replication_timeout", "proxy_error"]
-REFUSALS = ["not_sent", "no_peer", "overloaded", "rate_limited", "not_after_exceeded"]
+REFUSALS = ["not_sent", "no_peer", "overloaded", "rate_limited", "invalid_timestamp"]
+REQUIRED_TIMESTAMP = 2 * 10**18
 
 
 class Simulation:
@@ -39,9 +42,9 @@ class Simulation:
         dispatcher = Dispatcher(settings, timeout, lambda: self.time)
         self.session = Session(dispatcher, SessionToken(), "replica")
 
-    def run_write(self, results, assistant="a"):
+    def run_write(self, results, assistant="a", **options):
         results, result = iter(results), None
-        steps = self.session.delete_memory(assistant, "m")
+        steps = self.session.delete_memory(assistant, "m", **options)
         self.attempts = []
         while True:
             try:
@@ -78,6 +81,11 @@ class Simulation:
             "retryable": name in IN_DOUBT + REFUSALS,
         }
         status, body = (200, RECEIPT) if name == "ok" else (503, {"error": error})
+        if name == "invalid_timestamp":
+            status = 409
+            error |= {"retryable": False, "timestamp": str(REQUIRED_TIMESTAMP)}
+        if name == "session_write_lost":
+            status, body["token"] = 410, "reduced"
         headers = [(b"recall-time", b"%d" % self.time_sample[0])]
         return Response(status, headers, json.dumps(body).encode())
 
@@ -85,22 +93,31 @@ class Simulation:
         return [attempt["url"] for attempt in self.attempts]
 
 
+def parse_timestamp(key):
+    return int(re.fullmatch(r"recallstore-v2\.(\d+)\.[0-9a-f]{32}", key)[1])
+
+
+def encode_token(timestamp_ns):
+    groups = [timestamp_ns >> shift & 0x7F for shift in range(0, timestamp_ns.bit_length(), 7)]
+    content = bytes([*(group | 0x80 for group in groups[:-1]), groups[-1], 0xFF, 0xFF])
+    return base64.urlsafe_b64encode(content).decode().rstrip("=")
+
+
 def check_retry_rule(attempts):
-    """The table under T2 in docs/guarantees.md."""
-    assert len({attempt["Idempotency-Key"] for attempt in attempts}) == 1
-    in_doubt, window = [], 250 * MILLISECOND
-    for attempt in attempts:
-        expected_after = in_doubt[-1]["Recall-Not-After"] if in_doubt else None
-        expected_replay_after = in_doubt[-1]["Recall-After"] if len(in_doubt) >= 2 else None
-        assert attempt.get("Recall-After") == expected_after
-        assert attempt.get("Recall-Replay-After") == expected_replay_after
-        after = int(expected_after or 0)
-        assert int(attempt["Recall-Not-After"]) == max(attempt["now"] + window, after + MILLISECOND)
-        assert after <= attempt["now"] + 250 * MILLISECOND
-        if attempt["result"] in IN_DOUBT:
-            in_doubt.append(attempt)
-        if attempt["result"] == "not_after_exceeded":
-            window = min(2 * window, 4000 * MILLISECOND)
+    is_in_doubt, used_keys = False, set()
+    for previous, attempt in itertools.pairwise([{"result": None}, *attempts]):
+        key = attempt["Idempotency-Key"]
+        is_first = not is_in_doubt and previous["result"] != "invalid_timestamp"
+        assert attempt.get("Recall-First-Attempt") == ("true" if is_first else None)
+        assert (key in used_keys) == is_in_doubt
+        if is_in_doubt:
+            assert key == previous["Idempotency-Key"]
+        elif is_first:
+            assert 0 <= parse_timestamp(key) - attempt["now"] <= 500 * MILLISECOND + 1000
+        else:
+            assert (parse_timestamp(key), attempt["url"]) == (REQUIRED_TIMESTAMP, previous["url"])
+        is_in_doubt |= attempt["result"] in IN_DOUBT
+        used_keys.add(key)
 
 
 def test_random_failures_follow_the_retry_rule_and_report_the_outcome():
@@ -134,6 +151,44 @@ def test_unknown_outcome_has_the_idempotency_key_also_after_pickling():
         simulation.run_write(["lost", "precondition_failed"])
     error = pickle.loads(pickle.dumps(raised.value))
     assert error.idempotency_key == simulation.attempts[0]["Idempotency-Key"]
+
+
+def test_key_of_the_caller_is_never_replaced():
+    simulation = Simulation()
+    with pytest.raises(RefusedError, match="message of invalid_timestamp"):
+        simulation.run_write(["no_peer", "invalid_timestamp"], idempotency_key="k")
+    assert [attempt["Idempotency-Key"] for attempt in simulation.attempts] == ["k", "k"]
+    assert not any("Recall-First-Attempt" in attempt for attempt in simulation.attempts)
+
+
+def test_write_in_doubt_looks_for_a_replica_that_accepts_its_timestamp():
+    simulation = Simulation()
+    simulation.run_write(["lost", "invalid_timestamp", "invalid_timestamp", "ok"])
+    assert simulation.list_urls() == [*URLS, URLS[1]]
+
+
+@pytest.mark.parametrize(("offset_ms", "is_raised"), [(-100, False), (400, True), (600, False)])
+def test_timestamp_exceeds_that_of_the_token_within_the_clock_bound(offset_ms, is_raised):
+    simulation = Simulation()
+    token_timestamp = 10**18 + offset_ms * MILLISECOND
+    for part in (encode_token(token_timestamp), encode_token(1), "?"):
+        simulation.session.token.merge_response((), part.encode())
+    simulation.run_write(["ok"])
+    (attempt,) = simulation.attempts
+    expected = token_timestamp + 1000 if is_raised else attempt["now"]
+    assert parse_timestamp(attempt["Idempotency-Key"]) == expected
+
+
+def test_lost_write_is_raised_once_and_never_hides_an_unknown_outcome():
+    simulation = Simulation()
+    simulation.run_write(["ok"])
+    with pytest.raises(UnknownOutcomeError):
+        simulation.run_write(["lost", "session_write_lost"])
+    with pytest.raises(SessionWriteLostError):
+        simulation.run_write(["session_write_lost"])
+    assert simulation.attempts[0]["Recall-Token"] == "t"
+    simulation.run_write(["ok"])
+    assert simulation.attempts[0]["Recall-Token"] == "reduced"
 
 
 def test_error_reports_a_replica_answer_rather_than_a_connection_failure():

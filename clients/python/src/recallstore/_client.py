@@ -142,6 +142,8 @@ class Client(BaseClient[BlockingTransport]):
     search_memories = wrap_blocking_call(Session.search_memories)
     list_memories = wrap_blocking_listing(Session.list_memories)
     list_assistants = wrap_blocking_listing(Session.list_assistants)
+    list_conflicts = wrap_blocking_listing(Session.list_conflicts)
+    create_idempotency_key = wrap_blocking_call(Session.create_idempotency_key)
 
     def close(self) -> None:
         """Closes the connections, unless this client is from `create_session`."""
@@ -172,6 +174,8 @@ class AsyncClient(BaseClient[AsyncTransport]):
     search_memories = wrap_async_call(Session.search_memories)
     list_memories = wrap_async_listing(Session.list_memories)
     list_assistants = wrap_async_listing(Session.list_assistants)
+    list_conflicts = wrap_async_listing(Session.list_conflicts)
+    create_idempotency_key = wrap_async_call(Session.create_idempotency_key)
 
     async def aclose(self) -> None:
         """Closes the connections, unless this client is from `create_session`."""

@@ -19,6 +19,10 @@ class PreconditionFailedError(RefusedError):
     """The memory to update is absent, or its ETag differs from `if_match`."""
 
 
+class SessionWriteLostError(RefusedError):
+    """All copies of an earlier write of the session are lost. Later calls continue without it."""
+
+
 class UnavailableError(RefusedError):
     """No replica served the call within the timeout. A later call may succeed."""
 

@@ -7,7 +7,6 @@ from collections.abc import Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import datetime
 from typing import Any, ClassVar, Literal, Protocol, TypedDict
-from urllib.parse import quote
 
 from msgspec import UNSET as UNSET
 from msgspec import UnsetType
@@ -79,6 +78,8 @@ class Update(Content):
     id: str
     _: KW_ONLY
     text: str | None = None
+    metadata_patch: JsonObject | None = None
+    """Sets these top-level keys of the metadata, and removes those that are `None`."""
     if_match: str | None = None
 
 
@@ -144,14 +145,6 @@ def encode_body(body: JsonObject) -> bytes:
     content = encode_json(body).encode()
     check_size("the request body", len(content), MAX_BODY_BYTES)
     return content
-
-
-def encode_segment(name: str, value: str, max_bytes: int) -> str:
-    if not isinstance(value, str):
-        raise TypeError(f"{name} has type {type(value).__name__}, but must be a string")
-    content = value.encode()
-    check_size(name, len(content), max_bytes)
-    return quote(content, safe="")
 
 
 def encode_header(name: str, value: str) -> bytes:

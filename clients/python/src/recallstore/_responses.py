@@ -36,13 +36,18 @@ class SearchResponse(Struct, frozen=True):
     unreached_replicas: list[str] = field(default_factory=list)
 
 
-class EraseReceipt(Struct, frozen=True, kw_only=True):
+class BaseReceipt(Struct, frozen=True, kw_only=True):
     origin: str
     sequence: int
     replayed: bool = False
 
 
-class Receipt(EraseReceipt, frozen=True, kw_only=True):
+class EraseReceipt(BaseReceipt, frozen=True, kw_only=True):
+    erased_count: int
+    """The number of live memories that the replica held."""
+
+
+class Receipt(BaseReceipt, frozen=True, kw_only=True):
     id: str
     etag: str
 
@@ -50,6 +55,13 @@ class Receipt(EraseReceipt, frozen=True, kw_only=True):
 class Deletion(Struct, frozen=True):
     deleted_count: int
     has_more: bool
+    unreached_replicas: list[str] = field(default_factory=list)
+    """The members that were out of contact. Matches that only they hold remain."""
+
+
+class EntryId(Struct, frozen=True):
+    origin: str
+    sequence: int
 
 
 class Entry(Struct, frozen=True):
@@ -63,6 +75,17 @@ class Entry(Struct, frozen=True):
     id: str | None
     text: str | None = None
     metadata: dict[str, Any] | None = None
+    lost_to: EntryId | None = None
+    """The concurrent write that overrode this one, or one of its fields."""
+
+
+class FieldSources(Struct, frozen=True):
+    """The entry that supplies each field of a memory."""
+
+    text: EntryId
+    embedding: EntryId
+    metadata: EntryId
+    metadata_keys: dict[str, EntryId] = field(default_factory=dict)
 
 
 class Trace(Struct, frozen=True):
@@ -70,6 +93,25 @@ class Trace(Struct, frozen=True):
     history: list[Entry]
     held_by: list[str]
     history_truncated: bool = False
+    fields: FieldSources | None = None
+    """`None` unless the memory is live."""
+
+
+class ConflictingWrite(EntryId, frozen=True):
+    op: str
+    timestamp: str
+
+
+class Conflict(Struct, frozen=True):
+    assistant: str
+    id: str
+    lost: ConflictingWrite
+    winner: ConflictingWrite
+
+
+class ConflictPage(Struct):
+    conflicts: list[Conflict]
+    next_cursor: str | None
 
 
 class BatchResponse(Struct):
@@ -91,6 +133,8 @@ class ErrorDetail(Struct):
     message: str
     outcome: str
     retryable: bool
+    timestamp: str | None = None
+    """With `invalid_timestamp`, one that the replica would accept."""
 
 
 class Envelope(Struct):

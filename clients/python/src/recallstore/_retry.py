@@ -1,48 +1,32 @@
-"""The retry rule of guarantee T2, for attempts that the client awaits one at a time.
+"""Idempotency keys. A key contains its write's timestamp, so all its attempts are one write."""
 
-An attempt is in doubt from when it is sent until it is refused. The attempts in doubt get disjoint,
-ascending timestamp windows, so an abandoned attempt cannot undo the acknowledged one or later
-writes. All times are nanoseconds of the replicas' clock.
-"""
+import secrets
+from collections.abc import Callable
 
-from typing import NamedTuple
-
-INITIAL_WINDOW_NS = 250_000_000
-MAX_WINDOW_NS = 4_000_000_000
-MIN_WINDOW_NS = 1_000_000
-HEADER_NAMES = (b"Recall-Not-After", b"Recall-After", b"Recall-Replay-After")
+from recallstore._inputs import encode_header
+from recallstore._steps import Headers
 
 
-class Bounds(NamedTuple):
-    not_after: int
-    after: int | None = None
-    replay_after: int | None = None
-
-    def to_headers(self) -> list[tuple[bytes, bytes]]:
-        pairs = zip(HEADER_NAMES, self, strict=True)
-        return [(name, b"%d" % value) for name, value in pairs if value is not None]
+def generate_key(timestamp_ns: int) -> str:
+    return f"recallstore-v2.{timestamp_ns}.{secrets.token_hex(16)}"
 
 
 class WriteAttempts:
-    def __init__(self) -> None:
-        self.latest_in_doubt: Bounds | None = None
-        self._window_ns = INITIAL_WINDOW_NS
+    def __init__(self, key: str | None, draw_timestamp: Callable[[], int]) -> None:
+        self.key = key or ""
+        self.is_in_doubt = False
+        """Whether an attempt was sent and not refused."""
+        self._is_generated = key is None
+        self._draw_timestamp = draw_timestamp
 
-    def compute_start_delay_ns(self, server_time_ns: int) -> int:
-        """`Recall-After` moves a replica's clock, so it may lead by the initial window at most."""
-        if self.latest_in_doubt is None:
-            return 0
-        return max(0, self.latest_in_doubt.not_after - server_time_ns - INITIAL_WINDOW_NS)
+    def can_change_key(self) -> bool:
+        return self._is_generated and not self.is_in_doubt
 
-    def compute_bounds(self, server_time_ns: int) -> Bounds:
-        not_after = server_time_ns + self._window_ns
-        if (previous := self.latest_in_doubt) is None:
-            return Bounds(not_after)
-        # `previous.after` is set exactly if two or more attempts are in doubt.
-        not_after = max(not_after, previous.not_after + MIN_WINDOW_NS)
-        return Bounds(not_after, after=previous.not_after, replay_after=previous.after)
-
-    def widen_window(self) -> bool:
-        """Handles `not_after_exceeded`. Returns false if the window is already the widest."""
-        previous_ns, self._window_ns = self._window_ns, min(2 * self._window_ns, MAX_WINDOW_NS)
-        return self._window_ns > previous_ns
+    def start_attempt(self, required_timestamp: str | None) -> Headers:
+        """`required_timestamp` comes from an `invalid_timestamp` of the previous attempt."""
+        headers = []
+        if self.can_change_key():
+            self.key = generate_key(int(required_timestamp or self._draw_timestamp()))
+            if required_timestamp is None:
+                headers.append((b"Recall-First-Attempt", b"true"))
+        return [(b"Idempotency-Key", encode_header("idempotency_key", self.key)), *headers]

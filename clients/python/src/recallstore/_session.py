@@ -1,17 +1,16 @@
 """The operations on memories, written once as steps for both clients."""
 
 import functools
-import secrets
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from datetime import datetime
 from typing import Any, Generic, Literal, Unpack
-from urllib.parse import quote
 
 import msgspec
 from msgspec import UNSET, UnsetType
 
 from recallstore._dispatch import Dispatcher, Request
+from recallstore._errors import SessionWriteLostError
 from recallstore._inputs import (
     Add,
     BatchOperation,
@@ -27,12 +26,12 @@ from recallstore._inputs import (
     encode_embedding,
     encode_fields,
     encode_header,
-    encode_segment,
 )
-from recallstore._limits import MAX_ASSISTANT_BYTES, MAX_ID_BYTES
 from recallstore._responses import (
     AssistantPage,
     BatchResponse,
+    Conflict,
+    ConflictPage,
     Deletion,
     EraseReceipt,
     Memory,
@@ -41,11 +40,14 @@ from recallstore._responses import (
     SearchResponse,
     Trace,
 )
+from recallstore._retry import WriteAttempts, generate_key
 from recallstore._steps import Steps, T
+from recallstore._targets import build_target
 from recallstore._token import SessionToken
 
 PAGE_SIZE = 500
 LONG_BODY_BYTES = 64 << 10
+MEMORY_PATH = "/memories/{id}"
 
 
 @dataclass(frozen=True)
@@ -109,7 +111,7 @@ class Session:
         )
         body = encode_fields(operation)
         body.pop("id", None)
-        request = build_request(b"PUT", assistant, build_memory_path(id), body)
+        request = build_request(b"PUT", assistant, MEMORY_PATH, body, id)
         if if_match is not None:
             request.headers.append((b"If-Match", encode_header("if_match", if_match)))
         return self._send_write(request, Receipt, **options)
@@ -121,13 +123,24 @@ class Session:
         *,
         text: str | None = None,
         metadata: JsonObject | None = None,
+        metadata_patch: JsonObject | None = None,
         embedding: Embedding | UnsetType | None = UNSET,
         if_match: str | None = None,
         **options: Unpack[WriteOptions],
     ) -> Steps[Receipt]:
-        """Replaces the given fields of an existing memory, if its ETag is `if_match`."""
+        """Replaces the given fields of an existing memory, if its ETag is `if_match`.
+
+        `metadata_patch` sets only its own top-level keys, and removes those that are `None`.
+        """
         # Unlike PATCH, a batch does not require an ETag.
-        operation = Update(id, text=text, metadata=metadata, embedding=embedding, if_match=if_match)
+        operation = Update(
+            id,
+            text=text,
+            metadata=metadata,
+            metadata_patch=metadata_patch,
+            embedding=embedding,
+            if_match=if_match,
+        )
         (receipt,) = yield from self.write_batch(assistant, [operation], **options)
         return receipt
 
@@ -135,7 +148,7 @@ class Session:
         self, assistant: str, id: str, **options: Unpack[WriteOptions]
     ) -> Steps[Receipt]:
         """Deletes the memory `id`. Succeeds also if it is absent."""
-        request = build_request(b"DELETE", assistant, build_memory_path(id))
+        request = build_request(b"DELETE", assistant, MEMORY_PATH, id=id)
         return self._send_write(request, Receipt, **options)
 
     def write_batch(
@@ -159,18 +172,20 @@ class Session:
         self, assistant: str, **options: Unpack[WriteOptions]
     ) -> Steps[EraseReceipt]:
         """Deletes all memories of `assistant` that were written before, in any region."""
-        return self._send_write(build_request(b"DELETE", assistant, ""), EraseReceipt, **options)
+        request = build_request(b"POST", assistant, "/erase", {"assistant": assistant})
+        return self._send_write(request, EraseReceipt, **options)
 
     def get_memory(
         self, assistant: str, id: str, *, include_embedding: bool = False
     ) -> Steps[Memory | None]:
         """Returns the memory `id`, or `None` if it is absent."""
-        path = build_memory_path(id) + ("?include_embedding=true" if include_embedding else "")
-        return self._send_lookup(build_request(b"GET", assistant, path), Memory)
+        query = {"include_embedding": "true"} if include_embedding else {}
+        request = build_request(b"GET", assistant, MEMORY_PATH, None, id, **query)
+        return self._send_lookup(request, Memory)
 
     def trace_memory(self, assistant: str, id: str) -> Steps[Trace | None]:
         """Returns the log entries of the memory `id`, or `None` if it was never written."""
-        request = build_request(b"GET", assistant, build_memory_path(id) + "/trace")
+        request = build_request(b"GET", assistant, MEMORY_PATH + "/trace", id=id)
         return self._send_lookup(request, Trace)
 
     def search_memories(
@@ -224,16 +239,46 @@ class Session:
 
     def list_assistants(self, prefix: str = "", *, page_size: int = PAGE_SIZE) -> Steps[Page[str]]:
         """Iterates over the assistants that start with `prefix` and have a live memory."""
-        target = f"/v1/assistants?limit={page_size:d}&prefix={quote(prefix, safe='')}&cursor="
+        query = {"prefix": prefix, "limit": f"{page_size:d}"}
 
         def fetch_page(cursor: str) -> Steps[Page[str]]:
-            request = Request(b"GET", target + quote(cursor, safe=""), prefix, is_long=True)
+            target = build_target("/v1/assistants", {}, **query, cursor=cursor)
+            request = Request(b"GET", target, prefix, is_long=True)
             page = yield from self._send_request(request, AssistantPage)
             if page.next_cursor is None:
                 return Page(page.assistants, None)
             return Page(page.assistants, functools.partial(fetch_page, page.next_cursor))
 
         return fetch_page("")
+
+    def list_conflicts(
+        self, assistant: str | None = None, *, page_size: int = PAGE_SIZE
+    ) -> Steps[Page[Conflict]]:
+        """Iterates over the recent writes that lost to concurrent ones, by default everywhere."""
+        # A replica treats an empty parameter as absent.
+        if assistant == "":
+            raise ValueError("assistant is empty, but must be a name or None")
+        query = {"assistant": assistant or "", "limit": f"{page_size:d}"}
+
+        def fetch_page(cursor: str) -> Steps[Page[Conflict]]:
+            target = build_target("/v1/conflicts", {}, **query, cursor=cursor)
+            request = Request(b"GET", target, assistant or "", is_long=True)
+            page = yield from self._send_request(request, ConflictPage)
+            if page.next_cursor is None:
+                return Page(page.conflicts, None)
+            return Page(page.conflicts, functools.partial(fetch_page, page.next_cursor))
+
+        return fetch_page("")
+
+    def create_idempotency_key(self) -> Steps[str]:
+        """Returns a key for one write, which is ordered among others as if it were made now."""
+        yield from self.dispatcher.synchronize_clock()
+        return generate_key(self._draw_timestamp())
+
+    def _draw_timestamp(self) -> int:
+        timestamp_ns = self.dispatcher.server_clock.draw_timestamp(self.token.list_timestamps())
+        self.token.drawn_timestamp_ns = timestamp_ns
+        return timestamp_ns
 
     def _send_write(
         self,
@@ -243,9 +288,7 @@ class Session:
         idempotency_key: str | None = None,
         durability: Durability | None = None,
     ) -> Steps[T]:
-        key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
-        request.idempotency_key = key
-        request.headers.append((b"Idempotency-Key", encode_header("idempotency_key", key)))
+        request.write = WriteAttempts(idempotency_key, self._draw_timestamp)
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True
@@ -262,17 +305,21 @@ class Session:
         envelope, body = yield from self.dispatcher.dispatch_request(request)
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())
+        if envelope.error and envelope.error.code == "session_write_lost":
+            raise SessionWriteLostError(envelope.error.message, envelope.error.code)
         return None if envelope.error else msgspec.json.decode(body, type=response_type)
 
 
-def build_memory_path(id: str) -> str:
-    return "/memories/" + encode_segment("id", id, MAX_ID_BYTES)
-
-
 def build_request(
-    method: bytes, assistant: str, path: str, body: JsonObject | None = None
+    method: bytes,
+    assistant: str,
+    path: str,
+    body: JsonObject | None = None,
+    id: str | UnsetType = UNSET,
+    **query: str,
 ) -> Request:
-    target = f"/v1/assistants/{encode_segment('assistant', assistant, MAX_ASSISTANT_BYTES)}{path}"
+    segments = {"assistant": assistant} if id is UNSET else {"assistant": assistant, "id": id}
+    target = build_target("/v1/assistants/{assistant}" + path, segments, **query)
     if body is None:
         return Request(method, target, assistant)
     content = encode_body(body)

@@ -1,12 +1,14 @@
 """A session's token, kept complete under concurrent requests."""
 
+import base64
+import binascii
 import threading
 
 from recallstore._inputs import encode_header
 
 
 class SessionToken:
-    """A list of opaque tokens, which a replica merges.
+    """A list of tokens, which a replica merges.
 
     Concurrent requests return tokens of which none includes the others. A response replaces the
     parts that its request sent, so the remaining parts come from requests that were all in flight
@@ -16,9 +18,28 @@ class SessionToken:
     def __init__(self, text: str = "") -> None:
         parts = text.strip().split(",")
         self.parts = tuple(encode_header("token", part) for part in parts if part)
+        self.drawn_timestamp_ns = 0
+        """That of the session's latest key, which no token has if the write is unacknowledged."""
         self._lock = threading.Lock()
+
+    def list_timestamps(self) -> list[int]:
+        return [self.drawn_timestamp_ns, *map(decode_timestamp, self.parts)]
 
     def merge_response(self, sent_parts: tuple[bytes, ...], received: bytes) -> None:
         replaced = {*sent_parts, received}
         with self._lock:
             self.parts = (*[part for part in self.parts if part not in replaced], received)
+
+
+def decode_timestamp(token: bytes) -> int:
+    """Returns the newest timestamp of the session, which is the token's first LEB128 integer."""
+    try:
+        prefix = base64.urlsafe_b64decode(token[:16] + b"==")
+    except binascii.Error:
+        return 0  # The replica refuses this token with `invalid_token`.
+    timestamp_ns = 0
+    for index, byte in enumerate(prefix):
+        timestamp_ns |= (byte & 0x7F) << (7 * index)
+        if byte < 0x80:
+            break
+    return timestamp_ns
