@@ -5,7 +5,7 @@ None of the adapters needed a new route.
 ## LangGraph's filters
 
 `InMemoryStore` compares as Python does: a missing field equals `None`, `True` equals 1, `"2"` passes `$gt: 1`, and a scalar never matches
-an array. The HTTP API differs in each of these, and cannot name a key that has a dot.
+an array. The HTTP API differs in each of these, and does not tell a key with a dot from nested keys.
 
 | Option | Verdict |
 |---|---|
@@ -38,3 +38,33 @@ Entries of different origins arrive in any order, so another session can list a 
 "not found". The adapter therefore also remembers the assistants of its last 20,000 results.
 
 Three planted faults failed the tests: old vectors not deleted, a search that stops after one round, and a missing list of an agent's assistants.
+
+## mem0's entities
+
+mem0 opens a second collection, `COLLECTION_entities`, and only logs its errors. It lay outside the documented key prefix, so the entity boost was 0 instead of 0.5.
+
+| Option | Verdict |
+|---|---|
+| Document the prefix without its last slash | The key of `shop` would read `shop2`. |
+| Nest every collection whose name ends in `_entities` | A user's own collection of that name would move out of its key's prefix. |
+| Move the old records at the first use | Unbounded work inside a request, and a race with deletes. |
+| Nest the store that mem0 derives from a configuration; also read the old prefix if it has records (chosen) | One more request for each entity search, only in collections that have old records. |
+
+## Erasing a mem0 user
+
+Deriving the references from the user's live memories would miss those of deleted memories and failed adds. A list of references for each user would add a write
+to every add, and lack the existing data. So `erase_user` scans. New references name their partition in the metadata, so only old ones are read from the log.
+
+## mem0's updates
+
+`Memory.update` reads a payload, calls the embedding model, and writes the whole payload and a vector, even if only the metadata changes. So the server's merging
+alone fixed nothing: a metadata update still restored the old text, even on one replica.
+
+| Option | Verdict |
+|---|---|
+| Compare the payload with the stored memory | A change since mem0's read looks like the caller's edit, and is undone. |
+| `If-Match` | mem0 passes no version, and it does not help across a partition. |
+| Return a `dict` subclass that remembers what was read (chosen) | It survives mem0's deep copy. A plain `dict` still replaces everything. |
+
+The vector of an unchanged text is written only if it is over 3% from the stored one, as after a change of the model. Equality would be too strict for a model
+whose output varies between calls. The 3% is a guess; no hosted model was measured.

@@ -8,9 +8,9 @@ from mem0.vector_stores.configs import VectorStoreConfig
 from pydantic import BaseModel, ConfigDict, Field
 
 from recallstore import Client
-from recallstore.mem0._store import RecallMem0Store
+from recallstore.mem0._store import RecallMem0Store, UserErasure
 
-__all__ = ["RecallMem0Config", "RecallMem0Store", "register_provider"]
+__all__ = ["RecallMem0Config", "RecallMem0Store", "UserErasure", "register_provider"]
 
 PROVIDER = "recallstore"
 
@@ -22,10 +22,12 @@ class RecallMem0Config(BaseModel):
     collection_name: str = "mem0"
     embedding_model_dims: int | None = None
     """Accepted as for other providers. The cluster fixes the dimension."""
+    parent_collection_name: str | None = None
+    """Set in the copy from which mem0 creates the store of a collection's entities."""
 
     def __deepcopy__(self, memo: dict[int, Any] | None = None) -> Self:
         # mem0 copies the configuration for its other collections, which must share the session.
-        return self.model_copy()
+        return self.model_copy(update={"parent_collection_name": self.collection_name})
 
 
 def register_provider() -> None:

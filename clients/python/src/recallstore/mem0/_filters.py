@@ -5,6 +5,7 @@ from typing import Any
 from recallstore._inputs import JsonObject
 
 WILDCARD = "*"
+SCOPE_KEYS = ("user_id", "agent_id", "run_id")
 OPERATORS = ("eq", "ne", "gt", "gte", "lt", "lte", "in", "nin", "contains", "icontains")
 # `Memory.search` passes the second spelling, and `Memory.get_all` the first.
 CONNECTIVES = {"AND": "$and", "OR": "$or", "NOT": "$not"}
@@ -22,6 +23,8 @@ def translate_condition(key: str, value: Any) -> JsonObject:
         operands = list(map(translate_filter, value))
         return {"$not": {"$or": operands}} if connective == "$not" else {connective: operands}
 
+    if key in SCOPE_KEYS and isinstance(value, str):
+        check_scope_value(key, value)
     field = "$text" if key == "data" else key
     if isinstance(value, list):
         return {field: {"$in": value}}
@@ -35,7 +38,13 @@ def translate_condition(key: str, value: Any) -> JsonObject:
     return {field: {f"${operator}": operand for operator, operand in value.items()}}
 
 
+def check_scope_value(key: str, value: object) -> None:
+    # Ids come from end users, and the wildcard would select the memories of all of them.
+    if not isinstance(value, str) or value == WILDCARD:
+        raise ValueError(f"{key} is {value!r}, but must be a string other than {WILDCARD!r}")
+
+
 def get_required_value(filters: JsonObject, key: str) -> str | None:
     """Returns the string that `key` has in every match, if `filters` names one."""
     value = filters.get(key)
-    return value if isinstance(value, str) and value != WILDCARD else None
+    return value if isinstance(value, str) else None

@@ -4,24 +4,33 @@
 | `memories/KEY/VALUE` | The memories whose first scope key is KEY: a partition |
 | `locators` | For each memory id, the name of its partition |
 | `partitions/KEY/VALUE` | The names of the other partitions that have had this scope value |
+| `entities/...` | The same three for the entities that mem0 extracts from the memories |
 
 Locators and partition names are written before their memory, so they are harmless if that fails.
 """
 
+import itertools
 import threading
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
+from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from recallstore import Client, Memory, Prefix, Put, Scope
+from recallstore import Client, Memory, Prefix, Put, RefusedError, Scope
 from recallstore._batches import write_operations
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_NAMED_ASSISTANTS
-from recallstore.mem0._filters import WILDCARD, get_required_value
+from recallstore.mem0._filters import SCOPE_KEYS, get_required_value
 
 ROOT_PREFIX = "mem0/"
-SCOPE_KEYS = ("user_id", "agent_id", "run_id")
+ENTITY_COLLECTION_SUFFIX = "_entities"
 MAX_RECENT_RESULTS = 20_000
+
+
+class PartitionErasure(NamedTuple):
+    memory_count: int
+    reference_count: int
+    unreached_replicas: list[str]
 
 
 def list_scopes(fields: JsonObject) -> list[str]:
@@ -30,22 +39,44 @@ def list_scopes(fields: JsonObject) -> list[str]:
     return [f"{key}/{value}" for key, value in values.items() if value is not None]
 
 
-def check_scope_values(payload: JsonObject) -> None:
-    for key in SCOPE_KEYS:
-        if payload.get(key) != get_required_value(payload, key):
-            raise ValueError(
-                f"{key} is {payload[key]!r}, but must be a string other than {WILDCARD!r}"
-            )
+def build_prefix(collection_name: str) -> str:
+    return f"{ROOT_PREFIX}{quote(collection_name, safe='')}/"
 
 
 def list_collections(client: Client) -> list[str]:
     return sorted({unquote(name.split("/")[1]) for name in client.list_assistants(ROOT_PREFIX)})
 
 
+def open_entity_layouts(client: Client, collection_name: str) -> list["Layout"]:
+    """Returns the layouts that hold the entities of a collection. The first takes new ones.
+
+    Version 0.1.0 stored entities beside their collection, which a key for its prefix cannot access.
+    """
+    prefixes = [build_prefix(collection_name) + "entities/"]
+    legacy_prefix = build_prefix(collection_name + ENTITY_COLLECTION_SUFFIX)
+    try:
+        if any(client.list_assistants(legacy_prefix, page_size=1)):
+            prefixes.append(legacy_prefix)
+    except RefusedError as error:
+        if error.code != "forbidden":
+            raise
+    return [Layout(client, prefix) for prefix in prefixes]
+
+
+def build_reference(id: str, text: str, partition: str) -> Put:
+    """Returns a record that names `partition` in its metadata too, because that is indexed."""
+    return Put(id, text, metadata={"partition": partition}, embedding=None)
+
+
+def build_reference_filter(partition: str) -> JsonObject:
+    """Matches the references to `partition`, and all of version 0.1.0, which have no metadata."""
+    return {"$or": [{"partition": partition}, {"partition": {"$exists": False}}]}
+
+
 class Layout:
-    def __init__(self, client: Client, collection_name: str) -> None:
+    def __init__(self, client: Client, prefix: str) -> None:
         self._client = client
-        self._prefix = f"{ROOT_PREFIX}{quote(collection_name, safe='')}/"
+        self._prefix = prefix
         self._memories_prefix = self._prefix + "memories/"
         self._partitions_prefix = self._prefix + "partitions/"
         self._locators = self._prefix + "locators"
@@ -57,14 +88,15 @@ class Layout:
 
     def write_locators(self, payloads: dict[str, JsonObject]) -> None:
         """`payloads` maps the id of each memory that is about to be written to its payload."""
-        locators = [Put(id, self.get_partition(payloads[id]), embedding=None) for id in payloads]
+        targets = {id: self.get_partition(payload) for id, payload in payloads.items()}
+        locators = (build_reference(id, name, name) for id, name in targets.items())
         write_operations(self._client, self._locators, locators)
         partitions = defaultdict(set)
         for payload in payloads.values():
             for scope in list_scopes(payload)[1:]:
                 partitions[scope].add(self.get_partition(payload))
         for scope, names in partitions.items():
-            operations = (Put(name, "", embedding=None) for name in names)
+            operations = (build_reference(name, "", name) for name in names)
             write_operations(self._client, self._partitions_prefix + scope, operations)
 
     def delete_locator(self, id: str) -> None:
@@ -82,7 +114,7 @@ class Layout:
     def find_memory(self, id: str) -> Memory | None:
         locator = self._client.get_memory(self._locators, id)
         partition = locator.text if locator else self._recent_results.get(id)
-        return self._client.get_memory(partition, id) if partition else None
+        return self._client.get_memory(partition, id, include_embedding=True) if partition else None
 
     def select_partitions(self, filters: JsonObject) -> Scope:
         """Returns the partitions that can have a match of `filters`."""
@@ -96,6 +128,31 @@ class Layout:
             if len(others) < MAX_NAMED_ASSISTANTS:
                 return [self._memories_prefix + scope, *(other.id for other in others)]
         return Prefix(self._memories_prefix)
+
+    def erase_partition(self, partition: str) -> PartitionErasure:
+        memory_count = self._client.erase_assistant(partition).erased_count
+        reference_count = self._delete_partition_names(partition)
+        locator_filter = {**build_reference_filter(partition), "$text": partition}
+        while True:
+            deletion = self._client.delete_matching(self._locators, locator_filter)
+            reference_count += deletion.deleted_count
+            if not deletion.has_more:
+                break
+        # A memory that was added meanwhile may have lost its references.
+        memory_count += self._client.erase_assistant(partition).erased_count
+        return PartitionErasure(memory_count, reference_count, deletion.unreached_replicas)
+
+    def _delete_partition_names(self, partition: str) -> int:
+        filter = build_reference_filter(partition)
+        assistants = self._client.list_assistants(self._partitions_prefix)
+        deleted_count = 0
+        # There is an assistant for each run, so one scan of the whole prefix could time out.
+        while names := list(itertools.islice(assistants, MAX_NAMED_ASSISTANTS)):
+            for reference in self._client.list_memories(names, filter=filter):
+                if reference.id == partition:
+                    self._client.delete_memory(reference.assistant, reference.id)
+                    deleted_count += 1
+        return deleted_count
 
     def erase_collection(self) -> None:
         # The memories go first, so that an interruption leaves none without its locator.

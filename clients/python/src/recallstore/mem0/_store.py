@@ -4,17 +4,27 @@ import builtins
 import uuid
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from mem0.vector_stores.base import VectorStoreBase
 
-from recallstore import UNSET, Client, Embedding, Memory, Put
+from recallstore import Client, Embedding, Memory, PreconditionFailedError, Put
 from recallstore._batches import write_operations
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_K
-from recallstore.mem0._filters import translate_filter
-from recallstore.mem0._layout import Layout, check_scope_values, list_collections, list_scopes
+from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
+from recallstore.mem0._layout import (
+    ENTITY_COLLECTION_SUFFIX,
+    Layout,
+    build_prefix,
+    list_collections,
+    list_scopes,
+    open_entity_layouts,
+)
+from recallstore.mem0._payloads import Payload, plan_update, split_payload
+
+MAX_UPDATE_ATTEMPTS = 10
 
 
 @dataclass
@@ -24,21 +34,26 @@ class Record:
     score: float | None
 
 
+@dataclass(frozen=True)
+class UserErasure:
+    """What `RecallMem0Store.erase_user` removed. All counts are 0 for an unknown user."""
+
+    memory_count: int
+    entity_count: int
+    reference_count: int
+    """The locators, and the records that tied the user to an agent or a run."""
+    unreached_replicas: list[str] = field(default_factory=list)
+    """The members that were out of contact. References that only they hold remain."""
+
+
 def to_record(memory: Memory, score: float | None = None) -> Record:
-    return Record(
-        memory.id, memory.metadata | ({"data": memory.text} if memory.text else {}), score
-    )
-
-
-def split_payload(payload: JsonObject) -> tuple[str, dict[str, Any]]:
-    """Returns the text and the metadata from which `to_record` restores `payload`."""
-    metadata = dict(payload)
-    has_text = isinstance(payload.get("data"), str) and payload["data"]
-    return metadata.pop("data") if has_text else "", metadata
+    return Record(memory.id, Payload(memory), score)
 
 
 def check_scope(payload: JsonObject, stored: Memory | None) -> None:
-    check_scope_values(payload)
+    for key in SCOPE_KEYS:
+        if payload.get(key) is not None:
+            check_scope_value(key, payload[key])
     # A move between partitions could not be atomic.
     if stored and list_scopes(stored.metadata) != list_scopes(payload):
         raise ValueError(f"the user_id, agent_id and run_id of memory {stored.id!r} cannot change")
@@ -46,10 +61,15 @@ def check_scope(payload: JsonObject, stored: Memory | None) -> None:
 
 class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     def __init__(
-        self, client: Client, collection_name: str = "mem0", embedding_model_dims: int | None = None
+        self,
+        client: Client,
+        collection_name: str = "mem0",
+        embedding_model_dims: int | None = None,
+        parent_collection_name: str | None = None,
     ) -> None:
         self.embedding_model_dims = embedding_model_dims
         self._client = client
+        self._parent_collection_name = parent_collection_name
         self.create_col(collection_name)
 
     def create_col(
@@ -59,7 +79,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         if distance.lower() != "cosine":
             raise ValueError(f"distance is {distance!r}, but must be 'cosine'")
         self.collection_name = name
-        self._layout = Layout(self._client, name)
+        self._layouts: builtins.list[Layout] = []
 
     def insert(
         self,
@@ -69,15 +89,16 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     ) -> None:
         ids = ids or [str(uuid.uuid4()) for _ in vectors]
         payloads = payloads or [{} for _ in vectors]
+        layout = self._open_layouts()[0]
         operations = defaultdict(list)
         for id, vector, payload in zip(ids, vectors, payloads, strict=True):
-            check_scope(payload, self._layout.find_memory(id))
+            check_scope(payload, self._find_memory(id))
             text, metadata = split_payload(payload)
             operation = Put(id, text, metadata=metadata, embedding=vector)
-            operations[self._layout.get_partition(payload)].append(operation)
+            operations[layout.get_partition(payload)].append(operation)
         if len(set(ids)) < len(ids):
             raise ValueError(f"ids has {len(ids)} elements, but only {len(set(ids))} distinct ones")
-        self._layout.write_locators(dict(zip(ids, payloads, strict=True)))
+        layout.write_locators(dict(zip(ids, payloads, strict=True)))
         for partition, puts in operations.items():
             write_operations(self._client, partition, puts)
 
@@ -90,48 +111,75 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
                 f"pass Memory.search a top_k of at most {MAX_K // 4}"
             )
         filter = translate_filter(filters or {})
-        scope = self._layout.select_partitions(filters or {})
-        response = self._client.search_memories(scope, embedding=vectors, k=top_k, filter=filter)
-        self._layout.record_results(response.results)
-        return [to_record(memory, memory.score) for memory in response.results]
+        memories = []
+        for layout in self._open_layouts():
+            scope = layout.select_partitions(filters or {})
+            response = self._client.search_memories(
+                scope, embedding=vectors, k=top_k, filter=filter
+            )
+            layout.record_results(response.results)
+            memories += response.results
+        memories.sort(key=lambda memory: memory.score, reverse=True)
+        return [to_record(memory, memory.score) for memory in memories[:top_k]]
 
     def list(
         self, filters: JsonObject | None = None, top_k: int | None = None
     ) -> builtins.list[builtins.list[Record]]:
         """Returns the matches, the latest update first, inside the outer list that mem0 expects."""
         filter = translate_filter(filters or {})
-        scope = self._layout.select_partitions(filters or {})
-        memories = [*self._client.list_memories(scope, filter=filter, order="newest", limit=top_k)]
-        self._layout.record_results(memories)
-        return [[to_record(memory) for memory in memories]]
+        memories = []
+        for layout in self._open_layouts():
+            scope = layout.select_partitions(filters or {})
+            found = [*self._client.list_memories(scope, filter=filter, order="newest", limit=top_k)]
+            layout.record_results(found)
+            memories += found
+        memories.sort(key=lambda memory: memory.updated_at, reverse=True)
+        return [[to_record(memory) for memory in memories[:top_k]]]
 
     def get(self, vector_id: str) -> Record | None:
-        memory = self._layout.find_memory(vector_id)
+        memory = self._find_memory(vector_id)
         return to_record(memory) if memory else None
 
     def update(
         self, vector_id: str, vector: Embedding | None = None, payload: JsonObject | None = None
     ) -> None:
-        """Replaces the vector, the whole payload, or both. A concurrent delete wins."""
-        if (memory := self._layout.find_memory(vector_id)) is None:
-            raise ValueError(f"there is no memory with id {vector_id!r}")
-        text, metadata = None, None
-        if payload is not None:
-            check_scope(payload, memory)
-            text, metadata = split_payload(payload)
-        self._client.update_memory(
-            memory.assistant,
-            vector_id,
-            # A replica refuses text without its vector.
-            text=None if vector is None and text == memory.text else text,
-            metadata=metadata,
-            embedding=UNSET if vector is None else vector,
-        )
+        """Replaces the vector, the payload, or both. A concurrent delete wins.
+
+        Of a payload that was read from this store and then edited, only the edits are written.
+        """
+        for attempt_number in range(1, MAX_UPDATE_ATTEMPTS + 1):
+            if (memory := self._find_memory(vector_id)) is None:
+                raise ValueError(f"there is no memory with id {vector_id!r}")
+            if payload is not None:
+                check_scope(payload, memory)
+            try:
+                self._client.write_batch(memory.assistant, [plan_update(memory, vector, payload)])
+                return
+            except PreconditionFailedError:
+                if attempt_number == MAX_UPDATE_ATTEMPTS:
+                    raise
 
     def delete(self, vector_id: str) -> None:
-        if memory := self._layout.find_memory(vector_id):
-            self._client.delete_memory(memory.assistant, vector_id)
-            self._layout.delete_locator(vector_id)
+        for layout in self._open_layouts():
+            if memory := layout.find_memory(vector_id):
+                self._client.delete_memory(memory.assistant, vector_id)
+                layout.delete_locator(vector_id)
+
+    def erase_user(self, user_id: str) -> UserErasure:
+        """Removes all records of `user_id`. A repeated call completes one that has failed."""
+        check_scope_value("user_id", user_id)
+        layouts = [*self._open_layouts(), *open_entity_layouts(self._client, self.collection_name)]
+        erasures = [
+            each.erase_partition(each.get_partition({"user_id": user_id})) for each in layouts
+        ]
+        return UserErasure(
+            memory_count=erasures[0].memory_count,
+            entity_count=sum(each.memory_count for each in erasures[1:]),
+            reference_count=sum(each.reference_count for each in erasures),
+            unreached_replicas=sorted(
+                {name for each in erasures for name in each.unreached_replicas}
+            ),
+        )
 
     def list_cols(self) -> builtins.list[str]:
         return list_collections(self._client)
@@ -140,7 +188,30 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         return {"name": self.collection_name, "distance": "cosine"}
 
     def delete_col(self) -> None:
-        self._layout.erase_collection()
+        layouts = self._open_layouts()
+        # mem0 resets the entities only if this process has used them.
+        if self._get_entity_owner() is None:
+            layouts = [*open_entity_layouts(self._client, self.collection_name), *layouts]
+        for layout in layouts:
+            layout.erase_collection()
 
     def reset(self) -> None:
         self.delete_col()
+
+    def _get_entity_owner(self) -> str | None:
+        """Returns the collection whose entities this store holds, if it holds entities."""
+        parent = self._parent_collection_name
+        is_owner = parent is not None and self.collection_name == parent + ENTITY_COLLECTION_SUFFIX
+        return parent if is_owner else None
+
+    def _open_layouts(self) -> builtins.list[Layout]:
+        """Returns the layouts that hold this store's records. The first takes new ones."""
+        if not self._layouts:
+            if (owner := self._get_entity_owner()) is None:
+                self._layouts = [Layout(self._client, build_prefix(self.collection_name))]
+            else:
+                self._layouts = open_entity_layouts(self._client, owner)
+        return self._layouts
+
+    def _find_memory(self, id: str) -> Memory | None:
+        return next(filter(None, (layout.find_memory(id) for layout in self._open_layouts())), None)

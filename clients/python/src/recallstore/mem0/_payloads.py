@@ -1,0 +1,79 @@
+"""Converts between mem0's payloads and memories, and finds the fields that an update changes."""
+
+import json
+import math
+from collections.abc import Sequence
+from typing import Any
+
+from recallstore import UNSET, Embedding, Memory, Update
+from recallstore._inputs import JsonObject, encode_json
+
+MAX_EMBEDDING_NOISE = 0.03
+"""The relative distance up to which two embeddings of one text count as those of one model."""
+
+
+class Payload(dict[str, Any]):
+    """A payload that remembers its stored content.
+
+    mem0 updates a memory by editing a payload that it has read, or a deep copy of it. Writing all
+    of that payload back would undo each update that another client has made since the read.
+    """
+
+    def __init__(self, memory: Memory) -> None:
+        super().__init__(memory.metadata | ({"data": memory.text} if memory.text else {}))
+        self.memory_id = memory.id
+        self.stored_json = encode_json(self)
+
+
+def split_payload(payload: JsonObject) -> tuple[str, dict[str, Any]]:
+    """Returns the text and the metadata from which `Payload` restores `payload`."""
+    metadata = dict(payload)
+    has_text = isinstance(payload.get("data"), str) and payload["data"]
+    return metadata.pop("data") if has_text else "", metadata
+
+
+def plan_update(current: Memory, vector: Embedding | None, payload: JsonObject | None) -> Update:
+    """Writes only the changes of an edited `Payload`, and all of any other payload."""
+    embedding = UNSET if vector is None else vector
+    if payload is None:
+        return Update(current.id, embedding=embedding)
+    text, metadata = split_payload(payload)
+    if isinstance(payload, Payload) and payload.memory_id == current.id:
+        read_text, read_metadata = split_payload(json.loads(payload.stored_json))
+        changes = {
+            key: value
+            for key, value in metadata.items()
+            if key not in read_metadata or encode_json(value) != encode_json(read_metadata[key])
+        }
+        removed_keys = read_metadata.keys() - metadata.keys()
+        if changes or removed_keys or text != read_text:
+            fields = plan_metadata(current, changes, removed_keys)
+            # mem0 embeds the text again even if it changes only the metadata.
+            if text != read_text or (text == current.text and is_new_vector(vector, current)):
+                fields |= {"text": text, "embedding": embedding}
+            return Update(current.id, **fields)
+    # A replica refuses text without its vector.
+    keeps_text = vector is None and text == current.text
+    return Update(
+        current.id, text=None if keeps_text else text, metadata=metadata, embedding=embedding
+    )
+
+
+def plan_metadata(
+    current: Memory, changes: dict[str, Any], removed_keys: set[str]
+) -> dict[str, Any]:
+    """Returns the fields of an `Update`."""
+    if all(value is not None for value in changes.values()):
+        return {"metadata_patch": changes | dict.fromkeys(sorted(removed_keys)) or None}
+    # A patch removes a key that is null, so only a replacement can store that value.
+    kept = {key: value for key, value in current.metadata.items() if key not in removed_keys}
+    return {"metadata": kept | changes, "if_match": current.etag}
+
+
+def is_new_vector(vector: Embedding | None, current: Memory) -> bool:
+    if vector is None:
+        return False
+    values = vector if isinstance(vector, Sequence) else vector.astype("f8")
+    if current.embedding is None or len(values) != len(current.embedding):
+        return True
+    return math.dist(values, current.embedding) > MAX_EMBEDDING_NOISE * math.hypot(*values)
