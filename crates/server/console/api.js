@@ -25,8 +25,10 @@
 /** @typedef {{name: string, region: string, report: Report | null}} Member */
 /** @typedef {{replica: string, latency_bounds_seconds: number[], members: Member[]}} Cluster */
 /** @typedef {{id: string, text: string, metadata: object, updated_at: string, score?: number}} Memory */
-/** @typedef {{origin: string, sequence: number, op: string, timestamp: string, text?: string, metadata?: object}} Entry */
-/** @typedef {{current: Entry, history: Entry[], history_truncated?: boolean, held_by: string[]}} Trace */
+/** @typedef {{origin: string, sequence: number}} EntryId */
+/** @typedef {EntryId & {op: string, timestamp: string, text?: string, metadata?: object, lost_to?: EntryId}} Entry */
+/** @typedef {{text: EntryId, embedding: EntryId, metadata: EntryId, metadata_keys?: Record<string, EntryId>}} FieldSources */
+/** @typedef {{current: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], fields?: FieldSources}} Trace */
 
 const KEY_ITEM = "recallstore-api-key";
 
@@ -86,11 +88,20 @@ export async function sendRequest(path, signal, body) {
   return json;
 }
 
-/** @param {string} segment */
-export function encodePathSegment(segment) {
-  // A browser resolves these as relative paths, even if they are percent-encoded.
-  if (segment === "." || segment === "..") {
-    throw new Error(`A browser cannot send "${segment}" in a path. Use \`recallstore trace\`.`);
-  }
-  return encodeURIComponent(segment);
+/**
+ * Browsers and proxies resolve `..`, and some decode `%2F`. So such a name or id moves to a query
+ * parameter, and `-` replaces it in the path.
+ * @param {string} assistant
+ * @param {string} id
+ */
+export function buildTraceTarget(assistant, id) {
+  /** @type {string[]} */
+  const parameters = [];
+  const [assistantSegment, idSegment] = Object.entries({ assistant, id }).map(([name, value]) => {
+    if (/^[\w.~-]+$/.test(value) && value !== "." && value !== "..") return value;
+    parameters.push(`${name}=${encodeURIComponent(value)}`);
+    return "-";
+  });
+  const path = `/v1/assistants/${assistantSegment}/memories/${idSegment}/trace`;
+  return parameters.length > 0 ? `${path}?${parameters.join("&")}` : path;
 }

@@ -1,7 +1,7 @@
 // Shows a memory's versions and the replicas that hold the current one.
 
-/** @import { Cluster, Entry, Trace } from "./api.js" */
-import { encodePathSegment, sendRequest } from "./api.js";
+/** @import { Cluster, Entry, EntryId, Trace } from "./api.js" */
+import { buildTraceTarget, sendRequest } from "./api.js";
 import { createBadge, createField, createHtml, createPlaceholder } from "./dom.js";
 import { formatCount, formatDateTime } from "./format.js";
 
@@ -20,10 +20,9 @@ export function createContent({ text = "", metadata = {} }) {
  * @param {AbortSignal} signal
  */
 export async function loadTrace(assistant, id, signal) {
-  const path = `/v1/assistants/${encodePathSegment(assistant)}/memories/${encodePathSegment(id)}/trace`;
   /** @type {[Trace, Cluster]} */
   const [trace, cluster] = await Promise.all([
-    sendRequest(path, signal),
+    sendRequest(buildTraceTarget(assistant, id), signal),
     sendRequest("/v1/cluster", signal),
   ]);
   const unconfirmed = cluster.members.filter(({ name }) => !trace.held_by.includes(name));
@@ -40,41 +39,62 @@ export async function loadTrace(assistant, id, signal) {
   }
   const nodes = [
     summary,
-    createHtml("ol", {}, ...[trace.current, ...trace.history].map(createVersion)),
+    createHtml(
+      "ol",
+      {},
+      ...[trace.current, ...trace.history].map((entry) => createVersion(entry, trace)),
+    ),
   ];
   if (trace.history_truncated) nodes.push(createPlaceholder("Older versions are omitted."));
   return nodes;
 }
 
 /**
+ * Returns the names of the memory's current fields whose values come from `entry`.
  * @param {Entry} entry
- * @param {number} index
- * @param {Entry[]} entries Greatest version first.
+ * @param {Trace} trace
  */
-function createVersion(entry, index, entries) {
-  // Only a concurrent write can rank below one with an earlier timestamp.
-  const isConflictLoser = entries
-    .slice(0, index)
-    .some((greater) => BigInt(greater.timestamp) < BigInt(entry.timestamp));
-  let badge = createBadge("neutral", "Superseded");
-  if (index === 0) badge = createBadge("ok", "Current");
-  else if (isConflictLoser) badge = createBadge("warning", "Lost a conflict");
+function listSuppliedFields(entry, { fields }) {
+  if (!fields) return [];
+  const { metadata_keys = {}, ...wholeFields } = fields;
+  /** @param {Record<string, EntryId>} sources */
+  const listNames = (sources) =>
+    Object.entries(sources)
+      .filter(([, { origin, sequence }]) => origin === entry.origin && sequence === entry.sequence)
+      .map(([name]) => name);
+  return [...listNames(wholeFields), ...listNames(metadata_keys).map((key) => `metadata.${key}`)];
+}
+
+/**
+ * @param {Entry} entry
+ * @param {Trace} trace
+ */
+function createVersion(entry, trace) {
+  const suppliedFields = listSuppliedFields(entry, trace);
+  const badges = [];
+  if (entry === trace.current) badges.push(createBadge("ok", "Current"));
+  else if (suppliedFields.length > 0) badges.push(createBadge("ok", "Partly current"));
+  else if (!entry.lost_to) badges.push(createBadge("neutral", "Superseded"));
+  if (entry.lost_to) badges.push(createBadge("warning", "Lost a conflict"));
   const time = createHtml("time", {}, formatDateTime(Number(BigInt(entry.timestamp) / 1_000_000n)));
   const version = createHtml(
     "li",
     { class: "version" },
-    createHtml("div", { class: "heading" }, createHtml("b", {}, entry.op), badge, time),
+    createHtml("div", { class: "heading" }, createHtml("b", {}, entry.op), ...badges, time),
     createHtml(
       "dl",
       {},
       createField("Origin", createHtml("code", {}, entry.origin)),
       createField("Sequence", formatCount(entry.sequence)),
+      ...(suppliedFields.length > 0 ? [createField("Supplies", suppliedFields.join(", "))] : []),
     ),
   );
   if (entry.text !== undefined) {
     version.append(...createContent(entry));
   } else if (entry.op !== "delete" && entry.op !== "erase") {
-    version.append(createHtml("span", { class: "muted" }, "Compaction has removed the content."));
+    version.append(
+      createHtml("span", { class: "muted" }, "The content is purged, or needs an admin key."),
+    );
   }
   return version;
 }

@@ -42,6 +42,13 @@ async def test_markup_in_names_ids_text_and_metadata_stays_text(cluster, page):
     assert await page.evaluate("window.injected") is None
 
 
+async def test_dot_segments_are_traced(cluster, page):
+    await write_batch(cluster, "..", [build_put(".", "Text of a dot")])
+    await select_assistant(page, "..")
+    await page.locator("#results .item").click()
+    await expect(page.locator("#trace .user-text")).to_have_text([".", "Text of a dot"])
+
+
 async def test_memories_can_be_paged_searched_and_filtered(cluster, page):
     notes = [build_put(f"note-{index}", f"Note {index}", user=2**53) for index in range(60)]
     await write_batch(
@@ -79,6 +86,7 @@ async def test_limited_key_sees_only_its_assistant_until_it_is_revoked(cluster, 
     await page.locator("#results .item").click()
     await expect(page.locator("#trace")).to_contain_text("Text of own")
 
-    await cluster.transport.send_request("r1-1", "DELETE", f"/v1/keys/{key['id']}", timeout_s=60)
+    path = f"/v1/keys/{key['id']}/revoke"
+    await cluster.transport.send_request("r1-1", "POST", path, {"id": key["id"]}, timeout_s=60)
     await expect(page.get_by_label("API key")).to_be_visible()
     assert "Text of own" not in await page.content()
