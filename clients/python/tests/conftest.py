@@ -1,3 +1,5 @@
+import contextlib
+import functools
 import os
 import tempfile
 import uuid
@@ -5,6 +7,7 @@ import uuid
 import pytest
 
 from clients.python.tests.local_cluster import start_cluster
+from clients.python.tests.proxies import PROXIES, start_proxy
 from recallstore import Client
 
 # The libraries read these variables when they are imported.
@@ -25,9 +28,29 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+@pytest.fixture(scope="package")
+def open_proxy(cluster, tmp_path_factory):
+    """Returns a function that gives a proxy's URL, and starts the proxy on first use."""
+
+    @functools.cache
+    def open_proxy(name):
+        proxy = start_proxy(name, tmp_path_factory.mktemp(name), cluster.urls["r1-1"])
+        return stack.enter_context(proxy)
+
+    with contextlib.ExitStack() as stack:
+        yield open_proxy
+
+
+@pytest.fixture(params=["direct", *PROXIES])
+def urls(request, cluster, open_proxy):
+    """Repeats a test without a proxy and through each one."""
+    is_direct = request.param == "direct"
+    return list(cluster.urls.values()) if is_direct else [open_proxy(request.param)]
+
+
 @pytest.fixture
-def client(cluster):
-    with Client(directory=cluster.directory, timeout=60) as client:
+def client(cluster, urls):
+    with Client({"r1": urls}, cluster.read_key(), timeout=60) as client:
         yield client
 
 

@@ -23,6 +23,14 @@ class LocalCluster:
     def read_key(self):
         return (self.directory / "admin.key").read_text()
 
+    def run_command(self, *arguments, urls=None):
+        """Runs the CLI against `urls`, by default those of the replicas, and returns its output."""
+        environment = self.build_environment(urls or self.urls.values())
+        return subprocess.check_output([BINARY, *arguments], env=environment, text=True)
+
+    def build_environment(self, urls):
+        return {"RECALLSTORE_URL": ",".join(urls), "RECALLSTORE_API_KEY": self.read_key().strip()}
+
 
 @contextlib.contextmanager
 def start_cluster(directory, regions=1, replicas_per_region=2, dimension=DIMENSION, scheme="http"):

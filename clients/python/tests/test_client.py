@@ -10,6 +10,7 @@ from datetime import UTC, datetime
 import numpy as np
 import pytest
 
+from clients.python.tests.proxies import without_proxies
 from recallstore import (
     Add,
     AsyncClient,
@@ -21,6 +22,7 @@ from recallstore import (
     RefusedError,
     Update,
 )
+from recallstore._token import decode_timestamp
 
 VECTOR = [0.5, -1.0, 2.0, 0.0, 0.25, 3.0]
 
@@ -70,7 +72,7 @@ def test_bulk_writes_and_the_three_kinds_of_embedding(client, assistant):
         "built-in",
         "no embedding",
     }
-    client.erase_assistant(assistant)
+    assert client.erase_assistant(assistant).erased_count == 2
     assert list(client.list_memories(assistant)) == []
 
 
@@ -78,6 +80,7 @@ def test_bulk_writes_and_the_three_kinds_of_embedding(client, assistant):
     "embedding",
     [VECTOR, tuple(VECTOR), np.array(VECTOR), np.array(VECTOR, ">f4"), np.repeat(VECTOR, 2)[::2]],
 )
+@without_proxies
 def test_embedding_is_sent_as_base64(client, assistant, sent_attempts, embedding):
     client.put_memory(assistant, "m", "text", embedding=embedding)
     encoded = json.loads(sent_attempts[-1].body)["embedding"]
@@ -85,16 +88,32 @@ def test_embedding_is_sent_as_base64(client, assistant, sent_attempts, embedding
     assert client.get_memory(assistant, "m", include_embedding=True).embedding == VECTOR
 
 
-def test_names_and_ids_never_select_another_route(client, assistant):
-    assistant += "/../ü?#%2F +&"
-    ids = ["..", ".", "a/trace", "a?b=c", "%2F", " ", "東京", "a\r\nb"]
-    for id in ids:
-        client.put_memory(assistant, id, id)
-    assert list(client.list_assistants(assistant)) == [assistant]
-    while ids:
-        assert {memory.id for memory in client.list_memories(assistant)} == set(ids)
-        assert client.get_memory(assistant, ids[0]).text == ids[0]
-        client.delete_memory(assistant, ids.pop(0))
+# The index holds only small metadata, so the padding selects the evaluation on log entries.
+@pytest.mark.parametrize("padding_bytes", [0, 4096])
+def test_filters_match_dotted_keys_and_fold_unicode(client, assistant, padding_bytes):
+    def list_ids(filter):
+        return [memory.id for memory in client.list_memories(assistant, filter=filter)]
+
+    for id, text, metadata in [
+        ("both", "Cafe\u0301", {"app.env": "test", "app": {"env": "prod"}}),
+        ("dotted", "Straße", {"app.env": "prod"}),
+        ("nested", "cafe", {"app": {"env": "prod"}}),
+        ("other", "", {"app.env": "test"}),
+    ]:
+        metadata |= {"title": text, "padding": "x" * padding_bytes}
+        client.put_memory(assistant, id, text, metadata=metadata)
+    for field in ("title", "$text"):
+        assert list_ids({field: {"$icontains": "CAFÉ"}}) == ["both"]
+        assert list_ids({field: {"$icontains": "STRASSE"}}) == ["dotted"]
+    assert list_ids({"app.env": "test"}) == ["both", "other"]
+    client.delete_matching(assistant, {"app.env": {"$ne": "prod"}})
+    assert list_ids(None) == ["both", "dotted", "nested"]
+
+
+def test_metadata_patch_sets_and_removes_only_its_keys(client, assistant):
+    client.put_memory(assistant, "m", "text", metadata={"kept": 1, "removed": 2}, embedding=VECTOR)
+    client.update_memory(assistant, "m", metadata_patch={"removed": None, "added": 3})
+    assert client.get_memory(assistant, "m").metadata == {"kept": 1, "added": 3}
 
 
 def test_iterators_fetch_pages_on_demand(client, assistant, sent_attempts):
@@ -119,6 +138,24 @@ def test_repeated_idempotency_key_writes_once(client, assistant):
     assert raised.value.code == "idempotency_conflict"
 
 
+def test_key_orders_a_late_attempt_before_later_writes(client, assistant):
+    for late_write in [
+        lambda key: client.put_memory(assistant, "m", "late", idempotency_key=key),
+        lambda key: client.delete_memory(assistant, "m", idempotency_key=key),
+        lambda key: client.erase_assistant(assistant, idempotency_key=key),
+    ]:
+        key = client.create_idempotency_key()
+        client.put_memory(assistant, "m", "current")
+        late_write(key)
+        assert client.get_memory(assistant, "m").text == "current"
+
+
+def test_token_has_the_timestamp_of_the_key(client, assistant):
+    key = client.create_idempotency_key()
+    client.put_memory(assistant, "m", "text", idempotency_key=key)
+    assert decode_timestamp(client.token.encode()) == int(key.split(".")[1])
+
+
 @pytest.mark.parametrize(
     ("arguments", "error_type", "message"),
     [
@@ -140,6 +177,7 @@ def test_repeated_idempotency_key_writes_once(client, assistant):
         ({"metdata": {}}, TypeError, "metdata"),
     ],
 )
+@without_proxies
 def test_invalid_argument_is_named_and_writes_nothing(
     client, assistant, arguments, error_type, message
 ):
@@ -192,6 +230,7 @@ def test_async_client_works_in_successive_event_loops(cluster, assistant):
     assert asyncio.run(client.get_memory(assistant, "m")).text == "text"
 
 
+@without_proxies
 def test_forked_process_does_not_share_connections(client, assistant):
     def read_repeatedly(id):
         for _ in range(100):

@@ -16,6 +16,7 @@ from langgraph.store.base import (
 from langgraph.store.memory import InMemoryStore
 
 from clients.python.tests.local_cluster import DIMENSION
+from clients.python.tests.proxies import PROXIES, without_proxies
 from recallstore import Prefix, Put
 from recallstore.langgraph import RecallStore
 
@@ -108,7 +109,7 @@ def compute_expected_page(store, reference, op):
     return items[op.offset : op.offset + op.limit]
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("seed", "urls"), list(enumerate(["direct", *PROXIES])), indirect=["urls"])
 async def test_random_batches_agree_with_the_in_memory_store(store, seed):
     rng, reference = OperationGenerator(seed), Reference(index=INDEX)
     answered_types = set()
@@ -175,6 +176,7 @@ def test_vectors_of_a_concurrently_replaced_version_are_ignored(store, client, a
         (PutOp(("a",), "k", {str(key): 1 for key in range(2000)}), ValueError, "2000 fields"),
     ],
 )
+@without_proxies
 def test_unsupported_operation_is_an_error(store, op, error_type, message):
     with pytest.raises(error_type, match=message):
         store.batch([PutOp(("a",), "other", {}), op])

@@ -9,8 +9,9 @@ from mem0.embeddings.base import EmbeddingBase
 from mem0.utils.factory import EmbedderFactory, LlmFactory
 
 from clients.python.tests.local_cluster import DIMENSION
-from recallstore import RefusedError
-from recallstore.mem0 import RecallMem0Store, register_provider
+from clients.python.tests.proxies import without_proxies
+from recallstore import Client, Prefix, Put, RefusedError
+from recallstore.mem0 import RecallMem0Store, UserErasure, register_provider
 
 VECTOR = [1.0] * DIMENSION
 
@@ -54,6 +55,34 @@ def store(client, assistant):
     return RecallMem0Store(client, assistant)
 
 
+@pytest.fixture
+def _scripted_entities(monkeypatch):
+    def extract_entities(text):
+        return [("PROPER", city) for city in ("Oslo", "Lima") if city in text]
+
+    monkeypatch.setattr("mem0.memory.main.extract_entities", extract_entities)
+    monkeypatch.setattr(
+        "mem0.memory.main.extract_entities_batch", lambda texts: list(map(extract_entities, texts))
+    )
+
+
+def write_legacy_entity(client, collection_name, user_id, memory_id):
+    """Writes the records of an entity as version 0.1.0 of the adapter did."""
+    prefix = f"mem0/{collection_name}_entities/"
+    partition, id = f"{prefix}memories/user_id/{user_id}", f"entity-of-{memory_id}"
+    metadata = {"user_id": user_id, "agent_id": "agent", "linked_memory_ids": [memory_id]}
+    client.write_batch(prefix + "locators", [Put(id, partition, embedding=None)])
+    client.write_batch(prefix + "partitions/agent_id/agent", [Put(partition, "", embedding=None)])
+    client.write_batch(
+        partition, [Put(id, "Lima", metadata=metadata, embedding=PositiveEmbedder().embed("Lima"))]
+    )
+
+
+def list_records(client, collection_name):
+    records = client.list_memories(Prefix(f"mem0/{collection_name}"))
+    return [str((each.assistant, each.id, each.text, each.metadata)) for each in records]
+
+
 def list_texts(response):
     return sorted(result["memory"] for result in response["results"])
 
@@ -90,6 +119,7 @@ async def test_async_memory_adds_searches_and_deletes(config):
     assert list_texts(await memory.get_all(filters={"user_id": "u1"})) == []
 
 
+@without_proxies
 def test_every_subset_of_the_scope_keys_selects_its_memories(memory):
     scopes = [
         {
@@ -110,6 +140,7 @@ def test_every_subset_of_the_scope_keys_selects_its_memories(memory):
     assert remaining == sorted(str(scope) for scope in scopes if scope.get("agent_id") != "x")
 
 
+@without_proxies
 def test_search_reads_only_the_partitions_of_its_scope(store, assistant, sent_attempts):
     payloads = [{"user_id": f"u{index}", "agent_id": "shared"} for index in range(101)]
     payloads[1]["run_id"] = "run"
@@ -119,7 +150,7 @@ def test_search_reads_only_the_partitions_of_its_scope(store, assistant, sent_at
     sent_attempts.clear()
     assert len(store.search("", VECTOR, 1000, {"user_id": "u1", "agent_id": "shared"})) == 1
     targets = {unquote(attempt.target) for attempt in sent_attempts}
-    assert targets == {f"/v1/assistants/{prefix}/user_id/u1/search"}
+    assert targets == {f"/v1/assistants/-/search?assistant={prefix}/user_id/u1"}
 
     assert len(store.search("", VECTOR, 1000, {"run_id": "run"})) == 1
     assistants = json.loads(sent_attempts[-1].body)["assistants"]
@@ -132,7 +163,7 @@ def test_filter_operators(memory):
     metadatas = {
         "a": {"rank": 1, "topic": "Green tea", "day": "2024-01-01T12:00:00+00:00"},
         "b": {"rank": 2, "topic": "coffee", "day": "2024-01-01T12:00:00-05:00"},
-        "c": {"rank": 3},
+        "c": {"rank": 3, "app.env": "prod"},
     }
     for text, metadata in metadatas.items():
         memory.add(text, user_id="u1", metadata=metadata, infer=False)
@@ -151,27 +182,132 @@ def test_filter_operators(memory):
         ({"AND": [{"rank": {"gte": 2}}, {"rank": {"lt": 3}}]}, "b"),
         ({"OR": [{"rank": 3}, {"topic": "coffee"}, {"user_id": "u2"}]}, "bc"),
         ({"NOT": [{"rank": 3}, {"topic": "coffee"}]}, "a"),
-        ({"user_id": "*", "rank": 1}, "Aa"),
+        ({"app.env": "prod"}, "c"),
+        ({"app.env": {"ne": "prod"}}, "ab"),
     ]:
         filters = {"user_id": "u1"} | filters
         assert list_texts(memory.search("query", filters=filters)) == list(expected), filters
         assert list_texts(memory.get_all(filters=filters)) == list(expected), filters
 
 
-def test_entity_collection_is_separate_and_takes_payload_updates(memory, client, assistant):
+def test_entities_are_separate_from_memories_and_take_payload_updates(memory):
     memory.add("text", user_id="u1", run_id="r1", infer=False)
     entities, payload = memory.entity_store, {"data": "Oslo", "user_id": "u1"}
     entities.insert([VECTOR], [payload | {"removed": True}], ["e"])
     entities.update("e", payload=payload | {"linked_memory_ids": ["m"]})
-    memory.vector_store.reset()
     (record,) = entities.search("", VECTOR, 500, {"user_id": "u1"})
     assert (record.payload, record.score) == (
         payload | {"linked_memory_ids": ["m"]},
         pytest.approx(1),
     )
-    assert {assistant, f"{assistant}_entities"} - set(entities.list_cols()) == {assistant}
-    memory.reset()
-    assert list(client.list_assistants(f"mem0/{assistant}")) == []
+    assert [record.payload["data"] for record in memory.vector_store.list()[0]] == ["text"]
+
+
+@pytest.mark.usefixtures("_scripted_entities")
+@pytest.mark.parametrize("memory_type", [Memory, AsyncMemory])
+async def test_entities_rank_memories_with_a_key_for_the_collection(
+    cluster, urls, config, assistant, memory_type
+):
+    async def resolve_result(result):
+        return await result if memory_type is AsyncMemory else result
+
+    options = ["--json", "--role=write", f"--prefix=mem0/{assistant}/"]
+    key = json.loads(cluster.run_command("keys", "create", *options))["key"]
+    with Client(urls, key, timeout=60) as client:
+        config["vector_store"]["config"]["client"] = client
+        memory = memory_type.from_config(config)
+        await resolve_result(memory.add("Tea in Oslo", user_id="u1"))
+        response = await resolve_result(
+            memory.search("Oslo", filters={"user_id": "u1"}, explain=True)
+        )
+        boosts = {
+            each["memory"]: each["score_details"]["entity_boost"] for each in response["results"]
+        }
+        assert boosts == {"Lives in Oslo": pytest.approx(0.5), "Likes tea": 0}
+        assert memory.vector_store.erase_user("u1") == UserErasure(2, 1, 3)
+
+
+@pytest.mark.usefixtures("_scripted_entities")
+def test_legacy_entities_are_searched_updated_deleted_and_reset(config, client, assistant):
+    def list_links():
+        records = memory.entity_store.search("", VECTOR, 10, {"agent_id": "agent"})
+        return sorted((each.payload["data"], each.payload["linked_memory_ids"]) for each in records)
+
+    scope = {"user_id": "u1", "agent_id": "agent"}
+    (lima,) = Memory.from_config(config).add("Born in Lima", infer=False, **scope)["results"]
+    write_legacy_entity(client, assistant, "u1", lima["id"])
+    memory = Memory.from_config(config)
+    tea, oslo = memory.add("Tea in Oslo", **scope)["results"]
+    memory.update(tea["id"], "Likes tea from Lima")
+    assert list_links() == [("Lima", [lima["id"], tea["id"]]), ("Oslo", [oslo["id"]])]
+    memory.delete(lima["id"])
+    memory.delete(tea["id"])
+    assert list_links() == [("Oslo", [oslo["id"]])]
+
+    write_legacy_entity(client, assistant, "u1", oslo["id"])
+    assert assistant in memory.vector_store.list_cols()
+    Memory.from_config(config).reset()
+    assert list_records(client, assistant) == []
+
+
+@pytest.mark.usefixtures("_scripted_entities")
+def test_erase_user_removes_and_counts_all_records_of_one_user(memory, store, client, assistant):
+    for user_id in ("user-x", "user-y", "user-"):
+        tea, _ = memory.add("text", user_id=user_id, agent_id="agent", run_id="run")["results"]
+        write_legacy_entity(client, assistant, user_id, tea["id"])
+    # The reference of this run outlives its only memory.
+    memory.add("text", user_id="user-x", run_id="deleted", infer=False)
+    memory.delete_all(run_id="deleted")
+    expected = [record for record in list_records(client, assistant) if "user-x" not in record]
+
+    assert store.erase_user("user") == UserErasure(0, 0, 0)
+    assert store.erase_user("user-x") == UserErasure(
+        memory_count=2, entity_count=2, reference_count=10
+    )
+    assert list_records(client, assistant) == expected
+
+
+@pytest.mark.parametrize("key", ["user_id", "agent_id", "run_id"])
+@without_proxies
+def test_wildcard_is_refused_as_an_id(memory, key):
+    memory.add("text", user_id="x", agent_id="x", run_id="x", infer=False)
+    for call in [
+        lambda: memory.add("text", infer=False, **{key: "*"}),
+        lambda: memory.search("text", filters={key: "*"}),
+        lambda: memory.search("text", filters={"agent_id": "x", "OR": [{key: "*"}]}),
+        lambda: memory.get_all(filters={key: " * "}),
+        lambda: memory.delete_all(**{key: "*"}),
+    ]:
+        with pytest.raises(ValueError, match=f"{key} is '\\*'"):
+            call()
+    assert list_texts(memory.get_all(filters={key: "x"})) == ["text"]
+
+
+@pytest.mark.parametrize("topic", ["drinks", None])
+@pytest.mark.parametrize("step", [1, -1])
+@without_proxies
+def test_update_keeps_one_that_was_made_after_its_read(config, monkeypatch, topic, step):
+    def embed_after_other_update(text, memory_action):
+        other_memory.update(id, **other_update)
+        return PositiveEmbedder().embed(text)
+
+    updates = [{"text": "coffee", "metadata": {"rank": 2}}, {"metadata": {"topic": topic}}]
+    update, other_update = updates[::step]
+    memory, other_memory = Memory.from_config(config), Memory.from_config(config)
+    id = memory.add("tea", user_id="u1", metadata={"rank": 1}, infer=False)["results"][0]["id"]
+    # mem0 embeds the text between its read and its write.
+    monkeypatch.setattr(memory.embedding_model, "embed", embed_after_other_update)
+    memory.update(id, **update)
+    (result,) = other_memory.search("coffee", filters={"user_id": "u1"})["results"]
+    assert (result["memory"], result["metadata"]) == ("coffee", {"rank": 2, "topic": topic})
+    assert result["score"] == pytest.approx(1)
+
+
+def test_update_stores_the_vector_of_another_model(memory, monkeypatch):
+    id = memory.add("tea", user_id="u1", infer=False)["results"][0]["id"]
+    monkeypatch.setattr(memory.embedding_model, "embed", lambda *arguments: VECTOR)
+    memory.update(id, "tea")
+    assert memory.vector_store.search("", VECTOR)[0].score == pytest.approx(1)
 
 
 def test_locator_of_a_failed_insert_is_harmless(store):
@@ -194,8 +330,6 @@ def test_request_that_cannot_be_answered_exactly_is_an_error(memory, store):
         memory.search("query", filters={"user_id": "u1"}, top_k=251)
     with pytest.raises(ValueError, match="regex"):
         memory.get_all(filters={"user_id": "u1", "topic": {"regex": "a"}})
-    with pytest.raises(ValueError, match="other than '\\*'"):
-        memory.add("text", user_id="*", infer=False)
     store.insert([VECTOR], [{"user_id": "u1"}], ["m"])
     with pytest.raises(ValueError, match="cannot change"):
         store.update("m", payload={"user_id": "u2"})

@@ -1,0 +1,76 @@
+"""Real reverse proxies in front of a replica, with their default handling of requests."""
+
+import contextlib
+import http.client
+import os
+import subprocess
+import time
+
+import pytest
+
+from tools.blackbox.harness.cluster import find_free_ports
+
+# With a trailing slash in `proxy_pass`, nginx forwards the decoded and normalized path.
+PROXIES = ["nginx", "nginx-trailing-slash", "traefik"]
+START_TIMEOUT_S = 60
+
+without_proxies = pytest.mark.parametrize("urls", ["direct"], indirect=True)
+"""Marks a test whose kinds of request already pass through the proxies in other tests."""
+
+
+def configure_nginx(directory, port, upstream_url):
+    modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+    temporary_paths = "".join(f"{module}_temp_path {module};" for module in modules)
+    # Under root, the workers would otherwise run as a user that cannot access `directory`.
+    user = "user root;" if os.geteuid() == 0 else ""
+    (directory / "nginx.conf").write_text(f"""
+        daemon off; pid nginx.pid; error_log stderr; {user}
+        events {{}}
+        http {{
+            access_log off; {temporary_paths}
+            server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {upstream_url}; }} }}
+        }}
+    """)
+    return ["nginx", "-p", directory, "-c", "nginx.conf"]
+
+
+def configure_traefik(directory, port, upstream_url):
+    (directory / "routes.toml").write_text(f"""
+        http.routers.replica = {{ rule = "PathPrefix(`/`)", service = "replica" }}
+        http.services.replica.loadBalancer.servers = [{{ url = "{upstream_url}" }}]
+    """)
+    return [
+        "traefik",
+        f"--entrypoints.web.address=127.0.0.1:{port}",
+        f"--providers.file.filename={directory / 'routes.toml'}",
+        "--global.checknewversion=false",
+        "--global.sendanonymoususage=false",
+    ]
+
+
+def is_forwarding(port):
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
+        try:
+            connection.request("GET", "/healthz")
+        except ConnectionRefusedError:
+            return False
+        return connection.getresponse().status == 200
+
+
+@contextlib.contextmanager
+def start_proxy(name, directory, upstream_url):
+    """Yields the URL of the proxy `name`, which is one of `PROXIES`."""
+    port = find_free_ports(1)
+    configure_proxy = configure_traefik if name == "traefik" else configure_nginx
+    suffix = "/" if name == "nginx-trailing-slash" else ""
+    command = configure_proxy(directory, port, upstream_url + suffix)
+    with subprocess.Popen(command, cwd=directory) as process:
+        try:
+            deadline = time.monotonic() + START_TIMEOUT_S
+            while not is_forwarding(port):
+                assert process.poll() is None, f"{name} exited"
+                assert time.monotonic() < deadline, f"{name} does not forward requests"
+                time.sleep(0.02)
+            yield f"http://127.0.0.1:{port}"
+        finally:
+            process.terminate()
