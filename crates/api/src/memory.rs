@@ -80,7 +80,7 @@ impl<'a> From<Entry<'a>> for LogEntry<'a> {
             sequence: entry.sequence(),
             op,
             generation: version.generation,
-            revision: version.revision,
+            revision: version.revision_time(),
             timestamp: entry.timestamp(),
             assistant: entry.assistant().into(),
             id: (op != OperationKind::Erase).then(|| entry.id().into()),

@@ -4,7 +4,7 @@
 //! field names and identifiers cost more than the search did (journal/main-job-cost.md).
 
 use hex_simd::AsciiCase;
-use recallstore_model::{EmbeddingKind, EntityTag, Entry, Origin};
+use recallstore_model::{EmbeddingKind, Entry, Origin};
 use serde::Serialize;
 
 use crate::ReadFields;
@@ -91,10 +91,7 @@ impl MemoryRenderer {
         self.write_value(r#"","sequence":"#, &entry.sequence());
         let vector_id = entry.vector_id();
         self.write_hex(r#","vector_id":""#, &vector_id.0);
-        self.write_hex(
-            r#"","etag":""#,
-            &EntityTag::new(vector_id, entry.version()).0.to_be_bytes(),
-        );
+        self.write_hex(r#"","etag":""#, &entry.compute_entity_tag(vector_id).0.to_be_bytes());
         self.write_raw("\"");
         let bytes = Some(entry.embedding_bytes()).filter(|bytes| !bytes.is_empty());
         if self.include_embedding {

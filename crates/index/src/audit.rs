@@ -4,12 +4,21 @@ use recallstore_model::{Entry, LogLocation, LogPosition};
 use recallstore_storage::Run;
 
 use crate::batch::OwnedRecord;
+use crate::merged_record::Winner;
 use crate::{AssistantView, IndexSnapshot};
 
+/// `sources` are the entries that a live memory takes its content or its creation from.
+fn hash_sources(sources: &[(LogPosition, Entry<'_>)], dimension: usize) -> u64 {
+    let to_record = |&(position, entry)| OwnedRecord::from_entry(entry, position, dimension);
+    let owned_records = Vec::from_iter(sources.iter().map(to_record));
+    let records = Vec::from_iter(owned_records.iter().map(OwnedRecord::as_record));
+    Winner::from_records(&records).get_record(&records).compute_hash()
+}
+
 impl IndexSnapshot<'_> {
-    /// The hash of the record that the index must hold for the live `entry`.
-    pub fn hash_expected_record(&self, entry: Entry<'_>, position: LogPosition) -> u64 {
-        OwnedRecord::from_entry(entry, position, self.dimension()).as_record().compute_hash()
+    /// Returns the hash of the record that the index must hold for the memory of `sources`.
+    pub fn hash_expected_record(&self, sources: &[(LogPosition, Entry<'_>)]) -> u64 {
+        hash_sources(sources, self.dimension())
     }
 
     /// Starts reading the assistant's first block of each run.
@@ -23,8 +32,24 @@ impl IndexSnapshot<'_> {
 }
 
 impl AssistantView {
-    /// Yields the log entry and the record hash of each live memory.
+    /// Yields the winning log entry and the record hash of each live memory.
     pub fn iter_record_hashes(&self) -> impl Iterator<Item = (LogLocation, u64)> {
-        self.iter_live_records().map(|record| (record.slot.location(), record.compute_hash()))
+        (self.iter_live_records())
+            .filter_map(|record| Some((record.iter_locations().next()?, record.compute_hash())))
+    }
+
+    /// Returns the record hash of `id`, if a lookup finds it live.
+    pub fn find_record_hash(&self, id: &str) -> Option<u64> {
+        let cursors = self.segments().iter().filter_map(|segment| segment.seek_id(id.as_bytes()));
+        (cursors.filter(|cursor| cursor.get_id() == id.as_bytes()))
+            .find(|cursor| cursor.get_chunk().get_live_slots().contains(cursor.slot_index))
+            .map(|cursor| cursor.data.get_record(cursor.slot_index).compute_hash())
+    }
+
+    /// Whether the memory of `sources` is live, with exactly the record that they give.
+    pub fn matches_entries(&self, sources: &[(LogPosition, Entry<'_>)]) -> bool {
+        let (_, entry) = sources[0];
+        entry.assistant() == &**self.assistant()
+            && self.find_record_hash(entry.id()) == Some(hash_sources(sources, self.dimension()))
     }
 }

@@ -4,26 +4,27 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{EmbeddingKind, Entries, Entry, LogPosition};
+use recallstore_model::{EmbeddingKind, Entries, Entry, FieldRevisions, LogPosition};
 use recallstore_vector::{CodeFactors, encode_vector, get_code_bytes};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::record::{Record, Slot};
+use crate::record::{Record, RecordKind, Slot};
 
 /// Larger metadata stays in the log only, and filters read it from there.
 const MAX_INDEXED_METADATA_BYTES: usize = 512;
 const WORD_BYTES: usize = size_of::<u64>();
 
-/// Followed by the assistant, the id, the metadata, the code and padding to a word.
+/// Followed by the assistant, the id, the history, the metadata, the code and padding to a word.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct RecordHeader {
     slot: Slot,
     factors: CodeFactors,
-    field_bytes: [u16; 4],
+    field_bytes: [u16; 5],
+    padding: [u16; 3],
 }
 
-fn count_record_words(field_bytes: [u16; 4]) -> usize {
+fn count_record_words(field_bytes: [u16; 5]) -> usize {
     let field_bytes: usize = field_bytes.into_iter().map(usize::from).sum();
     (size_of::<RecordHeader>() + field_bytes).div_ceil(WORD_BYTES)
 }
@@ -104,12 +105,12 @@ impl OwnedRecord {
 
     #[inline]
     pub fn as_record(&self) -> Record<'_> {
-        let (header, [_, id, metadata, code]) = self.split_fields();
-        Record { slot: &header.slot, id, metadata, factors: header.factors, code }
+        let (header, [_, id, history, metadata, code]) = self.split_fields();
+        Record { slot: &header.slot, id, history, metadata, factors: header.factors, code }
     }
 
     #[inline]
-    fn split_fields(&self) -> (&RecordHeader, [&[u8]; 4]) {
+    fn split_fields(&self) -> (&RecordHeader, [&[u8]; 5]) {
         let bytes: &[u8] = bytemuck::cast_slice(&self.batch.words[self.offset..]);
         let (header, mut remaining) = bytes.split_at(size_of::<RecordHeader>());
         let header: &RecordHeader = bytemuck::from_bytes(header);
@@ -132,12 +133,19 @@ fn get_text_fields(entry: Entry<'_>) -> [&str; 3] {
     [entry.assistant(), entry.id(), metadata.unwrap_or_default()]
 }
 
+/// Only an update can keep a field against a greater version, so other entries need no revisions.
+fn get_history(entry: Entry<'_>) -> FieldRevisions<'_> {
+    if entry.version().is_update() { entry.field_revisions() } else { FieldRevisions::default() }
+}
+
 /// An embedding of the wrong length is not indexed, because this step has no error path.
-fn measure_fields(entry: Entry<'_>, dimension: usize) -> [u16; 4] {
+fn measure_fields(entry: Entry<'_>, dimension: usize) -> [u16; 5] {
     let [assistant_bytes, id_bytes, metadata_bytes] = get_text_fields(entry).map(str::len);
     let has_embedding = entry.embedding_bytes().len() == dimension * size_of::<f32>();
     let code_bytes = if has_embedding { get_code_bytes(dimension) } else { 0 };
-    [assistant_bytes, id_bytes, metadata_bytes, code_bytes].map(|byte_count| byte_count as u16)
+    let history_bytes = get_history(entry).as_bytes().len();
+    [assistant_bytes, id_bytes, history_bytes, metadata_bytes, code_bytes]
+        .map(|byte_count| byte_count as u16)
 }
 
 fn encode_record(entry: Entry<'_>, position: LogPosition, dimension: usize, output: &mut [u8]) {
@@ -151,19 +159,21 @@ fn encode_record(entry: Entry<'_>, position: LogPosition, dimension: usize, outp
         embedding_hash: 0,
         position,
         entry_bytes: entry.byte_count() as u32,
-        embedding_kind: EmbeddingKind::None as u16,
+        embedding_kind: EmbeddingKind::None as u8,
         has_content: (entry.operation().has_content() && !entry.is_bare()).into(),
         is_bare: entry.is_bare().into(),
+        kind: if entry.is_format_1() { RecordKind::Format1Entry } else { RecordKind::Entry } as u8,
     };
-    for text in get_text_fields(entry) {
-        let (field, rest) = remaining.split_at_mut(text.len());
-        field.copy_from_slice(text.as_bytes());
+    let [assistant, id, metadata] = get_text_fields(entry).map(str::as_bytes);
+    for bytes in [assistant, id, get_history(entry).as_bytes(), metadata] {
+        let (field, rest) = remaining.split_at_mut(bytes.len());
+        field.copy_from_slice(bytes);
         remaining = rest;
     }
     if let [.., code_bytes @ (1..)] = header.field_bytes {
         let embedding = entry.embedding_bytes();
         header.factors = encode_vector(embedding, &mut remaining[..code_bytes.into()]);
         header.slot.embedding_hash = xxh3_64(embedding);
-        header.slot.embedding_kind = entry.embedding_kind() as u16;
+        header.slot.embedding_kind = entry.embedding_kind() as u8;
     }
 }

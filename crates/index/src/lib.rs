@@ -10,6 +10,7 @@ mod batch;
 mod budget;
 mod cancellation;
 mod chunk;
+mod merged_record;
 mod names;
 mod partition;
 mod query;
@@ -25,4 +26,4 @@ pub use query::{ListCursor, ListOrder, ListPage, Listing, Search, SearchHit, Sea
 pub use run::IndexRun;
 pub use snapshot::{EntrySource, IndexSnapshot};
 pub use tail::IndexTail;
-pub use view::{AssistantView, ViewCache};
+pub use view::{AssistantView, LiveMemory, ViewCache};

@@ -1,4 +1,4 @@
-//! What the index keeps of one log entry, and which record of an id wins.
+//! What the index keeps of one memory.
 
 use std::cmp::Reverse;
 
@@ -6,7 +6,7 @@ use bytemuck::{Pod, Zeroable};
 use recallstore_model::{DateTime, LogLocation, LogPosition, Timestamp, Version, is_erased};
 use recallstore_vector::CodeFactors;
 
-/// The fixed-size part of a record.
+/// The fixed-size part of a record. A merged record has the winner's version.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Slot {
@@ -17,17 +17,39 @@ pub(crate) struct Slot {
     /// Lets a search score identical embeddings once.
     pub embedding_hash: u64,
     pub position: LogPosition,
+    /// The total size of the entries that a read of this memory takes.
     pub entry_bytes: u32,
     /// An `EmbeddingKind`.
-    pub embedding_kind: u16,
+    pub embedding_kind: u8,
     /// 1 for a whole add, put or update, and 0 for a delete, an erase or a bare entry.
     pub has_content: u8,
     pub is_bare: u8,
+    /// A `RecordKind`.
+    pub kind: u8,
+}
+
+/// What a record was derived from, which determines the meaning of `Record::history`.
+#[derive(Clone, Copy)]
+pub(crate) enum RecordKind {
+    Entry = 0,
+    Format1Entry = 1,
+    /// Several concurrent entries.
+    Merged = 2,
 }
 
 impl Slot {
     pub fn location(&self) -> LogLocation {
         LogLocation { position: self.position, byte_count: self.entry_bytes }
+    }
+
+    /// Returns the timestamp of the winning entry.
+    pub fn timestamp(&self) -> Timestamp {
+        self.version.revision_time().max(self.creation)
+    }
+
+    #[inline]
+    pub fn is_merged(&self) -> bool {
+        self.kind == RecordKind::Merged as u8
     }
 
     /// Whether this slot would be visible if compaction had not removed its content.
@@ -48,7 +70,9 @@ impl Slot {
 pub(crate) struct Record<'a> {
     pub slot: &'a Slot,
     pub id: &'a [u8],
-    /// Empty if it is too large for the index, or if the record is a tombstone.
+    /// The field revisions of an update, or the encoded sources of a merged record.
+    pub history: &'a [u8],
+    /// Empty if it is too large for the index, or if the record is a tombstone or merged.
     pub metadata: &'a [u8],
     pub factors: CodeFactors,
     /// Empty if there is no embedding, or if the record is a tombstone.
@@ -61,21 +85,15 @@ impl<'a> Record<'a> {
     }
 
     pub fn compute_hash(&self) -> u64 {
-        let Self { slot, id, metadata, factors, code } = *self;
-        let fields = [bytemuck::bytes_of(slot), id, metadata, bytemuck::bytes_of(&factors), code];
+        let Self { slot, id, history, metadata, factors, code } = *self;
+        let fields =
+            [bytemuck::bytes_of(slot), id, history, metadata, bytemuck::bytes_of(&factors), code];
         fields.iter().fold(0, |seed, field| xxhash_rust::xxh3::xxh3_64_with_seed(field, seed))
     }
 
-    /// Orders by id, with the winner of each id first.
+    /// Orders by id, with the greatest version of each id first.
     #[inline]
     pub fn get_sort_key(&self) -> (&'a [u8], Reverse<&'a Version>) {
         (self.id, Reverse(&self.slot.version))
     }
-}
-
-/// Sorts one assistant's `records` by id, and keeps only the winner of each id.
-pub(crate) fn select_winners(records: &mut Vec<Record<'_>>) {
-    // The stable sort merges presorted sequences, which is what a repack passes, in linear time.
-    records.sort_by_key(Record::get_sort_key);
-    records.dedup_by_key(|record| record.id);
 }

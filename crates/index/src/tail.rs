@@ -8,8 +8,8 @@ use recallstore_storage::{LogRange, RunWriter, StorageResult};
 
 use crate::batch::{IndexBatch, OwnedRecord};
 use crate::budget::{Work, WorkBudget};
+use crate::merged_record::visit_winners;
 use crate::names::NameTable;
-use crate::record::select_winners;
 use crate::run::{IndexRun, RunBuilder};
 
 /// A reader offers the lock to the commit thread after this many steps.
@@ -86,8 +86,8 @@ impl IndexTail {
                 records.push(node.record.as_record());
                 node_index = node.previous_index;
             }
-            select_winners(&mut records);
-            records.drain(..).try_for_each(|record| builder.push_record(record))?;
+            visit_winners(&mut records, |record| builder.push_record(record))?;
+            records.clear();
             builder.finish_assistant(assistant)?;
         }
         builder.finish_run()

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Timestamp;
+
 /// Machine-readable cause of a failed request.
 #[derive(
     Clone,
@@ -25,6 +27,8 @@ pub enum ErrorCode {
     NotFound,
     MethodNotAllowed,
     IdempotencyConflict,
+    /// The time in the idempotency key is too early or too late. The error suggests another.
+    InvalidTimestamp,
     /// No member holds an acknowledged write of the session. The response has a token without it.
     SessionWriteLost,
     PreconditionFailed,
@@ -57,7 +61,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::IdempotencyConflict => 409,
+            Self::IdempotencyConflict | Self::InvalidTimestamp => 409,
             Self::SessionWriteLost => 410,
             Self::PreconditionFailed => 412,
             Self::BodyTooLarge => 413,
@@ -92,11 +96,17 @@ impl ErrorCode {
 pub struct StoreError {
     pub code: ErrorCode,
     pub message: String,
+    /// With `InvalidTimestamp`, a time that the replica accepts for this request.
+    pub timestamp: Option<Timestamp>,
 }
 
 impl StoreError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into() }
+        Self { code, message: message.into(), timestamp: None }
+    }
+
+    pub fn invalid_timestamp(message: String, suggested: Timestamp) -> Self {
+        Self { code: ErrorCode::InvalidTimestamp, message, timestamp: Some(suggested) }
     }
 
     pub fn invalid_request(message: impl Into<String>) -> Self {

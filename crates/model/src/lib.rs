@@ -7,11 +7,14 @@ mod error;
 pub mod filter;
 mod format;
 mod ids;
+mod import;
 pub mod limits;
 mod member;
 pub mod metadata;
 pub mod retry;
 mod schema;
+mod state;
+mod timestamped_key;
 mod token;
 mod version;
 mod version_vector;
@@ -20,7 +23,7 @@ pub use api_key::{KEY_ASSISTANT, KeyId, KeyRecord, KeyScope, Role};
 pub use date_time::DateTime;
 pub use entry::{
     Ancestor, Content, Dependencies, EmbeddingKind, Entries, Entry, EntryDraft, EntryError,
-    FrameBuilder, OperationKind, OwnedEntry, RequestIdentity, Skip, Stamp,
+    EntryHistory, FrameBuilder, OperationKind, OwnedEntry, RequestIdentity, Skip, Stamp,
 };
 pub use error::{ErrorCode, StoreError};
 pub use format::{BACKUP_FORMAT_VERSION, DISK_FORMAT_VERSION, WIRE_FORMAT_VERSION};
@@ -28,9 +31,16 @@ pub use ids::{
     ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
     Timestamp, VectorId, hash_parts,
 };
+pub use import::ImportOutcome;
 pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, merge_member_lists};
+pub use state::{
+    Conflict, FieldId, FieldName, FieldRevision, FieldRevisions, Fields, HasLineage, Heads,
+    Lineage, Revision, Sibling, SiblingRole, WriteSummary, WriterId, assign_roles, find_conflicts,
+    find_sibling_source, is_erased, list_field_sources, merge_entries, select_content_sources,
+};
+pub use timestamped_key::{MAX_CLOCK_ERROR, TimestampedKey, choose_request_timestamp};
 pub use token::{ReadPosition, Token, TokenKey};
-pub use version::{EntityTag, Version, is_erased};
+pub use version::{EntityTag, Version};
 pub use version_vector::VersionVector;
 
 // Stored structures are cast from bytes, and stored lengths are summed in `usize`.

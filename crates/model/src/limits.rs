@@ -7,6 +7,10 @@ pub const MAX_ID_BYTES: usize = 512;
 pub const MAX_TEXT_BYTES: usize = 64 << 10;
 pub const MAX_METADATA_BYTES: usize = 64 << 10;
 pub const MAX_METADATA_DEPTH: usize = 16;
+/// Distinct top-level keys that `metadata_patch` may name until `metadata` is replaced.
+pub const MAX_PATCHED_KEYS: usize = 2000;
+/// Parents that one entry records. They serve only to report conflicts.
+pub const MAX_PARENT_COUNT: usize = 1024;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_BATCH_OPERATIONS: usize = 1000;
 pub const MAX_BODY_BYTES: usize = 32 << 20;
@@ -25,8 +29,11 @@ pub const MAX_FILTER_VALUES: usize = 10_000;
 pub const MAX_FILTER_DEPTH: usize = 16;
 pub const MAX_DIMENSION: usize = 4096;
 
-/// Upper bound of one encoded entry; 2 KiB covers the header, the assistant and the id.
-pub const MAX_ENTRY_BYTES: usize = MAX_TEXT_BYTES + MAX_METADATA_BYTES + 4 * MAX_DIMENSION + 2048;
+/// A field revision takes 24 bytes, and a parent 16.
+const MAX_EXTENSION_BYTES: usize = 24 * MAX_PATCHED_KEYS + 16 * MAX_PARENT_COUNT;
+/// Upper bound of one encoded entry; 2 KiB covers the fixed parts, the assistant and the id.
+pub const MAX_ENTRY_BYTES: usize =
+    MAX_EXTENSION_BYTES + MAX_TEXT_BYTES + MAX_METADATA_BYTES + 4 * MAX_DIMENSION + 2048;
 /// Upper bound of one frame. It exceeds the body limit because updates store whole records.
 pub const MAX_FRAME_BYTES: usize = MAX_BATCH_OPERATIONS * MAX_ENTRY_BYTES;
 

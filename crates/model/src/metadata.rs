@@ -1,20 +1,80 @@
-//! Validation of a memory's metadata, which is stored as the JSON text that the client sent.
+//! Validates and patches a memory's metadata, which is stored as the JSON text that the client sent.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde_json::value::RawValue;
 
 use crate::StoreError;
-use crate::limits::{MAX_METADATA_BYTES, MAX_METADATA_DEPTH, check_range};
+use crate::limits::{MAX_METADATA_BYTES, MAX_METADATA_DEPTH, MAX_PATCHED_KEYS, check_range};
 
 /// Accepts a JSON object within the size and depth limits. The object itself is level 1.
 pub fn validate_metadata(json: &str) -> Result<(), StoreError> {
-    check_range("metadata size in bytes", json.len(), 0, MAX_METADATA_BYTES)?;
-    let depth = measure_depth("metadata", json.as_bytes())?;
+    validate_object("metadata", json)
+}
+
+/// Accepts what [`validate_metadata`] does, except for an empty object.
+pub fn validate_patch(json: &str) -> Result<(), StoreError> {
+    validate_object("metadata_patch", json)?;
+    let key_count = split_members(json).len();
+    check_range("the number of keys in metadata_patch", key_count, 1, MAX_PATCHED_KEYS)
+}
+
+fn validate_object(subject: &str, json: &str) -> Result<(), StoreError> {
+    if json.len() > MAX_METADATA_BYTES {
+        return check_range(&format!("{subject} size in bytes"), json.len(), 0, MAX_METADATA_BYTES);
+    }
+    let depth = measure_depth(subject, json.as_bytes())?;
     if !json.trim_ascii_start().starts_with('{') {
-        return Err(build_type_error("metadata", json.as_bytes(), "an object"));
+        return Err(build_type_error(subject, json.as_bytes(), "an object"));
     }
     check_range("metadata depth in levels", depth, 1, MAX_METADATA_DEPTH)
+}
+
+/// Sets the top-level keys of `patch` in `metadata`, and removes those that are null. Both must
+/// have been validated. Returns the result and the keys that `patch` names.
+pub fn apply_patch(metadata: &str, patch: &str) -> (String, BTreeSet<String>) {
+    let patch = BTreeMap::from_iter(split_members(patch));
+    let keys = BTreeSet::from_iter(patch.keys().cloned());
+    let kept = split_members(metadata).into_iter().filter(|(key, _)| !keys.contains(key));
+    (join_members(kept.chain(patch.into_iter().filter(|(_, value)| *value != "null"))), keys)
+}
+
+/// Returns each top-level key of validated metadata with the JSON text of its value, in order.
+pub(crate) fn split_members(metadata: &str) -> Vec<(String, &str)> {
+    if metadata.is_empty() {
+        return Vec::new();
+    }
+    (serde_json::Deserializer::from_str(metadata).deserialize_map(MembersVisitor))
+        .expect("metadata is validated before it is stored")
+}
+
+pub(crate) fn join_members<'a>(members: impl Iterator<Item = (String, &'a str)>) -> String {
+    let members = members.map(|(key, value)| format!("{}:{value}", serde_json::Value::String(key)));
+    format!("{{{}}}", Vec::from_iter(members).join(","))
+}
+
+/// Whether two validated objects have the same values, whatever their key order and spacing.
+pub fn is_equal_metadata(left: &str, right: &str) -> bool {
+    let parse_object = |json| serde_json::from_str::<serde_json::Value>(json).ok();
+    left == right || parse_object(left).is_some_and(|left| Some(left) == parse_object(right))
+}
+
+/// Keeps the order, repeated keys and the text of numbers, which a map of values would not.
+struct MembersVisitor;
+
+impl<'de> Visitor<'de> for MembersVisitor {
+    type Value = Vec<(String, &'de str)>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a JSON object")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Self::Value, A::Error> {
+        let members = std::iter::from_fn(|| members.next_entry::<_, &RawValue>().transpose());
+        members.map(|member| member.map(|(key, value)| (key, value.get()))).collect()
+    }
 }
 
 /// Validates `json` and returns how deeply its arrays and objects nest. Unpaired surrogates and

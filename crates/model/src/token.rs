@@ -26,7 +26,7 @@ impl TokenKey {
 /// A session's causal state. The default is a new session.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Token {
-    /// The session's next write is stamped later than this.
+    /// The latest timestamp that the session wrote or read.
     pub timestamp: Timestamp,
     /// The most members, removed ones included, that a replica which answered the session knew.
     /// A replica that knows fewer cannot conclude that a write of the session is lost.
@@ -38,6 +38,9 @@ pub struct Token {
     omitted: Vec<OmittedWrite>,
     /// The newest version that the session read from each origin, while some member may lack it.
     reads: Vec<ReadPosition>,
+    /// The same for the adds and tombstones that it saw. An update inherits nothing from those, so
+    /// only a write that cannot be dated after `timestamp` waits for them.
+    observations: Vec<ReadPosition>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,11 +57,19 @@ pub struct ReadPosition {
 }
 
 impl ReadPosition {
-    /// An update inherits its generation, so a later timestamp alone does not make it supersede
-    /// `version`. Returns `None` for the generation of adds, which is the lowest.
-    pub fn from_version(version: Version) -> Option<Self> {
-        let Version { generation, revision: timestamp, incarnation, sequence } = version;
-        (generation > Timestamp(0)).then_some(Self { incarnation, sequence, timestamp })
+    pub fn new(version: Version, timestamp: Timestamp) -> Self {
+        Self { incarnation: version.incarnation, sequence: version.sequence, timestamp }
+    }
+
+    fn is_covered_by(&self, mut entries: impl Iterator<Item = (Incarnation, Sequence)>) -> bool {
+        entries.any(|(origin, sequence)| origin == self.incarnation && sequence >= self.sequence)
+    }
+
+    /// Replaces the position of the same origin in `positions`, which are newest first.
+    fn insert_into(self, positions: &mut Vec<Self>) {
+        positions.retain(|own| own.incarnation != self.incarnation);
+        positions.insert(positions.partition_point(|own| own.timestamp >= self.timestamp), self);
+        positions.truncate(MAX_READ_ORIGIN_COUNT);
     }
 }
 
@@ -88,15 +99,30 @@ impl Token {
 
     pub fn record_read(&mut self, read: ReadPosition) {
         if !self.includes_read(&read) {
-            self.reads.retain(|own| own.incarnation != read.incarnation);
-            let index = self.reads.partition_point(|own| own.timestamp >= read.timestamp);
-            self.reads.insert(index, read);
-            self.reads.truncate(MAX_READ_ORIGIN_COUNT);
+            read.insert_into(&mut self.reads);
         }
     }
 
+    pub fn record_observation(&mut self, observation: ReadPosition) {
+        if !observation.is_covered_by(self.iter_entry_ids()) {
+            observation.insert_into(&mut self.observations);
+        }
+    }
+
+    /// Applies `predicate` to the reads and to the observations.
     pub fn retain_reads(&mut self, predicate: impl Fn(&ReadPosition) -> bool) {
-        self.reads.retain(predicate);
+        self.reads.retain(&predicate);
+        self.observations.retain(predicate);
+    }
+
+    pub fn observations(&self) -> &[ReadPosition] {
+        &self.observations
+    }
+
+    /// Yields the listed writes, then the reads, and then the observations.
+    pub fn iter_entry_ids(&self) -> impl Iterator<Item = (Incarnation, Sequence)> {
+        let reads = self.reads.iter().chain(&self.observations);
+        self.writes.iter().copied().chain(reads.map(|read| (read.incarnation, read.sequence)))
     }
 
     pub fn writes(&self) -> &[(Incarnation, Sequence)] {
@@ -108,9 +134,7 @@ impl Token {
     }
 
     fn includes_read(&self, read: &ReadPosition) -> bool {
-        let reads = self.reads.iter().map(|own| (own.incarnation, own.sequence));
-        (self.writes.iter().copied().chain(reads))
-            .any(|own| own.0 == read.incarnation && own.1 >= read.sequence)
+        read.is_covered_by(self.iter_entry_ids().take(self.writes.len() + self.reads.len()))
     }
 
     pub fn merge_token(&mut self, other: &Self) {
@@ -121,6 +145,7 @@ impl Token {
             self.record_write(incarnation, sequence);
         }
         other.reads.iter().for_each(|read| self.record_read(*read));
+        other.observations.iter().for_each(|observation| self.record_observation(*observation));
     }
 
     /// Whether merging `other` into this token would add nothing.
@@ -133,6 +158,7 @@ impl Token {
             && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
             && other.writes.iter().all(includes_write)
             && other.reads.iter().all(|read| self.includes_read(read))
+            && other.observations.iter().all(|other| other.is_covered_by(self.iter_entry_ids()))
     }
 
     /// Returns a write of the session that `watermark` lacks.
@@ -182,6 +208,7 @@ impl Token {
             &self.omitted,
             &self.reads,
             self.known_member_count,
+            &self.observations,
         );
         let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
@@ -221,7 +248,15 @@ impl Token {
         let ((timestamp, writes, omitted, reads), remainder): ((_, Vec<_>, _, _), _) =
             postcard::take_from_bytes(payload).ok()?;
         // The tokens of release 0.1.0 end here.
-        let known_member_count = postcard::from_bytes(remainder).unwrap_or(0);
-        Some(Self { timestamp, known_member_count, writes: writes.into(), omitted, reads })
+        let (known_member_count, observations) =
+            postcard::from_bytes(remainder).unwrap_or_default();
+        Some(Self {
+            timestamp,
+            known_member_count,
+            writes: writes.into(),
+            omitted,
+            reads,
+            observations,
+        })
     }
 }

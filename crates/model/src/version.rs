@@ -1,16 +1,18 @@
-//! The conflict order. A memory's state is a function of the set of its entries.
+//! The order of one memory's entries, and the ETag of its state.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
 
 use crate::{Incarnation, Sequence, Timestamp, VectorId};
 
-/// Total order of one memory's entries; the greatest wins.
+/// Total order of one memory's entries.
 ///
-/// With timestamp t, `(generation, revision)` is (t, t) for a put, delete or erase,
-/// (the generation that it read, t) for an update, and (0, 0) for an add.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
+/// With timestamp t, `(generation, revision)` is (t, t) for a put, delete or erase, and
+/// (the generation that it read, t) for an update. For an add it is (0, !t), which is negative as
+/// a signed number, so the earliest attempt is the greatest. An add of format 1 has (0, 0).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Pod, Zeroable)]
 #[repr(C)]
 pub struct Version {
     pub generation: Timestamp,
@@ -19,25 +21,54 @@ pub struct Version {
     pub sequence: Sequence,
 }
 
-/// Whether an assistant's latest erase hides a winning version. `creation` is the timestamp of
-/// the put or add that the version descends from; `erase` is zero if there was no erase.
-pub fn is_erased(creation: Timestamp, erase: Timestamp) -> bool {
-    creation < erase
+impl Version {
+    /// Returns the revision as a time, which is zero for an add.
+    #[inline]
+    pub fn revision_time(&self) -> Timestamp {
+        Timestamp(self.revision.0.cast_signed().max(0).cast_unsigned())
+    }
+
+    /// Returns the pair that identifies the entry in the whole cluster.
+    #[inline]
+    pub fn entry_id(&self) -> (Incarnation, Sequence) {
+        (self.incarnation, self.sequence)
+    }
+
+    /// Whether this is an update that is later than the frame which started its generation.
+    #[inline]
+    pub fn is_update(&self) -> bool {
+        self.revision_time() > self.generation
+    }
+
+    #[inline]
+    fn to_sort_key(self) -> impl Ord {
+        (self.generation, self.revision.0.cast_signed(), self.incarnation, self.sequence)
+    }
 }
 
-/// The HTTP `ETag` of one version of one memory, displayed without quotes.
+impl Ord for Version {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.to_sort_key().cmp(&other.to_sort_key())
+    }
+}
+
+impl PartialOrd for Version {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+/// The HTTP `ETag` of one state of one memory, displayed without quotes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct EntityTag(pub u128);
 
 impl EntityTag {
-    pub fn new(vector_id: VectorId, version: Version) -> Self {
-        // Attempts of one add have equal content, so the tag must not depend on which one wins.
-        let is_add = version.revision == Timestamp(0);
-        let version = if is_add { Version::default() } else { version };
-        Self(
-            u128::from_be_bytes(vector_id.0)
-                ^ xxhash_rust::xxh3::xxh3_128(bytemuck::bytes_of(&version)),
-        )
+    /// Builds the tag of the state that `words` identify.
+    pub(crate) fn new(vector_id: VectorId, words: [u64; 4]) -> Self {
+        let hash = xxhash_rust::xxh3::xxh3_128(bytemuck::bytes_of(&words));
+        Self(u128::from_be_bytes(vector_id.0) ^ hash)
     }
 
     pub fn parse(text: &str) -> Option<Self> {

@@ -5,7 +5,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytemuck::bytes_of;
-use recallstore_model::{Entry, KEY_ASSISTANT, LogPosition, OperationKind, VersionVector};
+use recallstore_model::{
+    Entry, KEY_ASSISTANT, LogPosition, OperationKind, Sibling, SiblingRole, VersionVector,
+    assign_roles,
+};
 use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
@@ -22,7 +25,7 @@ const PREFETCHED_ASSISTANT_COUNT: usize = 64;
 pub struct AuditReport {
     /// The number of live memories.
     pub row_count: u64,
-    /// Covers the whole entry of each live memory. Equal watermarks give equal digests.
+    /// Covers the whole entries of each live memory. Equal watermarks give equal digests.
     pub digest: String,
     pub watermark: VersionVector,
     pub violations: Vec<String>,
@@ -72,10 +75,12 @@ struct Audit<'a> {
     rows: SetHash,
     /// The whole entries that a greater version replaced, in ascending order.
     superseded_positions: Vec<LogPosition>,
+    /// By the position of a winner, the lower versions that may be concurrent with it.
+    siblings: BTreeMap<LogPosition, Vec<Row>>,
     /// The `assistant_hash` of each erase.
     erased_assistants: BTreeSet<u64>,
     live_entries: SetHash,
-    api_key_count: u64,
+    memory_count: u64,
     /// By the seeded hash of the assistant's name.
     expected_records: BTreeMap<u64, ExpectedRecords>,
     /// Counts the opportunities for a lookup.
@@ -96,7 +101,8 @@ impl Replica {
             erased_assistants: BTreeSet::new(),
             live_entries: SetHash::default(),
             expected_records: BTreeMap::new(),
-            api_key_count: 0,
+            memory_count: 0,
+            siblings: BTreeMap::new(),
             visited_count: 0,
             violations: Vec::new(),
             incomplete_assistant: None,
@@ -110,7 +116,7 @@ impl Replica {
             return Err(build_bare_winner_error(&assistant).into());
         }
         Ok(AuditReport {
-            row_count: audit.live_entries.count - audit.api_key_count,
+            row_count: audit.memory_count,
             digest: format!("{:032x}", audit.live_entries.sum),
             watermark: snapshot.watermark.clone(),
             violations: audit.violations,
@@ -136,6 +142,7 @@ impl Audit<'_> {
 
     fn read_rows(&mut self) -> StorageResult<()> {
         let (snapshot, mut previous) = (self.snapshot, None::<Row>);
+        let mut winner = None::<Row>;
         for row in snapshot.rows().scan_hash_range(0..=u64::MAX) {
             let row = row?;
             if row.is_request() {
@@ -153,12 +160,31 @@ impl Audit<'_> {
             {
                 self.superseded_positions.push(row.position);
             }
+            match winner.filter(|winner| winner.key == row.key) {
+                Some(winner) => self.record_sibling(&winner, row),
+                None => winner = Some(row),
+            }
             if row.operation() == Some(OperationKind::Erase) {
                 self.erased_assistants.insert(row.key.assistant_hash);
             }
         }
         self.superseded_positions.sort_unstable();
         Ok(())
+    }
+
+    /// Keeps each origin's latest update, and every earlier creation. It ignores the parents and the
+    /// stored heads that lookups rely on, so that it can detect a mistake in them.
+    fn record_sibling(&mut self, winner: &Row, row: Row) {
+        let siblings = self.siblings.get(&winner.position).into_iter().flatten();
+        let is_new_origin = siblings
+            .chain([winner])
+            .all(|other| other.version.incarnation != row.version.incarnation);
+        if row.version.generation == winner.version.generation
+            && (row.version.is_update() && is_new_origin || row.creation < winner.creation)
+            && self.snapshot.has_entry(&row)
+        {
+            self.siblings.entry(winner.position).or_default().push(row);
+        }
     }
 
     fn check_log(&mut self) -> StorageResult<()> {
@@ -203,15 +229,35 @@ impl Audit<'_> {
                 ));
             }
         }
-        if !is_winner
-            || self.erased_assistants.contains(&key.assistant_hash)
-                && snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.is_some()
+        if !is_winner {
+            return Ok(());
+        }
+        let rows = self.siblings.remove(&position).unwrap_or_default();
+        let stored =
+            snapshot.read_row_entries(&rows).into_iter().collect::<StorageResult<Vec<_>>>()?;
+        let siblings =
+            rows.iter().zip(&stored).map(|(row, entry)| (row.position, entry.as_entry()));
+        let entries = Vec::from_iter([(position, entry)].into_iter().chain(siblings));
+        let roles =
+            assign_roles(&Vec::from_iter(entries.iter().map(|(_, entry)| Sibling::from(*entry))));
+        let iter_sources = |min_role| {
+            entries
+                .iter()
+                .zip(&roles)
+                .filter(move |(_, role)| **role >= min_role)
+                .map(|((_, entry), _)| entry)
+        };
+        if self.erased_assistants.contains(&key.assistant_hash)
+            && let Some(erase) = snapshot.find_erase(entry.assistant(), ReadMode::Blocking)?
+            && iter_sources(SiblingRole::Creation)
+                .any(|source| source.creation() < erase.timestamp())
         {
             return Ok(());
         }
-        self.live_entries.insert(entry.as_bytes());
-        self.api_key_count += u64::from(entry.assistant() == KEY_ASSISTANT);
-        let hash = snapshot.index().hash_expected_record(entry, position);
+        iter_sources(SiblingRole::Content)
+            .for_each(|source| self.live_entries.insert(source.as_bytes()));
+        self.memory_count += u64::from(entry.assistant() != KEY_ASSISTANT);
+        let hash = snapshot.index().hash_expected_record(&entries);
         let slot = self.expected_records.entry(self.hash_assistant(entry.assistant()));
         let expected = slot.or_insert(ExpectedRecords { count: 0, hash_sum: 0, position });
         expected.count += 1;
@@ -252,7 +298,8 @@ impl Audit<'_> {
             (count, hash_sum) = (count + 1, hash.wrapping_add(hash_sum));
             if self.select_for_lookup()
                 && let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?
-                && !view.matches_entry(entry.as_entry(), location)
+                && (entry.as_entry().assistant() != assistant
+                    || view.find_record_hash(entry.as_entry().id()) != Some(hash))
             {
                 let position = location.position;
                 self.add_violation(format!("the index entry of {entry:?} at {position} differs"));

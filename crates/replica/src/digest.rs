@@ -10,12 +10,13 @@ use std::sync::Arc;
 use itertools::Itertools;
 use recallstore_index::AssistantView;
 use recallstore_model::{
-    Entry, ErrorCode, OperationKind, StoreError, Timestamp, VersionVector, is_erased,
+    ErrorCode, Heads, OperationKind, OwnedEntry, StoreError, Timestamp, VersionVector,
+    select_content_sources,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
 use crate::error::Failure;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Snapshot, group_rows};
 use crate::{Replica, RequestResult};
 
 /// The entries that are read between two calls of `throttle_reads`.
@@ -31,11 +32,16 @@ pub struct AssistantDigest {
     pub has_index_mismatch: bool,
 }
 
-/// The greatest version of a memory in the snapshot, in the cut, or in both.
-struct Winner {
-    row: Row,
-    is_current: bool,
-    is_at_cut: bool,
+/// The heads of one memory in the snapshot and in the cut.
+struct MemoryHeads {
+    current: Heads<Row>,
+    at_cut: Heads<Row>,
+}
+
+impl MemoryHeads {
+    fn iter_rows(&self) -> impl Iterator<Item = &Row> {
+        self.current.iter().chain(self.at_cut.iter().filter(|row| !self.current.contains(row)))
+    }
 }
 
 impl Replica {
@@ -80,18 +86,21 @@ fn compute_digests(
     throttle_reads: &mut dyn FnMut(u64) -> Result<(), StoreError>,
 ) -> Result<BTreeMap<String, AssistantDigest>, Failure> {
     let mut digests = BTreeMap::new();
-    let groups = scan_winners(snapshot, hashes, cut)
-        .chunk_by(|winner| winner.as_ref().ok().map(|winner| winner.row.key.assistant_hash));
+    let groups = scan_heads(snapshot, hashes, cut)
+        .chunk_by(|heads| heads.as_ref().ok().map(|heads| heads.current[0].key.assistant_hash));
     for (_, group) in &groups {
         // More than one only if the hashes of two names collide.
         let mut builders = BTreeMap::<String, DigestBuilder>::new();
         for chunk in &group.chunks(BATCH_ENTRY_COUNT) {
-            let winners: Vec<Winner> = chunk.try_collect()?;
-            let rows: Vec<Row> = winners.iter().map(|winner| winner.row).collect();
-            let mut byte_count = 0;
-            for (winner, entry) in winners.into_iter().zip(snapshot.read_row_entries(&rows)) {
-                let entry = entry?;
-                let (entry, assistant) = (entry.as_entry(), entry.as_entry().assistant());
+            let memories: Vec<MemoryHeads> = chunk.try_collect()?;
+            let rows: Vec<Row> =
+                memories.iter().flat_map(MemoryHeads::iter_rows).copied().collect();
+            let (mut results, mut byte_count) = (snapshot.read_row_entries(&rows).into_iter(), 0);
+            for heads in memories {
+                let entries =
+                    heads.iter_rows().zip(&mut results).map(|(row, entry)| Ok((*row, entry?)));
+                let entries: Vec<(Row, OwnedEntry)> = entries.collect::<StorageResult<_>>()?;
+                let assistant = entries[0].1.as_entry().assistant();
                 let builder = match builders.get_mut(assistant) {
                     Some(builder) => builder,
                     None => {
@@ -100,8 +109,9 @@ fn compute_digests(
                         builders.entry(assistant.to_owned()).or_insert(builder)
                     }
                 };
-                builder.add_winner(&winner, entry)?;
-                byte_count += entry.byte_count();
+                builder.add_memory(&heads, &entries)?;
+                byte_count +=
+                    entries.iter().map(|(_, entry)| entry.as_entry().byte_count()).sum::<usize>();
             }
             throttle_reads(byte_count as u64)?;
         }
@@ -115,19 +125,22 @@ fn is_in_cut(row: &Row, cut: &VersionVector) -> bool {
     cut.contains(row.version.incarnation, row.version.sequence)
 }
 
-fn scan_winners<'a>(
+fn scan_heads<'a>(
     snapshot: &'a Snapshot,
     hashes: RangeInclusive<u64>,
     cut: &'a VersionVector,
-) -> impl Iterator<Item = StorageResult<Winner>> + 'a {
-    let (mut previous_key, mut previous_cut_key) = (None, None);
-    snapshot.rows().scan_hash_range(hashes).filter_map_ok(move |row| {
-        if matches!(row.operation()?, OperationKind::Erase | OperationKind::Skip) {
-            return None;
+) -> impl Iterator<Item = StorageResult<MemoryHeads>> + 'a {
+    let is_memory = |row: &Row| row.is_operation() && row.operation() != Some(OperationKind::Erase);
+    group_rows(snapshot.rows().scan_hash_range(hashes).filter_ok(is_memory)).map_ok(move |rows| {
+        let collect_heads = |is_included: &dyn Fn(&Row) -> bool| {
+            let heads: Heads<Row> = rows.iter().copied().filter(is_included).collect();
+            let siblings = heads.iter().skip(1).filter(|row| snapshot.has_entry(row));
+            heads.winner().into_iter().chain(siblings).copied().collect()
+        };
+        MemoryHeads {
+            current: collect_heads(&|_| true),
+            at_cut: collect_heads(&|row| is_in_cut(row, cut)),
         }
-        let is_current = previous_key.replace(row.key) != Some(row.key);
-        let is_at_cut = is_in_cut(&row, cut) && previous_cut_key.replace(row.key) != Some(row.key);
-        (is_current || is_at_cut).then_some(Winner { row, is_current, is_at_cut })
     })
 }
 
@@ -153,22 +166,38 @@ impl DigestBuilder {
         })
     }
 
-    fn add_winner(&mut self, winner: &Winner, entry: Entry<'_>) -> Result<(), StoreError> {
-        let is_live = |erase| winner.row.has_content() && !is_erased(entry.creation(), erase);
-        let is_live_now = winner.is_current && is_live(self.current_erase);
-        let is_live_at_cut = winner.is_at_cut && is_live(self.cut_erase);
-        if entry.is_bare() && (is_live_now || is_live_at_cut) {
-            return Err(build_compacted_error());
-        }
+    /// `entries` has the entry of each row of `heads`.
+    fn add_memory(
+        &mut self,
+        heads: &MemoryHeads,
+        entries: &[(Row, OwnedEntry)],
+    ) -> Result<(), StoreError> {
+        let select_entries = |heads: &Heads<Row>| {
+            let selected = entries.iter().filter(|(row, _)| heads.contains(row));
+            selected.sorted_by_key(|(row, _)| *row).collect_vec()
+        };
+        let list_sources = |heads: &Heads<Row>| {
+            let sources = select_content_sources(
+                select_entries(heads).iter().map(|(_, entry)| entry.clone()).collect(),
+            );
+            let is_compacted = sources.iter().any(|entry| entry.as_entry().is_bare());
+            if is_compacted { Err(build_compacted_error()) } else { Ok(sources) }
+        };
         let digest = &mut self.digest;
-        if is_live_now {
+        if heads.current.is_live(self.current_erase) {
+            list_sources(&heads.current)?;
+            let sources = select_entries(&heads.current)
+                .into_iter()
+                .map(|(row, entry)| (row.position, entry.as_entry()));
             self.current_count += 1;
-            digest.has_index_mismatch |= !self.view.matches_entry(entry, winner.row.location());
+            digest.has_index_mismatch |= !self.view.matches_entries(&sources.collect_vec());
         }
-        if is_live_at_cut {
-            let hash = xxhash_rust::xxh3::xxh3_128(entry.as_bytes());
+        if heads.at_cut.is_live(self.cut_erase) {
             digest.memory_count += 1;
-            digest.hash_sum = digest.hash_sum.wrapping_add(hash);
+            for entry in list_sources(&heads.at_cut)? {
+                let hash = xxhash_rust::xxh3::xxh3_128(entry.as_entry().as_bytes());
+                digest.hash_sum = digest.hash_sum.wrapping_add(hash);
+            }
         }
         Ok(())
     }

@@ -86,7 +86,9 @@ impl SpaceBudget {
 
 /// Whether `request` is accepted on a full disk. A member change is, so that larger disks can join.
 pub(crate) fn may_use_reserve(request: &WriteRequest) -> bool {
-    let WriteAction::Batch(operations) = &request.action else { return true };
+    let WriteAction::Batch(operations) = &request.action else {
+        return !matches!(request.action, WriteAction::Import(_));
+    };
     let is_removal = |operation: &Operation| match operation {
         Operation::Delete { .. } => true,
         Operation::Put { id, .. } => is_revocation(&request.assistant, id),

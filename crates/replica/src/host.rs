@@ -23,10 +23,12 @@ pub enum Worker {
     Compact,
     /// Verifies stored data at a low rate.
     Scrub,
+    /// Counts the writes that lost to a concurrent one.
+    Conflicts,
 }
 
 impl Worker {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Commit,
         Self::Ship,
         Self::Flush,
@@ -34,12 +36,13 @@ impl Worker {
         Self::Rebuild,
         Self::Compact,
         Self::Scrub,
+        Self::Conflicts,
     ];
 
     /// The number of threads that this kind of work can use on `core_count` cores.
     pub fn get_thread_count(self, core_count: usize) -> usize {
         match self {
-            Self::Commit | Self::Flush | Self::Compact | Self::Scrub => 1,
+            Self::Commit | Self::Flush | Self::Compact | Self::Scrub | Self::Conflicts => 1,
             // At least two, so that a long merge or read does not delay the short ones.
             Self::Ship | Self::Merge => core_count.clamp(2, 4),
             Self::Rebuild => (core_count / 2).clamp(1, 8),

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use recallstore_index::IndexRun;
-use recallstore_model::{LogPosition, Timestamp, VersionVector};
+use recallstore_model::{LogPosition, VersionVector};
 use recallstore_storage::{
     Damage, Directory, LogRange, LogReader, RowRun, RowTable, Run, RunSet, StorageError,
     StorageResult, Volume, open_log, remove_run_file, truncate_log,
@@ -29,12 +29,11 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
             result => break result?,
         }
     };
-    let (mut watermark, mut max_timestamp) = (VersionVector::default(), Timestamp(0));
+    let mut watermark = VersionVector::default();
     let mut missing_dependencies = log.collect_dependencies(log.range());
     let rows = RowTable { runs: &layout.row_runs, tails: &layout.row_tails, end: log.end() };
     rows.visit_summaries(|summary| {
         watermark.extend(summary.iter_last_sequences());
-        max_timestamp = max_timestamp.max(summary.max_timestamp());
         missing_dependencies.add_all(summary.dependencies());
     });
     for (origin, sequence) in config.restored_watermark.iter() {
@@ -46,16 +45,8 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
     missing_dependencies.remove_satisfied(&watermark);
     let (layout, (cluster, keys)) = (Arc::new(layout), Default::default());
     let entries = Arc::new(EntryCache::new(config.settings.cache_bytes / 2, config.dimension));
-    let snapshot = Snapshot {
-        log,
-        layout,
-        watermark,
-        max_timestamp,
-        missing_dependencies,
-        entries,
-        cluster,
-        keys,
-    };
+    let snapshot =
+        Snapshot { log, layout, watermark, missing_dependencies, entries, cluster, keys };
     let mut keys = KeyTable::default();
     // After a failure the scrub worker reports the damage, and tries again until its repair.
     _ = keys.load_entries(&snapshot);

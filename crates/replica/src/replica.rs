@@ -12,7 +12,8 @@ use recallstore_model::{ErrorCode, StoreError, Timestamp};
 use recallstore_replication::{Action, Message, ReplicaState, Replicator};
 use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
 
-use crate::clock::{LogicalClock, StallDetector};
+use crate::clock::StallDetector;
+use crate::conflicts::ConflictCounter;
 use crate::disk_space::DiskSpace;
 use crate::error::Failure;
 use crate::maintenance::Maintenance;
@@ -44,7 +45,7 @@ pub struct Replica {
     /// Used by the commit worker alone, also during I/O.
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) views: ViewCache,
-    pub(crate) clock: LogicalClock,
+    conflicts: ConflictCounter,
     pub(crate) stalls: StallDetector,
     pub(crate) maintenance: Maintenance,
     /// Makes the ids of adds without an idempotency key unique within this origin.
@@ -102,7 +103,7 @@ impl Replica {
             LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
         let replica = Self {
             views: ViewCache::new(settings.cache_bytes / 2, config.hash_seed()),
-            clock: LogicalClock::new(snapshot.max_timestamp),
+            conflicts: ConflictCounter::new(end),
             stalls: StallDetector::new(now),
             snapshot: ArcSwap::from_pointee(snapshot),
             publish_lock: Mutex::new(()),
@@ -174,19 +175,33 @@ impl Replica {
             Worker::Merge => Ok(self.tolerate_failure(worker, self.merge_runs())),
             Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
             Worker::Compact => Ok(self.repair_log()? | self.compact_log()?),
+            Worker::Conflicts => Ok(self.tolerate_failure(worker, self.count_conflicts())),
             Worker::Scrub => Ok(self.scrub_and_salvage()),
         }
     }
 
-    /// The time from which clients derive `Recall-Not-After`.
-    pub fn get_time(&self) -> Timestamp {
-        self.clock.get_client_time(self.get_physical_time())
+    fn count_conflicts(&self) -> StorageResult<bool> {
+        if let Ok(snapshot) = self.load_ready_snapshot() {
+            let (missing_count, now) =
+                self.update_core(|core, now| (core.replicator.count_missing_entries(), now));
+            self.conflicts.scan_new_entries(
+                &snapshot,
+                missing_count,
+                self.compute_retention_start(),
+                now,
+            )?;
+        }
+        Ok(false)
     }
 
-    /// Returns the seconds by which the wall clock is ahead of the median of the members' clocks.
-    pub fn get_clock_offset_seconds(&self) -> f64 {
-        let (wall_time, now) = (self.host.get_wall_time(), self.host.get_monotonic_time());
-        self.snapshot.load().cluster.clocks.measure_error(wall_time, now) as f64 / 1e9
+    /// Returns how many writes this process has seen lose to a concurrent one.
+    pub fn get_conflict_count(&self) -> u64 {
+        self.conflicts.get_count()
+    }
+
+    /// Returns the time from which clients derive the timestamps of their requests.
+    pub fn get_time(&self) -> Timestamp {
+        self.get_physical_time()
     }
 
     pub fn check_ready(&self) -> Result<(), StoreError> {

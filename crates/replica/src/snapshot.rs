@@ -4,18 +4,17 @@ use std::sync::Arc;
 
 use recallstore_index::{EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail};
 use recallstore_model::{
-    Dependencies, Entries, Entry, ErrorCode, Incarnation, LogLocation, LogPosition, OwnedEntry,
-    Sequence, StoreError, Timestamp, VersionVector, is_erased,
+    Dependencies, Entries, ErrorCode, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence,
+    StoreError, VersionVector,
 };
 use recallstore_replication::{ClusterView, FrameSpan, TARGET_MESSAGE_BYTES};
 use recallstore_storage::{
-    Damage, LogRange, LogReader, ReadMode, Row, RowBatch, RowKey, RowRun, RowTable, RowTail,
-    RunSet, StorageResult, StoredForm, read_overlapped,
+    Damage, LogRange, LogReader, ReadMode, Row, RowBatch, RowRun, RowTable, RowTail, RunSet,
+    StorageResult, StoredForm, read_overlapped,
 };
 
 use crate::ReplicaConfig;
 use crate::config::estimate_entry_count;
-use crate::error::Failure;
 use crate::keys::KeyTable;
 use crate::read::entry_cache::EntryCache;
 
@@ -29,7 +28,6 @@ pub(crate) struct Snapshot {
     pub log: LogReader,
     pub layout: Arc<Layout>,
     pub watermark: VersionVector,
-    pub max_timestamp: Timestamp,
     /// What stored entries depend on and is not in the log yet. Until then nothing is served.
     pub missing_dependencies: Dependencies,
     pub cluster: Arc<ClusterView>,
@@ -131,39 +129,17 @@ impl Snapshot {
         check_row_entry(row, self.log.read_entry(row.location(), mode)?)
     }
 
+    /// Reads the entry of `row`, unless it is removed or unreadable. It blocks.
+    pub fn try_read_row_entry(&self, row: &Row) -> Option<OwnedEntry> {
+        self.has_entry(row).then(|| self.read_row_entry(row, ReadMode::Blocking).ok())?
+    }
+
     /// Overlaps the reads of scattered `rows`. A damaged entry does not end the others' reads.
     pub fn read_row_entries(&self, rows: &[Row]) -> Vec<StorageResult<OwnedEntry>> {
         let prefetch_entry = |row: Row| self.log.prefetch_entry(row.location());
         let read_entry = |row| Ok(self.read_row_entry(&row, ReadMode::Blocking));
         read_overlapped(rows, ReadMode::Blocking, prefetch_entry, read_entry)
             .expect("read_entry returns no error")
-    }
-
-    /// Returns the memory's winning version, unless that is deleted or erased.
-    pub fn find_live_entry(
-        &self,
-        assistant: &str,
-        id: &str,
-        mode: ReadMode,
-    ) -> Result<Option<OwnedEntry>, Failure> {
-        let winner = self.rows().find_winner(RowKey::for_memory(assistant, id), mode)?;
-        let Some(row) = winner.filter(Row::has_content) else { return Ok(None) };
-        let entry = self.entries.read_entries(&self.log, &[row.location()], mode)?.remove(0);
-        let entry = check_row_entry(&row, entry)?;
-        match self.find_hiding_erase(entry.as_entry(), mode)? {
-            Some(_) => Ok(None),
-            None if entry.as_entry().is_bare() => Err(build_bare_winner_error(assistant).into()),
-            None => Ok(Some(entry)),
-        }
-    }
-
-    pub fn find_hiding_erase(
-        &self,
-        winner: Entry<'_>,
-        mode: ReadMode,
-    ) -> StorageResult<Option<Row>> {
-        let erase = self.rows().find_winner(RowKey::for_erase(winner.assistant()), mode)?;
-        Ok(erase.filter(|erase| is_erased(winner.creation(), erase.version.revision)))
     }
 
     /// Reads the next entries of an origin, about one message's worth. If it meets damage after
@@ -202,7 +178,24 @@ impl Snapshot {
     }
 }
 
-fn check_row_entry(row: &Row, entry: OwnedEntry) -> StorageResult<OwnedEntry> {
+/// Groups sorted `rows` by key.
+pub(crate) fn group_rows(
+    rows: impl Iterator<Item = StorageResult<Row>>,
+) -> impl Iterator<Item = StorageResult<Vec<Row>>> {
+    let mut rows = rows.peekable();
+    std::iter::from_fn(move || {
+        let collect_group = |first: Row, rows: &mut std::iter::Peekable<_>| {
+            // An unreadable page may hold more rows of this key, so its error fails the group.
+            let is_other_key =
+                |row: &StorageResult<Row>| matches!(row, Ok(row) if row.key != first.key);
+            let others = std::iter::from_fn(|| rows.next_if(|row| !is_other_key(row)));
+            std::iter::once(Ok(first)).chain(others).collect()
+        };
+        Some(rows.next()?.and_then(|first| collect_group(first, &mut rows)))
+    })
+}
+
+pub(crate) fn check_row_entry(row: &Row, entry: OwnedEntry) -> StorageResult<OwnedEntry> {
     let is_match = entry.as_entry().version() == row.version;
     if is_match { Ok(entry) } else { Err(Damage::LogEntry(row.position).into()) }
 }

@@ -13,7 +13,8 @@ use bytemuck::{Pod, Zeroable};
 use recallstore_client::api::Watermark;
 use recallstore_model::limits::MAX_ASSISTANT_BYTES;
 use recallstore_model::{
-    Dependencies, Entries, Entry, OperationKind, Skip, Timestamp, Version, VersionVector, is_erased,
+    Dependencies, Entries, Entry, FieldRevisions, HasLineage, Heads, Lineage, OperationKind,
+    Sibling, SiblingRole, Skip, Timestamp, Version, VersionVector, assign_roles,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -29,7 +30,7 @@ pub struct Contents {
     pub digest: String,
 }
 
-/// One version of one memory.
+/// One version of one memory. The field revisions of an update follow it.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
 struct Record {
@@ -42,6 +43,25 @@ struct Record {
     is_bare: u8,
     /// Zero for the cluster's own entries, such as API keys.
     is_memory: u8,
+    is_format_1: u8,
+    revision_bytes: u16,
+}
+
+#[derive(Clone, Copy)]
+struct StoredVersion<'a> {
+    record: &'a Record,
+    revisions: &'a [u8],
+}
+
+impl HasLineage for StoredVersion<'_> {
+    fn lineage(&self) -> Lineage {
+        let Record { version, creation, is_format_1, .. } = *self.record;
+        Lineage { version, creation, is_format_1: is_format_1 != 0, ..Lineage::default() }
+    }
+
+    fn has_content(&self) -> bool {
+        self.record.has_content != 0
+    }
 }
 
 pub struct Verifier {
@@ -90,6 +110,8 @@ impl Verifier {
             let latest = self.erases.entry(assistant_hash).or_default();
             *latest = entry.timestamp().max(*latest);
         } else {
+            let revisions = entry.field_revisions();
+            let revisions = if entry.version().is_update() { revisions.as_bytes() } else { &[] };
             let record = Record {
                 vector_id: u128::from_le_bytes(entry.vector_id().0),
                 version: entry.version(),
@@ -99,9 +121,12 @@ impl Verifier {
                 has_content: entry.operation().has_content().into(),
                 is_bare: entry.is_bare().into(),
                 is_memory: (entry.assistant().len() <= MAX_ASSISTANT_BYTES).into(),
+                is_format_1: entry.is_format_1().into(),
+                revision_bytes: revisions.len() as u16,
             };
             let index = record.vector_id as usize % self.partitions.len();
-            (self.partitions[index].write_all(bytemuck::bytes_of(&record)))
+            ([bytemuck::bytes_of(&record), revisions].iter())
+                .try_for_each(|bytes| self.partitions[index].write_all(bytes))
                 .context("cannot write a temporary file")?;
         }
         Ok(())
@@ -121,16 +146,28 @@ impl Verifier {
         ensure!(self.dependencies.origin_count() == 0, INCOMPLETE);
         let (mut memory_count, mut hash_sum) = (0, 0_u128);
         for partition in self.partitions {
-            let mut records = read_records(partition).context("cannot use a temporary file")?;
-            records.sort_unstable_by_key(|record| (record.vector_id, record.version));
-            for versions in records.chunk_by(|left, right| left.vector_id == right.vector_id) {
-                let winner = versions[versions.len() - 1];
-                let erase =
-                    self.erases.get(&{ winner.assistant_hash }).copied().unwrap_or_default();
-                if winner.has_content == 1 && !is_erased(winner.creation, erase) {
-                    ensure!(winner.is_bare == 0, INCOMPLETE);
-                    memory_count += u64::from(winner.is_memory);
-                    hash_sum = hash_sum.wrapping_add(winner.entry_hash);
+            let bytes = read_partition(partition).context("cannot use a temporary file")?;
+            let mut versions = parse_versions(&bytes);
+            versions.sort_unstable_by_key(|version| version.record.vector_id);
+            for versions in
+                versions.chunk_by(|left, right| left.record.vector_id == right.record.vector_id)
+            {
+                let heads: Heads<_> = versions.iter().copied().collect();
+                let erase = self.erases.get(&{ heads[0].record.assistant_hash });
+                if !heads.is_live(erase.copied().unwrap_or_default()) {
+                    continue;
+                }
+                memory_count += u64::from(heads[0].record.is_memory);
+                let siblings = heads.iter().map(|head| Sibling {
+                    lineage: head.lineage(),
+                    revisions: FieldRevisions::from_bytes(head.revisions),
+                });
+                let roles = assign_roles(&Vec::from_iter(siblings));
+                for (source, _) in
+                    heads.iter().zip(roles).filter(|(_, role)| *role == SiblingRole::Content)
+                {
+                    ensure!(source.record.is_bare == 0, INCOMPLETE);
+                    hash_sum = hash_sum.wrapping_add(source.record.entry_hash);
                 }
             }
         }
@@ -138,11 +175,22 @@ impl Verifier {
     }
 }
 
-fn read_records(partition: BufWriter<File>) -> std::io::Result<Vec<Record>> {
+fn read_partition(partition: BufWriter<File>) -> std::io::Result<Vec<u8>> {
     let file = partition.into_inner()?;
-    let mut records = vec![Record::zeroed(); file.metadata()?.len() as usize / size_of::<Record>()];
-    file.read_exact_at(bytemuck::cast_slice_mut(&mut records), 0)?;
-    Ok(records)
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    file.read_exact_at(&mut bytes, 0)?;
+    Ok(bytes)
+}
+
+fn parse_versions(mut bytes: &[u8]) -> Vec<StoredVersion<'_>> {
+    let take_version = || {
+        let record: &Record = bytemuck::from_bytes(bytes.split_off(..size_of::<Record>())?);
+        Some(StoredVersion {
+            record,
+            revisions: bytes.split_off(..usize::from(record.revision_bytes))?,
+        })
+    };
+    std::iter::from_fn(take_version).collect()
 }
 
 #[cfg(test)]

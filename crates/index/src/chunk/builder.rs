@@ -1,5 +1,6 @@
 //! Packs records into chunks.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use recallstore_model::Timestamp;
@@ -7,6 +8,7 @@ use recallstore_vector::CodeFactors;
 
 use super::layout::{BlockBuffer, ChunkData, Extent, NO_CODE};
 use super::{Chunk, MAX_CHUNK_SLOTS};
+use crate::merged_record::visit_winners;
 use crate::record::{Record, Slot};
 
 /// Reusable buffers for the sections of one chunk.
@@ -25,14 +27,17 @@ impl ChunkBuilder {
     #[inline]
     pub fn push_record(&mut self, record: Record<'_>, erase: Timestamp) {
         let is_live = record.slot.is_live(erase);
-        let has_code = is_live && !record.code.is_empty();
+        // A merged record with a bare source needs its code again once that source is superseded.
+        let has_code = !record.code.is_empty() && (is_live || record.slot.lacks_content(erase));
         self.slots.push(*record.slot);
         self.extents.push(Extent {
             heap_offset: self.heap.len() as u32,
+            history_bytes: record.history.len() as u32,
             id_bytes: record.id.len() as u16,
             code_index: if has_code { self.factors.len() as u16 } else { NO_CODE },
         });
         self.heap.extend_from_slice(record.id);
+        self.heap.extend_from_slice(record.history);
         if is_live {
             self.heap.extend_from_slice(record.metadata);
         }
@@ -65,22 +70,33 @@ impl ChunkBuilder {
         self.slots.reserve(records.len());
         self.factors.reserve(records.len());
         self.extents.reserve(records.len());
-        self.heap
-            .reserve(records.iter().map(|record| record.id.len() + record.metadata.len()).sum());
+        let count_heap_bytes =
+            |record: &Record<'_>| record.id.len() + record.history.len() + record.metadata.len();
+        self.heap.reserve(records.iter().map(count_heap_bytes).sum());
+    }
+
+    /// Moves the records into a chunk, unless there are none.
+    fn take_chunk(&mut self) -> Option<Arc<Chunk>> {
+        let buffer =
+            (!self.slots.is_empty()).then(|| self.data().encode_block(concatenate_parts))?;
+        self.clear();
+        Some(Arc::new(Chunk::from_block(buffer).expect("the builder encodes a valid block")))
     }
 }
 
-/// Packs `records`, whose ids ascend strictly, into as few chunks as possible.
-pub(crate) fn build_chunks(records: &[Record<'_>], erase: Timestamp) -> Vec<Arc<Chunk>> {
-    let mut builder = ChunkBuilder::default();
-    let build_chunk = |records: &[Record<'_>]| {
-        builder.clear();
-        builder.reserve_records(records);
-        records.iter().for_each(|record| builder.push_record(*record, erase));
-        let buffer = builder.data().encode_block(concatenate_parts);
-        Arc::new(Chunk::from_block(buffer).expect("the builder encodes a valid block"))
-    };
-    records.chunks(MAX_CHUNK_SLOTS).map(build_chunk).collect()
+/// Packs one record for each id of `records` into as few chunks as possible.
+pub(crate) fn build_chunks(records: &mut [Record<'_>], erase: Timestamp) -> Vec<Arc<Chunk>> {
+    let (mut builder, mut chunks) = (ChunkBuilder::default(), Vec::new());
+    builder.reserve_records(&records[..records.len().min(MAX_CHUNK_SLOTS)]);
+    let Ok(()) = visit_winners::<Infallible>(records, |record| {
+        builder.push_record(record, erase);
+        if builder.is_full() {
+            chunks.extend(builder.take_chunk());
+        }
+        Ok(())
+    });
+    chunks.extend(builder.take_chunk());
+    chunks
 }
 
 fn concatenate_parts(parts: &[&[u8]]) -> BlockBuffer {

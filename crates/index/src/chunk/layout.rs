@@ -43,11 +43,20 @@ impl BlockBuffer {
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub(crate) struct Extent {
-    /// The id starts here, and the metadata extends from its end to the next slot's id.
+    /// The id starts here. The history follows, and then the metadata, up to the next slot's id.
     pub heap_offset: u32,
+    pub history_bytes: u32,
     pub id_bytes: u16,
     /// Indexes the codes and the factors, or is `NO_CODE`.
     pub code_index: u16,
+}
+
+impl Extent {
+    #[inline]
+    fn locate_history(self) -> std::ops::Range<usize> {
+        let start = self.heap_offset as usize + usize::from(self.id_bytes);
+        start..start + self.history_bytes as usize
+    }
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -150,7 +159,7 @@ impl<'a> ChunkData<'a> {
     #[inline]
     pub fn get_metadata(&self, index: usize) -> Option<&'a [u8]> {
         let extent = self.extents[index];
-        let start = extent.heap_offset as usize + usize::from(extent.id_bytes);
+        let start = extent.locate_history().end;
         let next_extent = self.extents.get(index + 1);
         let end = next_extent.map_or(self.heap.len(), |next| next.heap_offset as usize);
         (start < end).then(|| &self.heap[start..end])
@@ -164,6 +173,14 @@ impl<'a> ChunkData<'a> {
                 (*factors, &self.codes[code_index * self.code_bytes..][..self.code_bytes])
             });
         let metadata = self.get_metadata(index).unwrap_or_default();
-        Record { slot: &self.slots[index], id: self.get_id(index), metadata, factors, code }
+        let history = &self.heap[self.extents[index].locate_history()];
+        Record {
+            slot: &self.slots[index],
+            id: self.get_id(index),
+            history,
+            metadata,
+            factors,
+            code,
+        }
     }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Filter};
 use recallstore_model::limits::MAX_PAGE_BYTES;
-use recallstore_model::{DateTime, LogLocation, OwnedEntry};
+use recallstore_model::{DateTime, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 
-use super::matcher::Matcher;
+use super::matcher::{Locations, Matcher};
 use crate::budget::Work;
 use crate::chunk::ChunkData;
 
@@ -57,7 +57,7 @@ pub struct Listing<'a> {
     limit: usize,
     matcher: Matcher<'a>,
     /// The matches of the page and the next one, each with its entry if the filter needed it.
-    matches: BTreeMap<OwnedSortKey, (LogLocation, Option<OwnedEntry>)>,
+    matches: BTreeMap<OwnedSortKey, (Locations, Option<OwnedEntry>)>,
     /// The size of the entries of `matches`.
     byte_count: usize,
 }
@@ -91,8 +91,9 @@ impl<'a> Listing<'a> {
 
     /// Keeps only the first match after the page.
     fn drop_excess_matches(&mut self) {
-        while let Some((_, (location, _))) = self.matches.last_key_value() {
-            let remaining_bytes = self.byte_count - location.byte_count as usize;
+        while let Some((_, (locations, _))) = self.matches.last_key_value() {
+            let last_bytes: u32 = locations.iter().map(|location| location.byte_count).sum();
+            let remaining_bytes = self.byte_count - last_bytes as usize;
             if !self.exceeds_page(self.matches.len() - 1, remaining_bytes) {
                 break;
             }
@@ -118,8 +119,8 @@ impl<'a> Listing<'a> {
         let page_length = self.matches.len() - usize::from(has_next_page);
         let matches: Vec<_> = self.matches.into_values().take(page_length).collect();
         let unread = matches.iter().filter(|(_, entry)| entry.is_none());
-        let unread: Vec<_> = unread.map(|(location, _)| *location).collect();
-        let mut loaded = self.matcher.read_entries(&unread)?.into_iter();
+        let mut loaded =
+            self.matcher.read_merged_entries(unread.map(|(locations, _)| locations))?.into_iter();
         let entries: Vec<_> =
             matches.into_iter().filter_map(|(_, entry)| entry.or_else(|| loaded.next())).collect();
         let last_entry = entries.last().filter(|_| has_next_page).map(OwnedEntry::as_entry);
@@ -207,16 +208,17 @@ impl<'a> Listing<'a> {
         if self.is_full() && last_key < Some(key) {
             return Ok(false);
         }
-        let (location, mut entry) = (data.slots[slot_index].location(), None);
+        let (locations, mut entry) = (data.get_record(slot_index).iter_locations().collect(), None);
         if self.matcher.is_undecided(data, slot_index) {
-            let entry = entry.insert(self.matcher.read_entries(&[location])?.remove(0));
+            let entry =
+                entry.insert(self.matcher.read_merged_entries([&locations].into_iter())?.remove(0));
             if !self.matcher.check_entry(data, slot_index, entry.as_entry())? {
                 reduce_memory_charge(self.byte_count);
                 return Ok(true);
             }
         }
-        self.matches.insert((date_key, view.assistant().clone(), id.into()), (location, entry));
-        self.byte_count += location.byte_count as usize;
+        self.matches.insert((date_key, view.assistant().clone(), id.into()), (locations, entry));
+        self.byte_count += data.slots[slot_index].entry_bytes as usize;
         self.drop_excess_matches();
         self.matcher.budget.record_work(Work::ProcessRecords(1)).map(|()| true)
     }

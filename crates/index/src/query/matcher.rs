@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
-use recallstore_model::{Entry, LogLocation, OwnedEntry};
+use recallstore_model::{Entry, LogLocation, OwnedEntry, merge_entries};
 use recallstore_storage::{ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
@@ -13,6 +13,9 @@ use crate::{AssistantView, EntrySource};
 
 /// The id and the metadata of the record that `Work::ProcessRecords` assumes.
 const TYPICAL_HEAP_BYTES: usize = 128;
+
+/// The log entries that supply one memory.
+pub(super) type Locations = smallvec::SmallVec<[LogLocation; 1]>;
 
 pub(super) struct Matcher<'a> {
     filter: Option<&'a Filter>,
@@ -46,7 +49,39 @@ impl<'a> Matcher<'a> {
         })
     }
 
-    pub fn read_entries(&mut self, locations: &[LogLocation]) -> StorageResult<Vec<OwnedEntry>> {
+    /// Reads the memory of each live slot. Concurrent updates are read together and merged.
+    pub fn read_memories<'d>(
+        &mut self,
+        slots: impl Iterator<Item = (&'d ChunkData<'d>, usize)> + Clone,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        if slots.clone().all(|(data, index)| !data.slots[index].is_merged()) {
+            return self.read_entries(&Vec::from_iter(
+                slots.map(|(data, index)| data.slots[index].location()),
+            ));
+        }
+        let groups = Vec::from_iter(
+            slots.map(|(data, index)| data.get_record(index).iter_locations().collect()),
+        );
+        self.read_merged_entries(groups.iter())
+    }
+
+    /// Reads the entries of each group, and merges them into one memory.
+    pub fn read_merged_entries<'g>(
+        &mut self,
+        groups: impl Iterator<Item = &'g Locations> + Clone,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        let locations = Vec::from_iter(groups.clone().flatten().copied());
+        let entries = self.read_entries(&locations)?;
+        if entries.len() == groups.clone().count() {
+            return Ok(entries);
+        }
+        let mut entries = entries.into_iter();
+        Ok(groups
+            .map(|group| merge_entries(entries.by_ref().take(group.len()).collect()))
+            .collect())
+    }
+
+    fn read_entries(&mut self, locations: &[LogLocation]) -> StorageResult<Vec<OwnedEntry>> {
         let byte_count = locations.iter().map(|location| location.byte_count as usize).sum();
         self.budget.record_work(Work::ReadEntries(locations.len()))?;
         self.budget.record_work(Work::LoadBlockBytes(byte_count))?;

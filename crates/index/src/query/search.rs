@@ -124,8 +124,8 @@ impl<'a> Search<'a> {
             if batch.is_empty() {
                 return Ok(());
             }
-            let locations = batch.iter().map(|candidate| candidate.get_slot().location());
-            let entries = self.matcher.read_entries(&Vec::from_iter(locations))?;
+            let records = batch.iter().map(|candidate| (candidate.data, candidate.slot_index));
+            let entries = self.matcher.read_memories(records)?;
             for (candidate, entry) in batch.into_iter().zip(entries) {
                 self.score_candidate(assistant, candidate, entry)?;
             }

@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 
 use super::{IndexRun, RunBuilder};
 use crate::chunk::{BlockBuffer, ChunkData};
+use crate::merged_record::Winner;
 
 /// Each read ends with the block that reaches this size.
 const READ_BYTES: u64 = 256 << 10;
@@ -50,12 +51,13 @@ fn merge_current_chunks(
     }
     let mut is_chunk_exhausted = false;
     while !is_chunk_exhausted {
-        let first = cursors.iter().min_by_key(|cursor| cursor.get_sort_key());
-        let first = first.expect("there is at least one source");
-        let winner = first.data.get_record(*first.slot_index);
-        builder.push_record(winner)?;
+        let id = cursors.iter().map(ChunkCursor::get_id).min().expect("there is a source");
+        let records: SmallVec<[_; 2]> = (cursors.iter().filter(|cursor| cursor.get_id() == id))
+            .map(|cursor| cursor.data.get_record(*cursor.slot_index))
+            .collect();
+        builder.push_record(Winner::from_records(&records).get_record(&records))?;
         for cursor in &mut cursors {
-            if cursor.data.get_id(*cursor.slot_index) == winner.id {
+            if cursor.get_id() == id {
                 is_chunk_exhausted |= cursor.advance_slot();
             }
         }
@@ -110,10 +112,10 @@ struct ChunkCursor<'a> {
     slot_index: &'a mut usize,
 }
 
-impl ChunkCursor<'_> {
+impl<'a> ChunkCursor<'a> {
     #[inline]
-    fn get_sort_key(&self) -> impl Ord {
-        self.data.get_record(*self.slot_index).get_sort_key()
+    fn get_id(&self) -> &'a [u8] {
+        self.data.get_id(*self.slot_index)
     }
 
     /// Returns whether the chunk is exhausted.

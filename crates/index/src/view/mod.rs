@@ -4,18 +4,20 @@ mod cache;
 mod repack;
 mod segment;
 
+use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, Weak};
 
 pub use cache::ViewCache;
-use recallstore_model::{Entry, LogLocation, LogPosition, Timestamp};
+use recallstore_model::{LogPosition, Timestamp, Version};
 use recallstore_storage::StorageResult;
 pub(crate) use segment::{Segment, ViewChunk};
 
 use crate::batch::OwnedRecord;
 use crate::budget::{Work, WorkBudget};
 use crate::chunk::{Chunk, build_chunks};
-use crate::record::{Record, select_winners};
+use crate::merged_record::MergedRecord;
+use crate::record::Record;
 
 /// Records of one assistant to add to a view. The view may have some of them already.
 pub(crate) struct Changes {
@@ -47,7 +49,34 @@ pub struct AssistantView {
     erase: Timestamp,
     /// Every record is before this position.
     content_end: LogPosition,
+    /// The record with the latest timestamp, tombstones included.
+    newest: (Timestamp, Version),
     observer: Option<Weak<dyn SizeObserver>>,
+}
+
+/// A live memory as the index knows it.
+#[derive(Clone, Copy)]
+pub struct LiveMemory<'a>(Record<'a>);
+
+impl<'a> LiveMemory<'a> {
+    pub fn id(self) -> Cow<'a, str> {
+        String::from_utf8_lossy(self.0.id)
+    }
+
+    /// The timestamp that an erase must exceed to hide the memory.
+    pub fn creation(self) -> Timestamp {
+        self.0.slot.creation
+    }
+
+    /// The timestamp that a put or delete must exceed to follow the memory's last write.
+    pub fn timestamp(self) -> Timestamp {
+        self.0.slot.timestamp()
+    }
+
+    /// Yields the versions of the entries that supply the memory, greatest first.
+    pub fn iter_versions(self) -> impl Iterator<Item = Version> {
+        self.0.iter_sources().map(|(header, _)| header.version)
+    }
 }
 
 impl AssistantView {
@@ -56,8 +85,8 @@ impl AssistantView {
         dimension: usize,
         observer: Option<Weak<dyn SizeObserver>>,
     ) -> Self {
-        let (segments, erase, content_end) = Default::default();
-        Self { assistant, dimension, segments, erase, content_end, observer }
+        let (segments, erase, content_end, newest) = Default::default();
+        Self { assistant, dimension, segments, erase, content_end, newest, observer }
     }
 
     pub fn live_count(&self) -> usize {
@@ -69,30 +98,24 @@ impl AssistantView {
         self.iter_chunks().any(ViewChunk::has_bare_winner)
     }
 
-    /// Yields the log entry of each live memory, in no particular order.
-    pub fn iter_live(&self) -> impl Iterator<Item = LogLocation> {
-        self.iter_live_records().map(|record| record.slot.location())
+    /// Yields the live memories, also those with a bare winner, in no particular order.
+    pub fn iter_live(&self) -> impl Iterator<Item = LiveMemory<'_>> {
+        self.iter_live_records().map(LiveMemory)
+    }
+
+    /// Yields the versions of all entries that determine the assistant's state, tombstones included.
+    pub fn iter_versions(&self) -> impl Iterator<Item = Version> {
+        let records = self.iter_chunks().flat_map(ViewChunk::iter_winners);
+        records.flat_map(|record| record.iter_sources()).map(|(header, _)| header.version)
+    }
+
+    /// Returns the latest timestamp of any write, delete or erase, with its version.
+    pub fn get_newest_version(&self) -> (Timestamp, Version) {
+        self.newest
     }
 
     pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = Record<'_>> {
-        self.iter_chunks().flat_map(|view_chunk| {
-            let (data, live) = (view_chunk.chunk.data(), view_chunk.get_live_slots());
-            let indexes = (0..data.slots.len()).filter(move |index| live.contains(*index));
-            indexes.map(move |index| data.get_record(index))
-        })
-    }
-
-    /// Whether the id of `entry` is live, with exactly the record that `entry` gives.
-    pub fn matches_entry(&self, entry: Entry<'_>, location: LogLocation) -> bool {
-        let expected = OwnedRecord::from_entry(entry, location.position, self.dimension);
-        let expected = expected.as_record();
-        let mut cursors = self.segments.iter().filter_map(|segment| segment.seek_id(expected.id));
-        entry.assistant() == &*self.assistant
-            && expected.slot.location() == location
-            && cursors.any(|cursor| {
-                cursor.data.get_record(cursor.slot_index) == expected
-                    && cursor.get_chunk().get_live_slots().contains(cursor.slot_index)
-            })
+        self.iter_chunks().flat_map(ViewChunk::iter_memories)
     }
 
     /// The memory that the view keeps alive, filter columns included.
@@ -103,6 +126,10 @@ impl AssistantView {
 
     pub(crate) fn assistant(&self) -> &Arc<str> {
         &self.assistant
+    }
+
+    pub(crate) fn dimension(&self) -> usize {
+        self.dimension
     }
 
     pub(crate) fn segments(&self) -> &[Segment] {
@@ -126,10 +153,9 @@ impl AssistantView {
         budget: &mut WorkBudget,
     ) -> StorageResult<()> {
         let mut records: Vec<_> = changes.records.iter().map(OwnedRecord::as_record).collect();
-        select_winners(&mut records);
         let first_records = changes.run_chunks.iter().map(|chunks| chunks[0].data().get_record(0));
-        let first_records = first_records.chain(records.first().copied());
-        let erase = first_records.filter_map(|record| record.get_erase_timestamp()).max();
+        let candidates = first_records.chain(records.iter().copied());
+        let erase = candidates.filter_map(|record| record.get_erase_timestamp()).max();
         if let Some(erase) = erase.filter(|erase| *erase > self.erase) {
             let slot_count = self.segments.iter().map(Segment::winner_count).sum();
             budget.reserve_work(Work::VisitSlots(slot_count))?;
@@ -139,17 +165,28 @@ impl AssistantView {
         }
         changes.run_chunks.into_iter().for_each(|chunks| self.add_segment(chunks));
         if !records.is_empty() {
-            self.add_segment(build_chunks(&records, self.erase));
+            self.add_segment(build_chunks(&mut records, self.erase));
         }
         Ok(())
     }
 
     fn add_segment(&mut self, chunks: Vec<Arc<Chunk>>) {
-        let slots = chunks.iter().flat_map(|chunk| chunk.data().slots);
-        self.content_end = slots.map(|slot| slot.position + 1).fold(self.content_end, Ord::max);
+        for slot in chunks.iter().flat_map(|chunk| chunk.data().slots) {
+            self.content_end = self.content_end.max(slot.position + 1);
+            if slot.timestamp() > self.newest.0 {
+                self.newest = (slot.timestamp(), slot.version);
+            }
+        }
         let mut added = Segment::new(chunks, self.erase);
-        self.segments.iter_mut().for_each(|segment| segment.resolve_conflicts(&mut added));
+        let merged =
+            self.segments.iter_mut().flat_map(|segment| segment.resolve_conflicts(&mut added));
+        let merged = Vec::from_iter(merged);
         self.segments.push(added);
+        if !merged.is_empty() {
+            // No other slot of these ids is marked any more.
+            let mut records = Vec::from_iter(merged.iter().map(MergedRecord::as_record));
+            self.segments.push(Segment::new(build_chunks(&mut records, self.erase), self.erase));
+        }
     }
 }
 

@@ -8,7 +8,6 @@ use recallstore_storage::StorageResult;
 use super::{AssistantView, Segment, ViewChunk};
 use crate::budget::{Work, WorkBudget};
 use crate::chunk::{MAX_CHUNK_SLOTS, build_chunks};
-use crate::record::select_winners;
 
 /// A segment is merged with all smaller ones if it is at most this many times their total size.
 /// A record is therefore copied a logarithmic number of times.
@@ -66,6 +65,5 @@ fn copy_winners<'a>(
     budget.reserve_work(Work::ProcessRecords(record_count))?;
     let mut records = Vec::with_capacity(record_count);
     chunks.for_each(|chunk| chunk.iter_winners().for_each(|record| records.push(record)));
-    select_winners(&mut records);
-    Ok(Segment::new(build_chunks(&records, erase), erase))
+    Ok(Segment::new(build_chunks(&mut records, erase), erase))
 }

@@ -6,6 +6,7 @@ use recallstore_model::filter::Bitmap;
 use recallstore_model::{EmbeddingKind, Timestamp};
 
 use crate::chunk::{Chunk, ChunkData};
+use crate::merged_record::{MergedRecord, Winner};
 use crate::partition::{bisect_range, find_partition_point};
 use crate::record::Record;
 
@@ -16,7 +17,7 @@ const GARBAGE_RATIO: usize = 4;
 #[derive(Clone)]
 pub(crate) struct ViewChunk {
     pub chunk: Arc<Chunk>,
-    /// The slots that have the greatest version of their id, tombstones included.
+    /// The slots that hold the state of their id, tombstones included.
     winners: Bitmap,
     winner_count: usize,
     /// The live slots of each `EmbeddingKind`.
@@ -56,6 +57,14 @@ impl ViewChunk {
         self.live_counts[kind as usize]
     }
 
+    /// Yields the live memories, also those whose content has not arrived.
+    pub(super) fn iter_memories(&self) -> impl Iterator<Item = Record<'_>> {
+        let (data, slots) = (self.chunk.data(), self.get_live_slots() | self.bare);
+        (0..data.slots.len())
+            .filter(move |index| slots.contains(*index))
+            .map(move |index| data.get_record(index))
+    }
+
     pub(super) fn has_bare_winner(&self) -> bool {
         !self.bare.is_empty()
     }
@@ -78,14 +87,14 @@ impl ViewChunk {
         let data = self.chunk.data();
         let live = self.winners.filter(|index| data.slots[index].is_live(erase));
         let select_kind = |slots: Bitmap, kind| {
-            slots.filter(|index| data.slots[index].embedding_kind == kind as u16)
+            slots.filter(|index| data.slots[index].embedding_kind == kind as u8)
         };
         let client = select_kind(live, EmbeddingKind::Client);
         let built_in = select_kind(live - client, EmbeddingKind::BuiltIn);
         self.live = [live - client - built_in, built_in, client];
         self.live_counts = self.live.map(|slots| slots.len());
         self.bare = (self.winners - live).filter(|index| data.slots[index].lacks_content(erase));
-        let erased = (self.winners - live).filter(|index| {
+        let erased = (self.winners - live - self.bare).filter(|index| {
             let record = data.get_record(index);
             !record.code.is_empty() || !record.metadata.is_empty()
         });
@@ -128,15 +137,24 @@ impl Segment {
         cursor.seek_id(0, id).map(|()| cursor)
     }
 
-    /// For each id that wins in both segments, unmarks the lower version. Of equal versions,
-    /// which are one entry that was loaded twice, the one in `self` stays.
-    pub(super) fn resolve_conflicts(&mut self, other: &mut Self) {
-        let mut losers = [Vec::new(), Vec::new()];
+    /// For each id that wins in both segments, unmarks the superseded slot. If each has a part of
+    /// the state, it unmarks both and returns their merge. Of equal slots, which are one entry that
+    /// was loaded twice, the one in `self` stays.
+    pub(super) fn resolve_conflicts(&mut self, other: &mut Self) -> Vec<MergedRecord> {
+        let (mut losers, mut merged_records) = ([Vec::new(), Vec::new()], Vec::new());
         visit_common_ids([self, other], |cursors| {
             if cursors.iter().all(|cursor| cursor.get_chunk().winners.contains(cursor.slot_index)) {
-                let versions = cursors.map(|cursor| cursor.data.slots[cursor.slot_index].version);
-                let loser = usize::from(versions[0] >= versions[1]);
-                losers[loser].push((cursors[loser].chunk_index, cursors[loser].slot_index));
+                let records = cursors.map(|cursor| cursor.data.get_record(cursor.slot_index));
+                let winner_index = match Winner::from_records(&records) {
+                    Winner::Existing(index) => Some(index),
+                    Winner::Merged(merged) => {
+                        merged_records.push(*merged);
+                        None
+                    }
+                };
+                for loser in (0..2).filter(|index| Some(*index) != winner_index) {
+                    losers[loser].push((cursors[loser].chunk_index, cursors[loser].slot_index));
+                }
             }
         });
         for (segment, losers) in [self, other].into_iter().zip(losers) {
@@ -144,6 +162,7 @@ impl Segment {
                 segment.chunks[chunk_index].remove_winner(slot_index);
             }
         }
+        merged_records
     }
 }
 

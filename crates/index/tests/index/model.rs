@@ -1,13 +1,15 @@
 //! The brute-force model, and checks of the index against it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use recallstore_index::{AssistantView, ListOrder, Listing, Search, SearchHit, SearchResults};
 use recallstore_model::filter::Filter;
-use recallstore_model::{EmbeddingKind, Entry, LogLocation, OperationKind, OwnedEntry, is_erased};
+use recallstore_model::{
+    EmbeddingKind, Entry, LogPosition, OperationKind, OwnedEntry, merge_entries,
+    select_content_sources,
+};
 use recallstore_storage::ReadMode;
 use recallstore_vector::Query;
 
@@ -18,7 +20,7 @@ pub struct Checker<'a> {
     store: &'a Store,
     views: Vec<Arc<AssistantView>>,
     /// In (assistant, id) order.
-    live_entries: Vec<Entry<'a>>,
+    live_entries: Vec<OwnedEntry>,
     pub filter: Option<Filter>,
     pub mode: ReadMode,
 }
@@ -29,23 +31,29 @@ impl<'a> Checker<'a> {
         let mut live_entries = Vec::new();
         for (assistant, view) in views.iter().sorted_by_key(|(assistant, _)| *assistant) {
             let live = find_live_entries(store, assistant);
-            let expected = live.iter().map(|(location, _)| *location).sorted().collect_vec();
-            assert_eq!(view.iter_live().sorted().collect_vec(), expected);
+            let expected = live.iter().map(|versions| versions[0].1.id()).collect_vec();
+            assert_eq!(view.iter_live().map(|memory| memory.id()).sorted().collect_vec(), expected);
             assert_eq!(view.live_count(), expected.len());
-            for (location, entry) in store.log.iter().step_by(store.log.len() / 50 + 1) {
-                let is_live = expected.binary_search(location).is_ok();
-                assert_eq!(view.matches_entry(entry.as_entry(), *location), is_live, "{entry:?}");
+            for versions in live.iter().step_by(live.len() / 20 + 1) {
+                assert!(view.matches_entries(versions), "{versions:?}");
+                assert!(
+                    versions.len() == 1 || !view.matches_entries(&versions[1..]),
+                    "{versions:?}"
+                );
             }
-            live_entries.extend(live.into_iter().map(|(_, entry)| entry));
+            live_entries.extend(live.iter().map(|versions| {
+                let entries = versions.iter().map(|(_, entry)| entry.to_owned_entry());
+                merge_entries(select_content_sources(entries.collect()))
+            }));
         }
         let views = views.into_iter().map(|(_, view)| view).collect();
         Self { store, views, live_entries, filter: None, mode: ReadMode::NonBlocking }
     }
 
-    fn iter_matches(&self) -> impl Iterator<Item = Entry<'a>> {
+    fn iter_matches(&self) -> impl Iterator<Item = Entry<'_>> {
         let is_match =
             |entry: &Entry<'_>| self.filter.iter().all(|filter| filter.matches_entry(*entry));
-        self.live_entries.iter().copied().filter(is_match)
+        self.live_entries.iter().map(OwnedEntry::as_entry).filter(is_match)
     }
 
     /// Returns the number of log reads.
@@ -69,7 +77,7 @@ impl<'a> Checker<'a> {
             .sorted_by(|left, right| right.score.total_cmp(&left.score))
             .take(k)
             .collect();
-        let kinds = self.live_entries.iter().map(|entry| entry.embedding_kind());
+        let kinds = self.live_entries.iter().map(|entry| entry.as_entry().embedding_kind());
         let comparable_count = kinds.clone().filter(|other| *other == kind).count();
         let skipped_count =
             kinds.filter(|other| ![kind, EmbeddingKind::None].contains(other)).count();
@@ -112,17 +120,25 @@ impl<'a> Checker<'a> {
     }
 }
 
-/// Returns the live memories of `assistant` in id order.
-fn find_live_entries<'a>(store: &'a Store, assistant: &str) -> Vec<(LogLocation, Entry<'a>)> {
-    let entries = store.log.iter().map(|(location, entry)| (*location, entry.as_entry()));
+/// Returns all versions of each live memory of `assistant`, greatest first, in id order.
+fn find_live_entries<'a>(store: &'a Store, assistant: &str) -> Vec<Vec<(LogPosition, Entry<'a>)>> {
+    let entries = store.log.iter().map(|(location, entry)| (location.position, entry.as_entry()));
     let (erases, mut writes): (Vec<_>, Vec<_>) = entries
         .filter(|(_, entry)| entry.assistant() == assistant)
         .partition(|(_, entry)| entry.operation() == OperationKind::Erase);
     let erase = erases.iter().map(|(_, entry)| entry.timestamp()).max().unwrap_or_default();
-    writes.sort_by_cached_key(|(_, entry)| entry.version());
-    let winners: BTreeMap<_, _> = writes.into_iter().map(|write| (write.1.id(), write)).collect();
-    let is_live = |entry: Entry<'_>| {
-        entry.operation() != OperationKind::Delete && !is_erased(entry.creation(), erase)
+    writes.sort_by_cached_key(|(_, entry)| (entry.id(), Reverse(entry.version())));
+    let is_live = |versions: &&[(LogPosition, Entry<'_>)]| {
+        let winner = versions[0].1;
+        let is_current =
+            |entry: &Entry<'_>| entry.version().generation == winner.version().generation;
+        let mut current = versions.iter().map(|(_, entry)| *entry).filter(is_current);
+        winner.operation() != OperationKind::Delete
+            && current.all(|entry| entry.creation() >= erase)
     };
-    winners.into_values().filter(|(_, entry)| is_live(*entry)).collect()
+    writes
+        .chunk_by(|left, right| left.1.id() == right.1.id())
+        .filter(is_live)
+        .map(<[_]>::to_vec)
+        .collect()
 }

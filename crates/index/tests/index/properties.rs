@@ -5,12 +5,13 @@ use itertools::Itertools;
 use recallstore_index::{ListOrder, ViewCache};
 use recallstore_model::filter::Filter;
 use recallstore_model::{
-    Ancestor, Content, EmbeddingKind, Entries, EntryDraft, OperationKind, Timestamp,
+    Ancestor, Content, EmbeddingKind, Entries, EntryDraft, EntryHistory, FieldId, OperationKind,
+    Revision, Timestamp,
 };
 use recallstore_storage::{MemoryDisk, ReadMode, Run};
 
 use crate::model::Checker;
-use crate::store::{Store, build_frame, retry_as_blocking};
+use crate::store::{Store, build_frame_with_history, retry_as_blocking};
 
 const DIMENSION: usize = 12;
 const ASSISTANTS: [&str; 4] = ["b", "a", "ab", "c"];
@@ -65,8 +66,13 @@ impl Generator {
         let timestamp = 200 * (self.sequence + rng.u64(1..20 * entry_count as u64));
         let drafts = fields.iter().map(|([id, text, metadata], embedding)| {
             let is_erase = rng.usize(..4 * self.id_count) == 0;
-            let operation =
-                if is_erase { Erase } else { rng.choice([Add, Put, Put, Update, Delete]).unwrap() };
+            // Some ids get no put or delete, which would end their siblings.
+            let kinds = if id.ends_with(['0', '3']) {
+                &[Add, Update, Update][..]
+            } else {
+                &[Add, Put, Put, Update, Delete]
+            };
+            let operation = if is_erase { Erase } else { *rng.choice(kinds).unwrap() };
             let embedding_kind = EmbeddingKind::from_byte(rng.u8(..6).min(2)).unwrap();
             let embedding =
                 if embedding_kind == EmbeddingKind::None { &[] } else { &embedding[..] };
@@ -74,16 +80,28 @@ impl Generator {
             let content =
                 Content { text, metadata, embedding_kind, embedding_bytes, ..Content::default() };
             let creation = Timestamp(rng.u64(timestamp / 2..timestamp));
+            // Updates in the generation of adds are siblings, with different creations.
+            let generation = if rng.bool() { creation } else { Timestamp(0) };
+            let mut history = EntryHistory::default();
+            let keys = ["group", "rank"].map(FieldId::for_metadata_key);
+            let fields =
+                [FieldId::TEXT, FieldId::EMBEDDING, FieldId::METADATA, FieldId::UPDATED_AT];
+            let mut revision = Revision::default();
+            for field in fields.into_iter().chain(keys).filter(|_| operation == Update) {
+                revision.timestamp.0 += rng.u64(1..timestamp / 8);
+                history.revisions.record_write(rng.bool().then_some(field), revision);
+            }
             let assistant_index = (0..3).map(|_| rng.usize(..assistants.len())).min().unwrap();
-            EntryDraft {
+            let draft = EntryDraft {
                 operation,
                 assistant: assistants[assistant_index],
                 id: if is_erase { "" } else { id },
                 content: if operation.has_content() { content } else { Content::default() },
-                ancestor: Some(Ancestor { generation: creation, creation }),
-            }
+                ancestor: Some(Ancestor { generation, creation }),
+            };
+            (draft, history)
         });
-        let frame = build_frame(&drafts.collect_vec(), self.sequence + 1, timestamp);
+        let frame = build_frame_with_history(drafts, self.sequence + 1, timestamp);
         self.sequence += entry_count as u64;
         frame
     }

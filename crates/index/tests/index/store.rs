@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use recallstore_index::{EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail};
 use recallstore_model::{
-    ClusterId, Entries, EntryDraft, FrameBuilder, Incarnation, LogLocation, LogPosition, Origin,
-    OwnedEntry, Sequence, Stamp, Timestamp,
+    ClusterId, Entries, EntryDraft, EntryHistory, FrameBuilder, Incarnation, LogLocation,
+    LogPosition, Origin, OwnedEntry, Sequence, Stamp, Timestamp,
 };
 use recallstore_storage::{
     Coverage, Damage, Directory, Disk, LogRange, LogReader, ReadMode, Run, RunWriter, StorageError,
@@ -15,9 +15,18 @@ use recallstore_storage::{
 };
 
 pub fn build_frame(drafts: &[EntryDraft<'_>], first_sequence: u64, timestamp: u64) -> Entries {
+    let entries = drafts.iter().map(|draft| (*draft, EntryHistory::default()));
+    build_frame_with_history(entries, first_sequence, timestamp)
+}
+
+pub fn build_frame_with_history<'a>(
+    entries: impl Iterator<Item = (EntryDraft<'a>, EntryHistory<'a>)>,
+    first_sequence: u64,
+    timestamp: u64,
+) -> Entries {
     let origin = Origin { incarnation: Incarnation(1), replica: "r1-1".parse().unwrap() };
     let mut builder = FrameBuilder::new(origin, None);
-    drafts.iter().for_each(|draft| builder.push_entry(*draft));
+    entries.for_each(|(draft, history)| builder.push_entry_with_history(draft, &history));
     let (first_sequence, timestamp) = (Sequence(first_sequence), Timestamp(timestamp));
     builder.finish_frame(Stamp { cluster_id: ClusterId(1), first_sequence, timestamp })
 }

@@ -2,15 +2,20 @@
 
 use bytemuck::Zeroable;
 
+use super::extension::{SectionKind, count_section_bytes, write_sections};
 use super::header::{
-    DEPENDENCY_COUNT_SHIFT, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_HAS_MORE, HEADER_BYTES, Header,
-    OperationKind, write_checksum,
+    DEPENDENCY_COUNT_SHIFT, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_FORMAT_2, FLAG_HAS_MORE, Field,
+    HEADER_BYTES, Header, OperationKind, WORD_BYTES, write_checksum,
 };
-use super::{Dependencies, Entries};
-use crate::{ClusterId, DateTime, Origin, RequestKey, Sequence, Timestamp};
+use super::{Dependencies, Entries, Entry, OwnedEntry};
+use crate::limits::MAX_PARENT_COUNT;
+use crate::{
+    ClusterId, DateTime, FieldRevision, FieldRevisions, Fields, Incarnation, Origin, RequestKey,
+    Sequence, Timestamp, Version,
+};
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
-const UNSTAMPED: Timestamp = Timestamp(u64::MAX);
+const UNSTAMPED: Timestamp = FrameBuilder::COMMIT_TIMESTAMP;
 const UNDATED: DateTime = DateTime(i64::MIN);
 
 /// Identifies the attempts of one request.
@@ -19,6 +24,13 @@ pub struct RequestIdentity {
     pub key: RequestKey,
     /// Hash of the request's operations, which detects a key that is reused for another request.
     pub fingerprint: u64,
+}
+
+impl RequestIdentity {
+    /// Returns the bytes from which all attempts derive the same ids and writer ids.
+    pub fn to_seed(self) -> Vec<u8> {
+        [&self.key.0[..], &self.fingerprint.to_le_bytes()].concat()
+    }
 }
 
 /// A memory's fields. The default is the empty content of a delete or erase.
@@ -52,6 +64,18 @@ pub struct EntryDraft<'a> {
     pub ancestor: Option<Ancestor>,
 }
 
+/// How an operation relates to the earlier entries of its memory.
+#[derive(Clone, Debug, Default)]
+pub struct EntryHistory<'a> {
+    pub revisions: FieldRevisions<'a>,
+    /// See [`Entry::iter_parents`]. Only the first `MAX_PARENT_COUNT` are stored.
+    pub parents: &'a [(Incarnation, Sequence)],
+    /// The entry gets this timestamp if that of its frame is lower.
+    pub min_timestamp: Timestamp,
+    /// Used only by an erase.
+    pub erased_count: Option<u64>,
+}
+
 /// What the committer assigns to a frame.
 #[derive(Clone, Copy, Debug)]
 pub struct Stamp {
@@ -68,13 +92,28 @@ pub struct FrameBuilder {
     flags: u8,
     bytes: Vec<u8>,
     last_entry_offset: usize,
+    default_date: Option<DateTime>,
 }
 
 impl FrameBuilder {
     pub const MAX_DEPENDENCY_COUNT: usize = (u8::MAX >> DEPENDENCY_COUNT_SHIFT) as usize;
+    /// In a revision, stands for the timestamp that the frame gets at its commit.
+    pub const COMMIT_TIMESTAMP: Timestamp = Timestamp(u64::MAX);
 
     pub fn new(origin: Origin, request: Option<RequestIdentity>) -> Self {
-        Self { origin, request, flags: 0, bytes: Vec::new(), last_entry_offset: 0 }
+        Self {
+            origin,
+            request,
+            flags: 0,
+            bytes: Vec::new(),
+            last_entry_offset: 0,
+            default_date: None,
+        }
+    }
+
+    /// Sets the `created_at` and `updated_at` that replace `None`, instead of the frame's timestamp.
+    pub fn set_default_date(&mut self, date: DateTime) {
+        self.default_date = Some(date);
     }
 
     pub fn set_has_more_matches(&mut self, has_more: bool) {
@@ -85,39 +124,40 @@ impl FrameBuilder {
         self.bytes.len()
     }
 
+    /// Appends an operation that has seen no other entry.
     pub fn push_entry(&mut self, draft: EntryDraft<'_>) {
+        self.push_entry_with_history(draft, &EntryHistory::default());
+    }
+
+    pub fn push_entry_with_history(&mut self, draft: EntryDraft<'_>, history: &EntryHistory<'_>) {
         let EntryDraft { operation, assistant, id, content, ancestor } = draft;
         let (generation, creation) = match (operation, ancestor) {
             (OperationKind::Update, Some(ancestor)) => (ancestor.generation, ancestor.creation),
             (OperationKind::Add, _) => (Timestamp(0), UNSTAMPED),
             _ => (UNSTAMPED, UNSTAMPED),
         };
-        let replica = self.origin.replica.as_str();
         let header = Header {
             operation: operation as u8,
-            embedding_kind: content.embedding_kind as u8,
-            replica_bytes: convert_length(replica.len()),
-            assistant_bytes: convert_length(assistant.len()),
-            id_bytes: convert_length(id.len()),
-            embedding_bytes: convert_length(content.embedding_bytes.len()),
-            text_bytes: convert_length(content.text.len()),
-            metadata_bytes: convert_length(content.metadata.len()),
+            flags: FLAG_FORMAT_2,
             incarnation: self.origin.incarnation,
+            timestamp: history.min_timestamp,
             generation,
             creation,
-            created_at: content.created_at.unwrap_or(UNDATED),
-            updated_at: content.updated_at.unwrap_or(UNDATED),
             request_key: self.request.map_or(RequestKey::zeroed(), |request| request.key),
             request_fingerprint: self.request.map_or(0, |request| request.fingerprint),
             ..Header::zeroed()
         };
+        let parents = history.parents.iter().take(MAX_PARENT_COUNT);
+        let parents = Vec::from_iter(parents.map(|(origin, sequence)| [origin.0, sequence.0]));
+        // `finish_frame` expects the revisions first.
+        let sections = [
+            (SectionKind::FieldRevisions, history.revisions.as_bytes()),
+            (SectionKind::Parents, bytemuck::cast_slice(&parents)),
+            (SectionKind::ErasedCount, bytemuck::cast_slice(history.erased_count.as_slice())),
+        ];
         self.last_entry_offset = self.bytes.len();
-        self.bytes.reserve(header.entry_byte_count());
-        self.bytes.extend_from_slice(bytemuck::bytes_of(&header));
-        self.bytes.extend_from_slice(content.embedding_bytes);
-        for field in [replica, assistant, id, content.text, content.metadata] {
-            self.bytes.extend_from_slice(field.as_bytes());
-        }
+        let names = [self.origin.replica.as_str(), assistant, id];
+        write_entry(header, names, content, &sections, &mut self.bytes);
     }
 
     /// Call at most once, after the last `push_entry`. It does nothing to an empty frame.
@@ -128,15 +168,16 @@ impl FrameBuilder {
             && let Some(header) = self.bytes[self.last_entry_offset..].get_mut(..HEADER_BYTES)
         {
             let header: &mut Header = bytemuck::from_bytes_mut(header);
-            header.flags = (count as u8) << DEPENDENCY_COUNT_SHIFT;
-            self.bytes.extend(dependencies.encode());
+            let offset = self.last_entry_offset + header.locate_field(Field::Dependencies).start;
+            header.flags |= (count as u8) << DEPENDENCY_COUNT_SHIFT;
+            self.bytes.splice(offset..offset, dependencies.encode());
         }
     }
 
-    /// Assigns consecutive sequences and one timestamp, and computes the checksums.
+    /// Assigns consecutive sequences and the timestamp, and computes the checksums.
     pub fn finish_frame(mut self, stamp: Stamp) -> Entries {
-        let fill_timestamp = |value| if value == UNSTAMPED { stamp.timestamp } else { value };
-        let fill_date = |value| if value == UNDATED { stamp.timestamp.into() } else { value };
+        let date = self.default_date.unwrap_or(stamp.timestamp.into());
+        let fill_date = |value| if value == UNDATED { date } else { value };
         let mut sequence = stamp.first_sequence;
         let mut remaining = self.bytes.as_mut_slice();
         while !remaining.is_empty() {
@@ -147,16 +188,78 @@ impl FrameBuilder {
             header.flags |= self.flags | if is_last { FLAG_ENDS_FRAME } else { 0 };
             header.cluster_id = stamp.cluster_id;
             header.sequence = sequence;
-            header.timestamp = stamp.timestamp;
+            let timestamp = stamp.timestamp.max(header.timestamp);
+            let fill_timestamp = |value| if value == UNSTAMPED { timestamp } else { value };
+            header.timestamp = timestamp;
             header.generation = fill_timestamp(header.generation);
             header.creation = fill_timestamp(header.creation);
             header.created_at = fill_date(header.created_at);
             header.updated_at = fill_date(header.updated_at);
+            fill_revision_timestamps(&mut remaining[..byte_count], stamp.timestamp);
             write_checksum(&mut remaining[..byte_count]);
             remaining = &mut remaining[byte_count..];
             sequence = sequence.next();
         }
         Entries::from_verified(self.bytes)
+    }
+}
+
+impl Entry<'_> {
+    /// Returns an entry with this header and the merged `fields`. No log may hold it.
+    pub(crate) fn to_merged_entry(self, fields: &Fields<'_>, siblings: &[Version]) -> OwnedEntry {
+        let header = Header { flags: FLAG_FORMAT_2, ..*self.header() };
+        let digest = xxhash_rust::xxh3::xxh3_64(fields.revisions.as_bytes());
+        let sections = [
+            (SectionKind::RevisionDigest, bytemuck::bytes_of(&digest)),
+            (SectionKind::Siblings, bytemuck::cast_slice(siblings)),
+        ];
+        let (origin, mut bytes) = (self.origin(), Vec::new());
+        let names = [origin.replica.as_str(), self.assistant(), self.id()];
+        write_entry(header, names, fields.as_content(), &sections, &mut bytes);
+        OwnedEntry(bytes.into())
+    }
+}
+
+/// Appends an entry without dependencies. It sets the lengths and the dates of `header`.
+fn write_entry(
+    header: Header,
+    [replica, assistant, id]: [&str; 3],
+    content: Content<'_>,
+    sections: &[(SectionKind, &[u8])],
+    output: &mut Vec<u8>,
+) {
+    let extension_bytes = count_section_bytes(sections);
+    let header = Header {
+        embedding_kind: content.embedding_kind as u8,
+        replica_bytes: convert_length(replica.len()),
+        assistant_bytes: convert_length(assistant.len()),
+        id_bytes: convert_length(id.len()),
+        embedding_bytes: convert_length(content.embedding_bytes.len()),
+        text_and_extension_lengths: Header::pack_lengths(content.text.len(), extension_bytes),
+        metadata_bytes: convert_length(content.metadata.len()),
+        created_at: content.created_at.unwrap_or(UNDATED),
+        updated_at: content.updated_at.unwrap_or(UNDATED),
+        ..header
+    };
+    output.reserve(header.entry_byte_count());
+    output.extend_from_slice(bytemuck::bytes_of(&header));
+    output.extend_from_slice(content.embedding_bytes);
+    for field in [replica, assistant, id, content.text, content.metadata] {
+        output.extend_from_slice(field.as_bytes());
+    }
+    write_sections(sections, output);
+}
+
+/// Replaces `COMMIT_TIMESTAMP` in the field revisions of the encoded entry that fills `bytes`.
+fn fill_revision_timestamps(bytes: &mut [u8], timestamp: Timestamp) {
+    let entry = Entry::from_verified(bytes);
+    let byte_count = entry.field_revisions().as_bytes().len();
+    let start = entry.header().locate_field(Field::Extension).start + WORD_BYTES;
+    let table = bytes.get_mut(start..start + byte_count).unwrap_or_default();
+    for item in bytemuck::cast_slice_mut::<_, FieldRevision>(table) {
+        if { item.revision }.timestamp == UNSTAMPED {
+            item.revision.timestamp = timestamp;
+        }
     }
 }
 

@@ -127,20 +127,24 @@ impl Entry<'_> {
         })
     }
 
-    /// Returns an add, put or update without its text, metadata and embedding.
+    /// Returns the entry without its text, metadata and embedding.
     pub fn to_bare_entry(self) -> OwnedEntry {
+        if !self.operation().has_content() {
+            return self.to_owned_entry();
+        }
         let whole = self.header();
         let names = whole.locate_field(Field::Replica).start..whole.locate_field(Field::Id).end;
+        let extension = whole.locate_field(Field::Extension);
         let header = Header {
             flags: whole.flags | FLAG_BARE,
             embedding_kind: EmbeddingKind::None as u8,
             embedding_bytes: 0,
-            text_bytes: 0,
+            text_and_extension_lengths: Header::pack_lengths(0, extension.len()),
             metadata_bytes: 0,
             ..*whole
         };
-        let dependencies = whole.locate_field(Field::Dependencies);
-        encode_entry(header, [&self.as_bytes()[names], &self.as_bytes()[dependencies]])
+        let suffix = whole.locate_field(Field::Dependencies).start..extension.end;
+        encode_entry(header, [&self.as_bytes()[names], &self.as_bytes()[suffix]])
     }
 }
 

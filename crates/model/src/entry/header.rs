@@ -3,6 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::MAX_TEXT_BYTES;
 use crate::{ClusterId, DateTime, Incarnation, RequestKey, Sequence, Timestamp};
 
 pub(super) const HEADER_BYTES: usize = size_of::<Header>();
@@ -13,10 +14,16 @@ pub(super) const FLAG_ENDS_FRAME: u8 = 1;
 pub(super) const FLAG_HAS_MORE: u8 = 2;
 /// Set on an add, put or update whose content compaction has removed.
 pub(super) const FLAG_BARE: u8 = 4;
+/// Set on every operation that was written after the first release.
+pub(super) const FLAG_FORMAT_2: u8 = 8;
 /// The upper bits of the flags count the dependencies that follow the metadata.
 pub(super) const DEPENDENCY_COUNT_SHIFT: u32 = 4;
 /// An incarnation and a sequence.
 pub(super) const DEPENDENCY_BYTES: usize = 16;
+/// The unit of the extension's length.
+pub(super) const WORD_BYTES: usize = size_of::<u64>();
+const TEXT_LENGTH_BITS: u32 = 17;
+const _: () = assert!(MAX_TEXT_BYTES < 1 << TEXT_LENGTH_BITS);
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -33,7 +40,8 @@ pub(super) struct Header {
     pub assistant_bytes: u16,
     pub id_bytes: u16,
     pub embedding_bytes: u32,
-    pub text_bytes: u32,
+    /// The text's length in bytes and, in the bits that it cannot reach, the extension's in words.
+    pub text_and_extension_lengths: u32,
     pub metadata_bytes: u32,
     pub incarnation: Incarnation,
     pub sequence: Sequence,
@@ -57,9 +65,16 @@ pub(super) enum Field {
     Text,
     Metadata,
     Dependencies,
+    Extension,
 }
 
 impl Header {
+    pub fn pack_lengths(text_bytes: usize, extension_bytes: usize) -> u32 {
+        assert!(text_bytes <= MAX_TEXT_BYTES, "a text of {text_bytes} bytes was not refused");
+        let lengths = (extension_bytes / WORD_BYTES) << TEXT_LENGTH_BITS | text_bytes;
+        lengths.try_into().expect("the sections of an extension are bounded")
+    }
+
     #[inline]
     pub fn locate_field(&self, field: Field) -> std::ops::Range<usize> {
         let lengths = [
@@ -67,9 +82,10 @@ impl Header {
             self.replica_bytes as usize,
             self.assistant_bytes as usize,
             self.id_bytes as usize,
-            self.text_bytes as usize,
+            (self.text_and_extension_lengths % (1 << TEXT_LENGTH_BITS)) as usize,
             self.metadata_bytes as usize,
             (self.flags >> DEPENDENCY_COUNT_SHIFT) as usize * DEPENDENCY_BYTES,
+            (self.text_and_extension_lengths >> TEXT_LENGTH_BITS) as usize * WORD_BYTES,
         ];
         let start = HEADER_BYTES + lengths[..field as usize].iter().sum::<usize>();
         start..start + lengths[field as usize]
@@ -77,7 +93,7 @@ impl Header {
 
     #[inline]
     pub fn entry_byte_count(&self) -> usize {
-        self.locate_field(Field::Dependencies).end
+        self.locate_field(Field::Extension).end
     }
 }
 

@@ -1,15 +1,19 @@
 //! The log entry: one operation with its whole row, in the form that is stored and shipped.
 //!
-//! An entry is a fixed header, then the embedding, replica name, assistant, id, text and
-//! metadata. A *frame* is the consecutive entries of one request, and commits as a unit.
+//! An entry is a fixed header, then the embedding, replica name, assistant, id, text, metadata,
+//! dependencies and extension. A *frame* is the consecutive entries of one request, and commits
+//! as a unit. Entries of format 1 have no extension, and are valid as they are.
 
 mod builder;
 mod compacted;
 mod entries;
+mod extension;
 mod header;
 mod view;
 
-pub use builder::{Ancestor, Content, EntryDraft, FrameBuilder, RequestIdentity, Stamp};
+pub use builder::{
+    Ancestor, Content, EntryDraft, EntryHistory, FrameBuilder, RequestIdentity, Stamp,
+};
 pub use compacted::{Dependencies, Skip};
 pub use entries::Entries;
 pub use header::{EmbeddingKind, OperationKind};

@@ -5,15 +5,16 @@ use std::fmt;
 use bytemuck::Zeroable;
 use bytes::Bytes;
 
-use super::builder::{Ancestor, Content, RequestIdentity};
+use super::builder::{Content, RequestIdentity};
+use super::extension::is_valid_extension;
 use super::header::{
     CHECKSUM_BYTES, EmbeddingKind, FLAG_BARE, FLAG_ENDS_FRAME, FLAG_HAS_MORE, Field, HEADER_BYTES,
     Header, OperationKind,
 };
 use crate::limits::MAX_ENTRY_BYTES;
 use crate::{
-    ClusterId, DateTime, EntityTag, Incarnation, Origin, ReplicaName, RequestKey, Sequence,
-    Timestamp, VectorId, Version,
+    ClusterId, DateTime, EntityTag, HasLineage, Incarnation, Lineage, Origin, ReplicaName,
+    RequestKey, Sequence, Timestamp, VectorId, Version,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -54,6 +55,7 @@ impl<'a> Entry<'a> {
             && [Field::Assistant, Field::Id, Field::Text, Field::Metadata]
                 .into_iter()
                 .all(|field| decode_text(field).is_ok())
+            && is_valid_extension(&bytes[header.locate_field(Field::Extension)])
             // The greatest integer has no successor, so it would be next again and again.
             && (1..u64::MAX).contains(&{ header.sequence.0 })
             && (header.flags & FLAG_BARE == 0 || operation.has_content())
@@ -138,7 +140,7 @@ impl<'a> Entry<'a> {
         self.header().flags & FLAG_BARE != 0
     }
 
-    /// The hybrid logical timestamp that the origin gave to the entry's frame.
+    /// The timestamp of the request, or a later one if this memory's history required that.
     #[inline]
     pub fn timestamp(self) -> Timestamp {
         self.header().timestamp
@@ -152,10 +154,14 @@ impl<'a> Entry<'a> {
 
     #[inline]
     pub fn version(self) -> Version {
-        let is_add = self.operation() == OperationKind::Add;
+        let revision = match self.operation() {
+            OperationKind::Add if self.is_format_1() => Timestamp(0),
+            OperationKind::Add => Timestamp(!self.timestamp().0),
+            _ => self.timestamp(),
+        };
         Version {
             generation: self.header().generation,
-            revision: if is_add { Timestamp(0) } else { self.timestamp() },
+            revision,
             incarnation: self.incarnation(),
             sequence: self.sequence(),
         }
@@ -224,7 +230,18 @@ impl<'a> Entry<'a> {
     }
 
     pub fn entity_tag(self) -> EntityTag {
-        EntityTag::new(self.vector_id(), self.version())
+        self.compute_entity_tag(self.vector_id())
+    }
+
+    /// Returns the ETag, for a caller that has computed `vector_id` already. It does not depend on
+    /// which attempt of a request wrote the entry.
+    pub fn compute_entity_tag(self, vector_id: VectorId) -> EntityTag {
+        let words = if self.is_format_1() && self.operation() != OperationKind::Add {
+            bytemuck::cast(self.version())
+        } else {
+            [self.header().generation.0, self.compute_revision_digest(), 0, 0]
+        };
+        EntityTag::new(vector_id, words)
     }
 
     pub fn to_content(self) -> Content<'a> {
@@ -238,13 +255,27 @@ impl<'a> Entry<'a> {
         }
     }
 
-    /// What an update of this version inherits.
-    pub fn to_ancestor(self) -> Ancestor {
-        Ancestor { generation: self.header().generation, creation: self.creation() }
-    }
-
     pub fn to_owned_entry(self) -> OwnedEntry {
         OwnedEntry(Bytes::copy_from_slice(self.0))
+    }
+}
+
+impl HasLineage for Entry<'_> {
+    #[inline]
+    fn lineage(&self) -> Lineage {
+        let version = self.version();
+        // The parents of other operations can also be entries that only the session had seen.
+        let parent = if version.is_update() { self.iter_parents().next() } else { None };
+        Lineage {
+            version,
+            creation: self.creation(),
+            parent: parent.unwrap_or_default(),
+            is_format_1: self.is_format_1(),
+        }
+    }
+
+    fn has_content(&self) -> bool {
+        self.operation().has_content()
     }
 }
 

@@ -8,7 +8,8 @@ use parking_lot::Mutex;
 use recallstore_model::{LogPosition, Timestamp, VersionVector};
 use recallstore_storage::{Directory, LogRange, Marker, Run, StorageResult, Volume};
 
-use super::garbage::{GarbageBudget, GarbagePolicy, RewriteJob, find_garbage, select_jobs};
+use super::dead_versions::GarbagePolicy;
+use super::garbage::{GarbageBudget, RewriteJob, find_garbage, select_jobs};
 use crate::snapshot::Snapshot;
 use crate::{Progress, Replica, Worker};
 
@@ -220,6 +221,11 @@ impl Replica {
         let policy = GarbagePolicy {
             held_by_contacts,
             content_cutoff: erasure_cutoff.unwrap_or_default().max(header_cutoff),
+            future_start: if pass.erasure.is_some() {
+                self.get_physical_time()
+            } else {
+                Timestamp(u64::MAX)
+            },
             held_by_all: snapshot.cluster.held_by_all.clone(),
             header_cutoff,
         };

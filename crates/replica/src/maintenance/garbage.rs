@@ -1,15 +1,14 @@
 //! Finds the dead entries of the log with one sequential pass over the rows, and chooses the
 //! segments that are worth rewriting.
 
-use recallstore_model::{
-    Incarnation, KEY_ASSISTANT, LogPosition, OperationKind, Sequence, Timestamp, VersionVector,
-    is_erased,
-};
+use itertools::Itertools;
+use recallstore_model::{KEY_ASSISTANT, LogPosition, OperationKind};
 use recallstore_storage::{
     LogRange, LogReader, ReadMode, Row, RowKey, RowRun, StorageResult, StoredForm,
 };
 
-use crate::snapshot::Snapshot;
+use super::dead_versions::{GarbagePolicy, Supersession, visit_dead_rows};
+use crate::snapshot::{Snapshot, group_rows};
 
 /// A segment with this share of garbage is rewritten even if the log is within its budget.
 const CHEAP_GARBAGE_SHARE: f64 = 0.75;
@@ -19,23 +18,9 @@ const SMALL_SEGMENT_DIVISOR: u64 = 4;
 const BARE_ENTRY_BYTES: u64 = 170;
 const SKIPPED_ENTRY_BYTES: u64 = 70;
 
-/// When an entry counts as superseded safely enough.
-pub(super) struct GarbagePolicy {
-    /// Content may go once an entry in this vector superseded it before `content_cutoff`.
-    pub held_by_contacts: VersionVector,
-    pub content_cutoff: Timestamp,
-    /// The header may go once an entry in both vectors superseded it before `header_cutoff`.
-    pub held_by_all: VersionVector,
-    pub header_cutoff: Timestamp,
-}
-
 pub(super) struct DeadEntry {
     pub position: LogPosition,
-    pub superseder: (Incarnation, Sequence),
-    /// `Bare` or `Skip`.
-    pub target_form: StoredForm,
-    /// Rows name an assistant only by a hash, so the rewrite checks the erase against the entry.
-    pub is_erased: bool,
+    pub supersession: Supersession,
     original_form: StoredForm,
     byte_count: u32,
 }
@@ -66,10 +51,10 @@ impl RewriteJob {
     fn measure_garbage(&mut self, log: &LogReader) {
         self.dead_entries.retain(|dead| {
             let form = log.find_compacted_form(dead.position).unwrap_or(dead.original_form);
-            let can_shrink = form < dead.target_form;
+            let can_shrink = form < dead.supersession.form;
             if can_shrink {
                 self.garbage_bytes +=
-                    dead.estimate_bytes(form) - dead.estimate_bytes(dead.target_form);
+                    dead.estimate_bytes(form) - dead.estimate_bytes(dead.supersession.form);
             }
             can_shrink
         });
@@ -81,28 +66,6 @@ impl RewriteJob {
 
     fn count_output_bytes(&self) -> u64 {
         self.stored_bytes.saturating_sub(self.garbage_bytes)
-    }
-}
-
-impl GarbagePolicy {
-    /// The smallest form that `superseder` allows for the entries that it replaced.
-    fn get_allowed_form(&self, superseder: &Row) -> StoredForm {
-        let is_in = |held: &VersionVector| {
-            held.contains(superseder.version.incarnation, superseder.version.sequence)
-        };
-        match self.get_aged_form(superseder) {
-            _ if !is_in(&self.held_by_contacts) => StoredForm::Whole,
-            StoredForm::Skip if !is_in(&self.held_by_all) => StoredForm::Bare,
-            form => form,
-        }
-    }
-
-    fn get_aged_form(&self, row: &Row) -> StoredForm {
-        match row.timestamp() {
-            timestamp if timestamp <= self.header_cutoff => StoredForm::Skip,
-            timestamp if timestamp <= self.content_cutoff => StoredForm::Bare,
-            _ => StoredForm::Whole,
-        }
     }
 }
 
@@ -130,60 +93,34 @@ pub(super) fn find_garbage(
                 .read_row_entry(row, ReadMode::Blocking)
                 .is_ok_and(|entry| entry.as_entry().assistant() != KEY_ASSISTANT)
     };
-    let mut add_dead_entry = |row: &Row, superseder: &Row, allowed: StoredForm, is_erased| {
-        let target_form = allowed.min(policy.get_aged_form(row));
-        let can_shrink =
-            target_form == StoredForm::Skip || target_form == StoredForm::Bare && row.has_content();
+    let mut add_dead_entry = |row: &Row, mut supersession: Supersession| {
+        supersession.form = supersession.form.min(policy.get_aged_form(row));
+        let form = supersession.form;
+        let can_shrink = form == StoredForm::Skip || form == StoredForm::Bare && row.has_content();
         if can_shrink && range.contains(row.position) && !is_reserved(row) {
             let index = jobs.partition_point(|job| job.range.end <= row.position);
-            let superseder = (superseder.version.incarnation, superseder.version.sequence);
             jobs[index].dead_entries.push(DeadEntry {
                 position: row.position,
-                superseder,
-                target_form,
-                is_erased,
+                supersession,
                 original_form: row.original_form(),
                 byte_count: row.location().byte_count,
             });
         }
     };
-    let mut previous: Option<Row> = None;
-    // Of the greater versions of the current key, the one that allows the smallest form. The
-    // winner alone would not do: that of a busy memory is never old enough.
-    let mut best: Option<(StoredForm, Row)> = None;
-    // Only a delete supersedes a delete, so that the latest one can be applied to any older backup.
-    let mut best_delete: Option<(StoredForm, Row)> = None;
+    let read_entry = |row: &Row| snapshot.try_read_row_entry(row);
+    let get_allowed_form = |row: &Row| policy.get_allowed_form(row);
     // The assistant's latest erase that allows content to go.
     let mut erase: Option<Row> = None;
-    for row in RowRun::scan_union(&snapshot.layout.row_runs) {
-        let row = row?;
-        let Some(operation) = row.operation().filter(|kind| *kind != OperationKind::Skip) else {
-            continue;
-        };
-        if let Some(greater) = previous.replace(row).filter(|greater| greater.key == row.key) {
-            let form = policy.get_allowed_form(&greater);
-            let select_best = |best: Option<(StoredForm, Row)>| {
-                best.filter(|best| best.0 >= form).or(Some((form, greater)))
-            };
-            best = select_best(best);
-            if greater.operation() == Some(OperationKind::Delete) {
-                best_delete = select_best(best_delete);
-            }
-        } else {
-            (best, best_delete) = (None, None);
+    for rows in
+        group_rows(RowRun::scan_union(&snapshot.layout.row_runs).filter_ok(Row::is_operation))
+    {
+        let rows = rows?;
+        erase = erase.filter(|erase| erase.key.assistant_hash == rows[0].key.assistant_hash);
+        if rows[0].operation() == Some(OperationKind::Erase) {
+            let allowed = rows.iter().filter(|row| get_allowed_form(row) >= StoredForm::Bare);
+            erase = allowed.copied().chain(erase).max_by_key(Row::timestamp);
         }
-        let best = if operation == OperationKind::Delete { best_delete } else { best };
-        erase = erase.filter(|erase| erase.key.assistant_hash == row.key.assistant_hash);
-        if operation == OperationKind::Erase && policy.get_allowed_form(&row) >= StoredForm::Bare {
-            erase = erase.filter(|other| other.timestamp() > row.timestamp()).or(Some(row));
-        }
-        if let Some((allowed, superseder)) = best.filter(|best| best.0 >= StoredForm::Bare) {
-            add_dead_entry(&row, &superseder, allowed, false);
-        } else if let Some(erase) = erase.filter(|erase| is_erased(row.creation, erase.timestamp()))
-        {
-            // The header stays as a tombstone, to defeat lower versions that the erase does not hide.
-            add_dead_entry(&row, &erase, StoredForm::Bare, true);
-        }
+        visit_dead_rows(&rows, erase.as_ref(), read_entry, get_allowed_form, &mut add_dead_entry);
     }
     jobs.iter_mut().for_each(|job| job.measure_garbage(&snapshot.log));
     Ok(jobs)

@@ -2,6 +2,7 @@
 
 mod compaction;
 mod damage;
+mod dead_versions;
 mod flush;
 mod garbage;
 mod merge;

@@ -1,10 +1,11 @@
 //! What replaces a damaged log entry, given that a peer may hold it whole, bare or not at all.
 
 use recallstore_model::{
-    Dependencies, Incarnation, OperationKind, OwnedEntry, Sequence, Skip, Version, is_erased,
+    Dependencies, Heads, Incarnation, OperationKind, OwnedEntry, Sequence, Skip,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, StoredForm};
 
+use super::dead_versions::visit_dead_rows;
 use crate::Replica;
 use crate::snapshot::Snapshot;
 
@@ -40,15 +41,15 @@ impl Replica {
         {
             return snapshot.read_row_entry(row, ReadMode::Blocking).map(Some);
         }
-        // What superseded the entry is still missing, or is not greater than this version.
+        // What superseded the entry is still missing, or these versions supersede it too.
         let candidates = snapshot.collect_skip_dependencies(snapshot.log.range());
         let mut superseders = (rows.iter())
             .filter(|row| candidates.contains(row.version.incarnation, row.version.sequence));
-        let greatest = superseders.clone().next();
+        let heads: Heads<Row> = superseders.clone().copied().collect();
         // The removed entry may have been a delete, which only a delete supersedes.
         let delete = superseders.find(|row| row.operation() == Some(OperationKind::Delete));
         let mut dependencies = snapshot.missing_dependencies.clone();
-        for (incarnation, sequence) in greatest.into_iter().chain(delete).map(get_id) {
+        for (incarnation, sequence) in heads.iter().chain(delete).map(get_id) {
             dependencies.add_entry(incarnation, sequence);
         }
         let (cluster_id, first, last) = (self.config.cluster_id, sequence, sequence);
@@ -92,21 +93,35 @@ impl Replica {
         let list_rows = |key| snapshot.rows().list_rows(key, ReadMode::Blocking);
         let (versions, erases) =
             (list_rows(row.key)?, list_rows(RowKey::for_erase(entry.assistant()))?);
-        let superseders = (versions.iter().filter(|other| other.version > row.version))
-            .chain(erases.iter().filter(|erase| is_erased(row.creation, erase.timestamp())));
         // A dependency that no peer holds could be lost permanently.
-        let replicated = self.update_core(|core, _| {
-            superseders.map(|row| row.version).find(|version| {
-                !core.replicator.list_holders(version.incarnation, version.sequence).is_empty()
-            })
-        });
-        Ok(replicated.map(|Version { incarnation, sequence, .. }| {
-            tracing::debug!("replacing a damaged whole entry by a bare one");
-            Replacement {
-                entry: copy,
-                dependencies: Dependencies::for_entry(incarnation, sequence),
+        let replicated: Dependencies = self.update_core(|core, _| {
+            let mut replicated = Dependencies::default();
+            for (origin, sequence) in
+                versions.iter().chain(&erases).map(|row| row.version.entry_id())
+            {
+                if !replicated.contains(origin, sequence)
+                    && !core.replicator.list_holders(origin, sequence).is_empty()
+                {
+                    replicated.add_entry(origin, sequence);
+                }
             }
-        }))
+            replicated
+        });
+        let is_replicated =
+            |row: &Row| replicated.contains(row.version.incarnation, row.version.sequence);
+        let get_allowed_form =
+            |row: &Row| if is_replicated(row) { StoredForm::Bare } else { StoredForm::Whole };
+        let read_entry = |other: &Row| {
+            if other == row { Some(copy.clone()) } else { snapshot.try_read_row_entry(other) }
+        };
+        let (erase, mut dependencies) = (erases.iter().find(|erase| is_replicated(erase)), None);
+        visit_dead_rows(&versions, erase, read_entry, get_allowed_form, |dead, supersession| {
+            if dead == row {
+                tracing::debug!("replacing a damaged whole entry by a bare one");
+                dependencies = Some(supersession.to_dependencies());
+            }
+        });
+        Ok(dependencies.map(|dependencies| Replacement { entry: copy, dependencies }))
     }
 
     /// Builds the skip from `first` to the entry of `row`.

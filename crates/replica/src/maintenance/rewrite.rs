@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use recallstore_model::{Dependencies, LogPosition, Skip};
+use recallstore_model::{LogPosition, Skip, is_erased};
 use recallstore_storage::{
     LogWriter, ReadMode, SegmentRewriter, StorageError, StorageResult, StoredForm,
 };
@@ -30,16 +30,19 @@ impl Replica {
             for (position, entry) in
                 frames.iter_with_offsets().map(|(offset, entry)| (start + offset, entry))
             {
-                let mut dead = dead_entries.next_if(|dead| dead.position == position);
-                if dead.as_ref().is_some_and(|dead| dead.is_erased) {
-                    dead = snapshot.find_hiding_erase(entry, ReadMode::Blocking)?.and(dead);
+                let mut dead = dead_entries
+                    .next_if(|dead| dead.position == position)
+                    .map(|dead| dead.supersession);
+                if let Some(creation) = dead.as_ref().and_then(|dead| dead.erased_creation) {
+                    let erase = snapshot.find_erase(entry.assistant(), ReadMode::Blocking)?;
+                    dead = erase.filter(|erase| is_erased(creation, erase.timestamp())).and(dead);
                 }
                 let Some(dead) = dead else {
                     rewriter.push_entry(position, entry)?;
                     continue;
                 };
-                let dependencies = Dependencies::for_entry(dead.superseder.0, dead.superseder.1);
-                if dead.target_form == StoredForm::Skip {
+                let dependencies = dead.to_dependencies();
+                if dead.form == StoredForm::Skip {
                     rewriter.push_skip(position, Skip::replace_entry(entry, dependencies));
                 } else {
                     rewriter.add_dependencies(&dependencies);

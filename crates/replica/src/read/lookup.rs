@@ -3,12 +3,12 @@
 use recallstore_model::limits::{
     MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
 };
-use recallstore_model::{KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token};
+use recallstore_model::{KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list_field_sources};
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
 use super::ReadAttempt;
+use crate::conflicts::MemoryHistory;
 use crate::error::require_blocking;
-use crate::snapshot::build_bare_winner_error;
 use crate::{LogPage, ReadResponse, Replica, RequestResult, Trace};
 
 const MAX_TRACE_ENTRY_COUNT: usize = 1000;
@@ -23,8 +23,9 @@ impl Replica {
     ) -> RequestResult<ReadResponse<Option<OwnedEntry>>> {
         check_assistant(assistant)?;
         check_id(id)?;
-        let mut response = self
-            .execute_read(token, |attempt| attempt.snapshot.find_live_entry(assistant, id, mode))?;
+        let mut response = self.execute_read(token, |attempt| {
+            attempt.find_memory(assistant, id, mode)?.read_entry(attempt.snapshot, mode)
+        })?;
         response.context.record_entries(&response.value);
         Ok(response)
     }
@@ -38,38 +39,51 @@ impl Replica {
     ) -> RequestResult<ReadResponse<Option<Trace>>> {
         check_assistant(assistant)?;
         check_id(id)?;
-        let mut response = self.execute_read(token, |ReadAttempt { snapshot, .. }| {
-            require_blocking(mode)?;
-            let key = RowKey::for_memory(assistant, id);
-            let Some(winner) = snapshot.rows().find_winner(key, mode)? else { return Ok(None) };
-            let mut rows = snapshot.rows().select_rows(
-                key,
-                |row| snapshot.has_entry(row),
-                MAX_TRACE_ENTRY_COUNT + 1,
-                mode,
-            )?;
+        let mut response =
+            self.execute_read(token, |attempt @ ReadAttempt { snapshot, .. }| {
+                require_blocking(mode)?;
+                let memory = attempt.find_memory(assistant, id, mode)?;
+                let Some(&winner) = memory.heads.winner() else { return Ok(None) };
+                let mut rows = snapshot.rows().select_rows(
+                    memory.key,
+                    |row| snapshot.has_entry(row),
+                    MAX_TRACE_ENTRY_COUNT + 1,
+                    mode,
+                )?;
 
-            let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
-            rows.truncate(MAX_TRACE_ENTRY_COUNT);
-            let mut history = (rows.iter().filter(|row| **row != winner))
-                .map(|row| snapshot.read_row_entry(row, mode))
-                .collect::<StorageResult<Vec<_>>>()?;
-            let mut current = snapshot.read_row_entry(&winner, mode)?;
-            if let Some(erase) = snapshot.find_hiding_erase(current.as_entry(), mode)? {
-                history.insert(0, current);
-                current = snapshot.read_row_entry(&erase, mode)?;
-            } else if current.as_entry().is_bare() {
-                return Err(build_bare_winner_error(assistant).into());
-            }
-            let (incarnation, sequence) =
-                (current.as_entry().incarnation(), current.as_entry().sequence());
-            let holders =
-                self.update_core(|core, _| core.replicator.list_holders(incarnation, sequence));
-            let mut held_by: Vec<_> = holders.into_iter().map(|(name, _)| name).collect();
-            held_by.push(self.config.origin.replica);
-            held_by.sort_unstable();
-            Ok(Some(Trace { current, history, is_truncated, held_by }))
-        })?;
+                let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
+                rows.truncate(MAX_TRACE_ENTRY_COUNT);
+                let erases = snapshot.rows().list_rows(RowKey::for_erase(assistant), mode)?;
+                let conflicts =
+                    MemoryHistory::new(rows.clone(), &erases).find_conflicts(snapshot)?;
+                let conflicts = conflicts
+                    .iter()
+                    .map(|rows| rows.read_conflict(snapshot))
+                    .collect::<StorageResult<_>>()?;
+                let sources = memory.read_sources(snapshot, mode)?;
+                let fields =
+                    if sources.is_empty() { Vec::new() } else { list_field_sources(&sources) };
+                let fields = fields
+                    .into_iter()
+                    .map(|(name, entry)| (name, entry.origin(), entry.sequence()));
+                let fields = fields.collect();
+                let mut history = (rows.iter().filter(|row| **row != winner))
+                    .map(|row| snapshot.read_row_entry(row, mode))
+                    .collect::<StorageResult<Vec<_>>>()?;
+                let mut current = snapshot.read_row_entry(&winner, mode)?;
+                if let Some(erase) = memory.find_hiding_erase() {
+                    history.insert(0, current);
+                    current = snapshot.read_row_entry(erase, mode)?;
+                }
+                let (incarnation, sequence) =
+                    (current.as_entry().incarnation(), current.as_entry().sequence());
+                let holders =
+                    self.update_core(|core, _| core.replicator.list_holders(incarnation, sequence));
+                let mut held_by: Vec<_> = holders.into_iter().map(|(name, _)| name).collect();
+                held_by.push(self.config.origin.replica);
+                held_by.sort_unstable();
+                Ok(Some(Trace { current, history, is_truncated, held_by, fields, conflicts }))
+            })?;
         response.context.record_entries(response.value.iter().map(|trace| &trace.current));
         Ok(response)
     }

@@ -5,13 +5,18 @@ mod lookup;
 pub(crate) mod request;
 mod scan;
 
+use std::cell::Cell;
+
 use recallstore_model::{
-    ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Token, Version,
+    ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Timestamp, Token,
+    Version,
 };
-use recallstore_storage::{Damage, Directory, StorageError};
+use recallstore_storage::{Damage, Directory, ReadMode, StorageError, StorageResult};
+pub(crate) use scan::MatchedMemory;
 
 use crate::error::Failure;
 use crate::snapshot::Snapshot;
+use crate::stored_memory::StoredMemory;
 use crate::{ReadContext, ReadResponse, Replica, RequestResult};
 
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -22,6 +27,22 @@ pub(crate) struct ReadAttempt<'a> {
     pub snapshot: &'a Snapshot,
     /// The last attempt builds private views instead of failing with `StaleSnapshot`.
     pub is_last: bool,
+    /// The latest entry that the answer depends on, even if it does not show it.
+    newest: &'a Cell<(Timestamp, Version)>,
+}
+
+impl ReadAttempt<'_> {
+    fn observe_version(self, timestamp: Timestamp, version: Version) {
+        self.newest.update(|newest| newest.max((timestamp, version)));
+    }
+
+    fn find_memory(self, assistant: &str, id: &str, mode: ReadMode) -> StorageResult<StoredMemory> {
+        let memory = self.snapshot.find_memory(assistant, id, mode)?;
+        for row in memory.heads.winner().into_iter().chain(&memory.erase) {
+            self.observe_version(row.timestamp(), row.version);
+        }
+        Ok(memory)
+    }
 }
 
 impl Replica {
@@ -38,9 +59,13 @@ impl Replica {
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             let snapshot = self.load_ready_snapshot()?;
             check_token(&snapshot, token)?;
-            match read(ReadAttempt { snapshot: &snapshot, is_last }) {
+            let newest = Cell::default();
+            match read(ReadAttempt { snapshot: &snapshot, is_last, newest: &newest }) {
                 Ok(value) => {
-                    return Ok(ReadResponse { value, context: build_context(&snapshot, token) });
+                    let (mut context, (timestamp, version)) =
+                        (build_context(&snapshot, token), newest.get());
+                    context.record_observation(ReadPosition::new(version, timestamp));
+                    return Ok(ReadResponse { value, context });
                 }
                 Err(Failure::StaleSnapshot) if !is_last => {
                     tracing::debug!("repeating a read on a newer snapshot");
@@ -64,7 +89,17 @@ pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), Stor
 /// An update also waits for what its session read, since it must inherit that generation.
 pub(crate) fn check_token_for_update(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
     check_token(snapshot, token)?;
-    let missing = token.reads().iter().find(|read| {
+    check_reads(snapshot, token.reads())
+}
+
+/// Requires everything that the session has written or seen.
+pub(crate) fn check_whole_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
+    check_token_for_update(snapshot, token)?;
+    check_reads(snapshot, token.observations())
+}
+
+fn check_reads(snapshot: &Snapshot, reads: &[ReadPosition]) -> Result<(), StoreError> {
+    let missing = reads.iter().find(|read| {
         !snapshot.watermark.contains(read.incarnation, read.sequence)
             && snapshot.cluster.is_replicating(read)
     });
@@ -82,8 +117,6 @@ fn build_behind_error(snapshot: &Snapshot, origin: Incarnation, sequence: Sequen
 
 pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
     let mut token = token.clone();
-    // The session's next put or delete then supersedes what it read, on any replica.
-    token.timestamp = token.timestamp.max(snapshot.max_timestamp);
     snapshot.cluster.prune_token(&mut token);
     ReadContext { token, watermark: snapshot.watermark.clone(), cluster: snapshot.cluster.clone() }
 }
@@ -91,13 +124,28 @@ pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
 impl ReadContext {
     /// Adds the entries that the read returns to its token.
     fn record_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a OwnedEntry>) {
-        self.record_versions(entries.into_iter().map(|entry| entry.as_entry().version()));
+        for entry in entries.into_iter().map(OwnedEntry::as_entry) {
+            entry
+                .iter_source_versions()
+                .for_each(|version| self.record_version(version, entry.timestamp()));
+        }
     }
 
-    fn record_versions(&mut self, versions: impl Iterator<Item = Version>) {
-        versions
-            .filter_map(ReadPosition::from_version)
-            .filter(|read| self.cluster.is_replicating(read))
-            .for_each(|read| self.token.record_read(read));
+    fn record_version(&mut self, version: Version, timestamp: Timestamp) {
+        let read = ReadPosition::new(version, timestamp);
+        // An update inherits its generation, so a later timestamp alone does not make it supersede
+        // `version`, unless that has the generation of adds, which is the lowest.
+        if version.generation > Timestamp(0) && self.cluster.is_replicating(&read) {
+            self.token.record_read(read);
+        }
+        self.record_observation(read);
+    }
+
+    /// Makes the session's next put, delete or erase supersede the entry, on any replica.
+    fn record_observation(&mut self, observation: ReadPosition) {
+        self.token.timestamp = self.token.timestamp.max(observation.timestamp);
+        if self.cluster.is_replicating(&observation) {
+            self.token.record_observation(observation);
+        }
     }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use recallstore_index::{ListCursor, ListOrder};
 use recallstore_model::filter::Filter;
-use recallstore_model::{Origin, OwnedEntry, ReplicaName, Sequence, Token, VersionVector};
+use recallstore_model::{
+    Conflict, FieldName, Origin, OwnedEntry, ReplicaName, Sequence, Token, VersionVector,
+};
 use recallstore_replication::ClusterView;
 
 /// The assistants that a search or list covers.
@@ -43,7 +45,7 @@ pub struct ListRequest {
 /// The snapshot that a read was answered from.
 #[derive(Clone, Debug)]
 pub struct ReadContext {
-    /// The request's token, advanced to the snapshot's timestamp.
+    /// The request's token, with what the read has seen.
     pub token: Token,
     pub watermark: VersionVector,
     pub cluster: Arc<ClusterView>,
@@ -81,6 +83,10 @@ pub struct Trace {
     pub is_truncated: bool,
     /// The replicas that are known to hold `current`.
     pub held_by: Vec<ReplicaName>,
+    /// The entry that supplies each field. Empty unless the memory is live.
+    pub fields: Vec<(FieldName, Origin, Sequence)>,
+    /// The entries of this trace that lost to a concurrent write.
+    pub conflicts: Vec<Conflict>,
 }
 
 #[derive(Clone, Debug)]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use recallstore_index::{
     AssistantView, EntrySource, ListOrder, ListPage, Listing, Search, SearchResults,
@@ -11,7 +12,8 @@ use recallstore_model::limits::{
     check_assistant, check_embedding, check_range,
 };
 use recallstore_model::{
-    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, StoreError, Token, Version,
+    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, LogPosition, StoreError, Timestamp, Token,
+    Version,
 };
 use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 use recallstore_vector::{Query, embed_text};
@@ -29,9 +31,24 @@ const NAME_PAGE_SIZE: usize = 1024;
 /// Longer pages are exports, which must not evict the entries that searches use.
 const MAX_CACHED_PAGE_LENGTH: usize = 200;
 
-type MemoryVersions = Vec<(String, Version)>;
 /// A prefix scan reads at most this much log to find the assistants in index gaps.
 const MAX_GAP_SCAN_BYTES: u64 = 256 << 20;
+
+/// A memory that matched a filter, without its content.
+pub(crate) struct MatchedMemory {
+    pub id: String,
+    /// Of the entries that supply it.
+    pub versions: Vec<Version>,
+    pub creation: Timestamp,
+    pub timestamp: Timestamp,
+}
+
+/// The first matches of a filter in one snapshot.
+pub(crate) struct MatchPage {
+    pub memories: Vec<MatchedMemory>,
+    pub has_more: bool,
+    pub log_end: LogPosition,
+}
 
 impl Replica {
     pub fn search_memories(
@@ -84,31 +101,50 @@ impl Replica {
         Ok(response)
     }
 
-    /// Returns the ids and versions of the first `request.limit` matches of one snapshot, whatever
-    /// their size, and whether more follow. It holds one page of entries at a time, and blocks.
-    pub(crate) fn list_versions(
+    /// Returns the first `request.limit` matches of one snapshot, whatever their size. It holds one
+    /// page of entries at a time, and blocks.
+    pub(crate) fn list_matches(
         &self,
         request: &ListRequest,
         token: &Token,
-    ) -> RequestResult<ReadResponse<(MemoryVersions, bool)>> {
+    ) -> RequestResult<ReadResponse<MatchPage>> {
         check_scope(&request.scope)?;
-        let mut response = self.execute_read(token, |attempt| {
-            let (mut remainder, mut versions) = (request.clone(), Vec::new());
+        self.execute_read(token, |attempt| {
+            let (mut remainder, mut memories) = (request.clone(), Vec::new());
             loop {
                 let page = self.read_page(attempt, &remainder, ReadMode::Blocking)?;
-                let entries = page.entries.iter().map(|entry| entry.as_entry());
-                versions.extend(entries.map(|entry| (entry.id().to_owned(), entry.version())));
+                memories.extend(page.entries.iter().map(|entry| entry.as_entry()).map(|entry| {
+                    MatchedMemory {
+                        id: entry.id().to_owned(),
+                        versions: entry.iter_source_versions().collect(),
+                        creation: entry.creation(),
+                        timestamp: entry.timestamp(),
+                    }
+                }));
                 remainder.limit -= page.entries.len();
                 remainder.cursor = page.next_cursor;
-                let id_bytes: usize = versions.iter().map(|(id, _)| id.len()).sum();
-                reduce_memory_charge(size_of_val(&versions[..]) + id_bytes);
+                let count_bytes =
+                    |memory: &MatchedMemory| memory.id.len() + size_of_val(&memory.versions[..]);
+                reduce_memory_charge(
+                    size_of_val(&memories[..]) + memories.iter().map(count_bytes).sum::<usize>(),
+                );
                 if remainder.limit == 0 || remainder.cursor.is_none() {
-                    return Ok((versions, remainder.cursor.is_some()));
+                    let (has_more, log_end) =
+                        (remainder.cursor.is_some(), attempt.snapshot.log.end());
+                    return Ok(MatchPage { memories, has_more, log_end });
                 }
             }
+        })
+    }
+
+    /// Returns the current view of `assistant`, even if it has a bare winner. It blocks.
+    pub(crate) fn load_view(&self, assistant: &str) -> RequestResult<Arc<AssistantView>> {
+        let response = self.execute_read(&Token::default(), |attempt| {
+            let index = attempt.snapshot.index();
+            let cached = self.views.get_view(&index, assistant, ReadMode::Blocking)?;
+            Ok(cached.map_or_else(|| index.build_view(assistant), Ok)?)
         })?;
-        response.context.record_versions(response.value.0.iter().map(|(_, version)| *version));
-        Ok(response)
+        Ok(response.value)
     }
 
     fn read_page(
@@ -159,7 +195,7 @@ impl Replica {
     /// Calls `visit` for each assistant of `scope` in ascending order, from `start` inclusive.
     fn visit_views(
         &self,
-        ReadAttempt { snapshot, is_last }: ReadAttempt<'_>,
+        attempt @ ReadAttempt { snapshot, is_last, .. }: ReadAttempt<'_>,
         scope: &Scope,
         start: Option<&str>,
         mode: ReadMode,
@@ -180,6 +216,8 @@ impl Replica {
             if view.has_bare_winner() {
                 return Err(build_bare_winner_error(assistant).into());
             }
+            let (timestamp, version) = view.get_newest_version();
+            attempt.observe_version(timestamp, version);
             visited_count += 1;
             Ok(visit(assistant, &view)?)
         };

@@ -1,17 +1,18 @@
 //! Admission and the group commit. One thread draws all sequences and appends all frames.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, Timestamp, VersionVector,
+    Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, VersionVector,
 };
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, StorageError, StorageResult};
 
 use super::pending::PendingWrite;
+use super::plan::PlanOutcome;
 use super::prepare::Plan;
 use super::queue::{DerivedSpan, ForeignSpans, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
@@ -26,7 +27,6 @@ use crate::{Replica, Worker, WriteCallback, WriteRequest};
 struct AppliedGroup {
     end: LogPosition,
     watermark: VersionVector,
-    max_timestamp: Timestamp,
     missing: Dependencies,
     new_keys: KeyTable,
 }
@@ -156,9 +156,8 @@ impl Replica {
             if read_keys.iter().any(|key| written_keys.contains(key)) {
                 tracing::debug!("deferring a write to the next commit");
                 deferred.push(local);
-            } else if read_keys
-                .iter()
-                .any(|key| snapshot.rows().may_have_changed(*key, *planned_at))
+            } else if (*planned_at < snapshot.layout.flushed_range().end
+                || read_keys.iter().any(|key| snapshot.rows().may_have_changed(*key, *planned_at)))
                 && let Err(error) = self.replan_write(&mut local.write, snapshot)
             {
                 (local.callback)(Err(error));
@@ -187,42 +186,59 @@ impl Replica {
         }
     }
 
-    /// Draws timestamps and sequences. The timestamp bound is the last cause of a refusal.
+    /// Assigns timestamps and sequences. An invalid timestamp is the last cause of a refusal.
     fn stamp_writes(
         &self,
         writes: Vec<LocalWrite>,
         snapshot: &Snapshot,
     ) -> (Option<DerivedSpan>, Vec<PendingWrite>) {
-        let (cluster_id, physical_time) = (self.config.cluster_id, self.get_physical_time());
+        let (cluster_id, mut physical_time) = (self.config.cluster_id, self.get_physical_time());
         let mut first_sequence = snapshot.watermark.get(self.config.origin.incarnation).next();
         let (mut frames, mut pending) = (Vec::new(), Vec::with_capacity(writes.len()));
+        let mut group_timestamps = BTreeMap::new();
         for LocalWrite { write, callback, .. } in writes {
-            let (request, draft, matches) = match write {
-                PreparedWrite { request, plan: Plan::Commit(draft), matches, .. } => {
-                    (request, draft, matches)
+            let (request, mut draft, matches) = match write {
+                PreparedWrite { request, plan: Plan::Commit(draft), scans, .. } => {
+                    (request, *draft, scans.matches)
                 }
                 replay => {
                     pending.push(resolve_without_commit(replay, callback, snapshot));
                     continue;
                 }
             };
-            match self.clock.draw_timestamp(&request.options, physical_time) {
-                Ok(timestamp) => {
-                    let frame =
-                        draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
-                    first_sequence.0 += frame.iter().count() as u64;
-                    pending.push(PendingWrite::new(
-                        &frame,
-                        false,
-                        &request.options,
-                        matches,
-                        &snapshot.cluster,
-                        callback,
-                    ));
-                    frames.push(frame);
-                }
-                Err(error) => callback(Err(error)),
+            // What was written since the plan is in the tails or in this group.
+            for key in &draft.ordered_keys {
+                let unflushed = snapshot.rows().find_unflushed_timestamp(*key);
+                let timestamp = unflushed.max(group_timestamps.get(key).copied());
+                draft.timing.record_held_version(timestamp.unwrap_or_default());
             }
+            physical_time = physical_time.next();
+            let timestamp = match draft.timing.choose_timestamp(physical_time) {
+                Ok(timestamp) => timestamp,
+                Err(error) => {
+                    callback(Err(error));
+                    continue;
+                }
+            };
+            if timestamp.is_far_ahead_of(physical_time) {
+                draft.builder.set_default_date(physical_time.into());
+            }
+            let frame = draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
+            for (entry, key) in frame.iter().zip(draft.written_keys) {
+                let latest = group_timestamps.entry(key).or_insert(timestamp);
+                *latest = entry.timestamp().max(*latest);
+                first_sequence = first_sequence.next();
+            }
+            let (options, cluster) = (&request.options, &snapshot.cluster);
+            pending.push(PendingWrite::new(
+                &frame,
+                draft.outcome,
+                options,
+                matches,
+                cluster,
+                callback,
+            ));
+            frames.push(frame);
         }
         let span = FrameSpan::new(Entries::concat(&frames)).map(|span| {
             let derived = DerivedBatch::new(span.frames(), self.config.dimension);
@@ -242,13 +258,12 @@ impl Replica {
 
     /// Makes a synced and applied group visible, together with the watermark.
     fn publish_group(&self, group: AppliedGroup, previous: &Snapshot, writer: &LogWriter) {
-        let AppliedGroup { end, watermark, max_timestamp, missing, new_keys } = group;
-        self.clock.observe_timestamp(max_timestamp);
+        let AppliedGroup { end, watermark, missing, new_keys } = group;
         let is_tail_full =
             end - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
         self.publish_snapshot(|next| {
             writer.extend_reader(&mut next.log);
-            (next.watermark, next.max_timestamp) = (watermark, max_timestamp);
+            next.watermark = watermark;
             next.missing_dependencies = missing;
             next.keys.merge_table(new_keys);
             if is_tail_full {
@@ -268,7 +283,7 @@ fn apply_group(
     batches: Vec<DerivedBatch>,
     previous: &Snapshot,
 ) -> AppliedGroup {
-    let (mut position, mut max_timestamp) = (previous.log.end(), previous.max_timestamp);
+    let mut position = previous.log.end();
     let mut watermark = previous.watermark.clone();
     let mut missing = previous.missing_dependencies.clone();
     let mut new_keys = KeyTable::default();
@@ -280,12 +295,11 @@ fn apply_group(
         watermark.advance_to(span.origin(), span.last());
         for entry in span.frames().iter() {
             new_keys.apply_entry(entry);
-            max_timestamp = max_timestamp.max(entry.timestamp());
             missing.extend(entry.iter_dependencies());
         }
     }
     missing.remove_satisfied(&watermark);
-    AppliedGroup { end: position, watermark, max_timestamp, missing, new_keys }
+    AppliedGroup { end: position, watermark, missing, new_keys }
 }
 
 fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), StoreError> {
@@ -313,21 +327,21 @@ pub(crate) fn check_second_copy(core: &Core, durability: Durability) -> Result<(
     Err(StoreError::new(ErrorCode::NoPeer, message))
 }
 
-/// Answers a replay, or a delete by filter that found nothing.
+/// Answers a replay, or a delete by filter or an import that changes nothing.
 fn resolve_without_commit(
     write: PreparedWrite,
     callback: WriteCallback,
     snapshot: &Snapshot,
 ) -> PendingWrite {
-    let (frame, is_replay) = match write.plan {
-        Plan::Replay(frame) => (frame, true),
-        Plan::Commit(_) => (Entries::default(), false),
+    let (frame, outcome) = match write.plan {
+        Plan::Replay(frame) => (frame, PlanOutcome { is_replay: true, ..PlanOutcome::default() }),
+        Plan::Commit(draft) => (Entries::default(), draft.outcome),
     };
     PendingWrite::new(
         &frame,
-        is_replay,
+        outcome,
         &write.request.options,
-        write.matches,
+        write.scans.matches,
         &snapshot.cluster,
         callback,
     )

@@ -7,11 +7,12 @@
 
 mod backlog;
 mod commit;
-mod encode;
 mod pending;
+mod plan;
 mod prepare;
 mod queue;
 pub(crate) mod request;
+mod timing;
 mod validate;
 
 pub(crate) use backlog::IndexBacklog;

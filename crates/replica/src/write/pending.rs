@@ -2,16 +2,19 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Entries, ErrorCode, Origin, Sequence, StoreError};
+use recallstore_model::{
+    Entries, Entry, ErrorCode, Incarnation, OperationKind, Sequence, StoreError,
+};
 use recallstore_replication::{ClusterView, Durability, Replicator};
 
-use super::prepare::FilterMatches;
+use super::plan::{FilterMatches, PlanOutcome};
 use crate::{Receipt, WriteCallback, WriteOptions, WriteResponse};
 
 pub(super) struct PendingWrite {
-    /// The last entries that need a second copy: of an earlier attempt of a delete by filter, and
-    /// of this attempt, unless it had nothing to delete.
-    last_entries: [Option<(Origin, Sequence)>; 2],
+    /// The write's last entry, unless it had nothing to change.
+    last_entry: Option<(Incarnation, Sequence)>,
+    /// The other entries that need a second copy, because the answer depends on them.
+    relied_on: Vec<(Incarnation, Sequence)>,
     durability: Durability,
     byte_count: usize,
     response: WriteResponse,
@@ -21,31 +24,32 @@ pub(super) struct PendingWrite {
 impl PendingWrite {
     pub fn new(
         frame: &Entries,
-        is_replay: bool,
+        outcome: PlanOutcome,
         options: &WriteOptions,
         matches: Option<Box<FilterMatches>>,
         cluster: &ClusterView,
         callback: WriteCallback,
     ) -> Self {
-        let mut token = options.token.clone();
+        let PlanOutcome { is_replay, relied_on, import_outcomes } = outcome;
+        let relied_on = Vec::from_iter(
+            relied_on
+                .iter()
+                .filter(|(origin, sequence)| !cluster.held_by_all.contains(*origin, *sequence)),
+        );
+        let mut token =
+            matches.as_ref().map_or(&options.token, |matches| &matches.context.token).clone();
+        // The session's reads on other replicas then show the state that the answer describes.
+        relied_on.iter().for_each(|(origin, sequence)| token.record_write(*origin, *sequence));
+        token.timestamp = frame.iter().map(Entry::timestamp).fold(token.timestamp, Ord::max);
         let last = frame.iter().last();
-        if let Some(last) = last {
-            token.timestamp = token.timestamp.max(last.timestamp());
-        } else if let Some(after) = options.after {
-            token.timestamp = token.timestamp.max(after);
-        }
-        let last_entries = [
-            matches.as_ref().and_then(|matches| matches.earlier_attempt),
-            last.map(|last| (last.origin(), last.sequence())),
-        ];
-        if let Some((origin, sequence)) = last_entries[0] {
-            token.record_write(origin.incarnation, sequence);
-        }
         if let Some(last) = last {
             token.record_entry(last);
         }
         cluster.prune_token(&mut token);
-        let receipts = frame.iter().map(|entry| Receipt {
+        let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
+        // The deletes that follow an erase are part of it.
+        let operations = frame.iter().take(if erase.is_some() { 1 } else { usize::MAX });
+        let receipts = operations.map(|entry| Receipt {
             id: entry.id().to_owned(),
             origin: entry.origin(),
             sequence: entry.sequence(),
@@ -58,9 +62,12 @@ impl PendingWrite {
             read_context: matches
                 .map(|matches| crate::ReadContext { token: token.clone(), ..matches.context }),
             token,
+            erased_count: erase.map(|erase| erase.erased_count().unwrap_or(0)),
+            import_outcomes,
         };
         Self {
-            last_entries,
+            last_entry: last.map(|last| last.version().entry_id()),
+            relied_on,
             durability: options.durability,
             byte_count: frame.byte_count(),
             response,
@@ -97,8 +104,8 @@ impl PendingWrites {
         // Nearly all writes have the same origin and durability, so one lookup serves them.
         let mut cached = None;
         let is_confirmed = |(_, write): &mut (Duration, PendingWrite)| {
-            write.last_entries.into_iter().flatten().all(|(origin, sequence)| {
-                let key = (origin.incarnation, write.durability);
+            write.last_entry.iter().chain(&write.relied_on).all(|&(origin, sequence)| {
+                let key = (origin, write.durability);
                 cached = cached.filter(|(cached_key, _)| *cached_key == key);
                 cached
                     .get_or_insert_with(|| (key, replicator.get_confirmed_sequence(key.0, key.1)))

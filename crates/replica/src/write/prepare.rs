@@ -6,24 +6,20 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use recallstore_index::ListOrder;
-use recallstore_model::filter::Filter;
-use recallstore_model::limits::MAX_DELETE_MATCHES;
+use recallstore_index::AssistantView;
 use recallstore_model::{
-    Entries, ErrorCode, FrameBuilder, KEY_ASSISTANT, LogPosition, OperationKind, Origin,
-    RequestIdentity, RequestKey, Sequence, StoreError, Timestamp, Version, is_erased,
+    Entries, ErrorCode, LogPosition, RequestIdentity, RequestKey, StoreError,
+    choose_request_timestamp,
 };
-use recallstore_storage::{ReadMode, RowKey};
+use recallstore_storage::ReadMode;
 
-use super::encode::FrameDraft;
+use super::plan::{FilterMatches, FrameDraft, PlanContext, Planner, find_attempt};
+use super::timing::WriteTiming;
 use super::validate::{compute_fingerprint, validate_request};
 use crate::error::Failure;
-use crate::read::{build_context, check_token_for_update};
+use crate::read::{build_context, check_token_for_update, check_whole_token};
 use crate::snapshot::Snapshot;
-use crate::{
-    ListRequest, Operation, ReadContext, Replica, RequestError, RequestResult, Scope, WriteAction,
-    WriteRequest,
-};
+use crate::{Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
 
 /// A larger batch is prepared on a thread that may block.
 const MAX_NON_BLOCKING_OPERATION_COUNT: usize = 32;
@@ -32,33 +28,25 @@ const MAX_NON_BLOCKING_OPERATION_COUNT: usize = 32;
 pub struct PreparedWrite {
     pub(super) request: Arc<WriteRequest>,
     identity: Option<RequestIdentity>,
+    /// As it was on arrival, before any plan.
+    timing: WriteTiming,
     pub(super) plan: Plan,
     /// The end of the log in the snapshot that `plan` is based on.
     pub(super) planned_at: LogPosition,
-    pub(super) matches: Option<Box<FilterMatches>>,
+    pub(super) scans: IndexScans,
 }
 
 pub(super) enum Plan {
-    Commit(FrameDraft),
+    Commit(Box<FrameDraft>),
     /// The log holds this attempt of the same request.
     Replay(Entries),
 }
 
-impl Plan {
-    fn from_draft(mut draft: FrameDraft, request: &WriteRequest, snapshot: &Snapshot) -> Self {
-        let dependencies = snapshot.cluster.select_omitted_writes(&request.options.token);
-        draft.builder.push_dependencies(&dependencies);
-        Self::Commit(draft)
-    }
-}
-
-/// The memories that a delete by filter found.
-pub(super) struct FilterMatches {
-    versions: Vec<(String, Version)>,
-    pub has_more: bool,
-    pub context: ReadContext,
-    /// The last entry of a stored attempt, whose deletes are missing from `versions`.
-    pub earlier_attempt: Option<(Origin, Sequence)>,
+/// What a write has read from the index. It is kept, so that the commit thread loads no view.
+#[derive(Default)]
+pub(super) struct IndexScans {
+    pub matches: Option<Box<FilterMatches>>,
+    view: Option<Arc<AssistantView>>,
 }
 
 impl PreparedWrite {
@@ -85,8 +73,8 @@ impl Replica {
     ) -> RequestResult<PreparedWrite> {
         let is_large = match &request.action {
             WriteAction::Batch(operations) => operations.len() > MAX_NON_BLOCKING_OPERATION_COUNT,
-            WriteAction::DeleteMatching(_) => true,
-            WriteAction::Erase => false,
+            WriteAction::Import(memories) => memories.len() > MAX_NON_BLOCKING_OPERATION_COUNT,
+            WriteAction::DeleteMatching(_) | WriteAction::Erase => true,
         };
         if is_large && mode == ReadMode::NonBlocking {
             return Err(RequestError::WouldBlock);
@@ -101,30 +89,23 @@ impl Replica {
         mode: ReadMode,
     ) -> RequestResult<PreparedWrite> {
         let snapshot = self.load_ready_snapshot()?;
-        self.clock.observe_timestamp(request.options.token.timestamp);
+        let (physical_time, retention) =
+            (self.get_physical_time(), self.config.settings.history_retention);
+        // An import is idempotent by itself.
+        let key = (request.options.idempotency_key.as_deref())
+            .filter(|_| !matches!(request.action, WriteAction::Import(_)));
+        let timing = WriteTiming::new(key, &request.options, physical_time)?;
         let admission = (self.stalls.check_not_stalled(self.host.get_monotonic_time()))
-            .and_then(|()| self.clock.check_bounds(&request.options, self.get_physical_time()));
-        let identity = request.options.idempotency_key.as_ref().map(|key| RequestIdentity {
+            .and_then(|()| timing.check_key_age(physical_time, retention));
+        let identity = key.map(|key| RequestIdentity {
             key: RequestKey::new(&request.assistant, key),
             fingerprint: compute_fingerprint(request),
         });
-        let mut matches = None;
-        let plan = self.plan_write(request, identity, &mut matches, &snapshot, mode)?;
-        // The repeat of a stored attempt is never refused.
-        if let Plan::Commit(_) = plan {
-            admission?;
-            // A delete without matches draws no timestamp, but must outdate the attempts in doubt.
-            if let (Some(_), Some(after)) = (&matches, request.options.after) {
-                self.clock.observe_timestamp(after);
-            }
-        }
-        Ok(PreparedWrite {
-            request: request.clone(),
-            identity,
-            plan,
-            planned_at: snapshot.log.end(),
-            matches,
-        })
+        let mut scans = IndexScans::default();
+        let plan =
+            self.plan_write(request, (identity, timing), admission, &mut scans, &snapshot, mode)?;
+        let planned_at = snapshot.log.end();
+        Ok(PreparedWrite { request: request.clone(), identity, timing, plan, planned_at, scans })
     }
 
     pub(super) fn replan_write(
@@ -134,109 +115,67 @@ impl Replica {
     ) -> Result<(), StoreError> {
         tracing::debug!("planning a write again after a conflict");
         self.check_ready()?;
-        let PreparedWrite { request, identity, matches, .. } = write;
-        write.plan =
-            match self.plan_write(request, *identity, matches, snapshot, ReadMode::Blocking) {
-                Ok(plan) => plan,
-                Err(RequestError::Failed(error)) => return Err(error),
-                Err(RequestError::WouldBlock) => unreachable!("the mode is Blocking"),
-            };
+        let PreparedWrite { request, identity, timing, scans, .. } = write;
+        write.plan = match self.plan_write(
+            request,
+            (*identity, *timing),
+            Ok(()),
+            scans,
+            snapshot,
+            ReadMode::Blocking,
+        ) {
+            Ok(plan) => plan,
+            Err(RequestError::Failed(error)) => return Err(error),
+            Err(RequestError::WouldBlock) => unreachable!("the mode is Blocking"),
+        };
         write.planned_at = snapshot.log.end();
         Ok(())
     }
 
+    /// The repeat of a stored attempt is never refused, so `admission` applies only without one.
     fn plan_write(
         &self,
         request: &WriteRequest,
-        identity: Option<RequestIdentity>,
-        matches: &mut Option<Box<FilterMatches>>,
+        (identity, timing): (Option<RequestIdentity>, WriteTiming),
+        admission: Result<(), StoreError>,
+        scans: &mut IndexScans,
         snapshot: &Snapshot,
         mode: ReadMode,
     ) -> RequestResult<Plan> {
-        let WriteRequest { assistant, action, options } = request;
-        let request_keys =
-            Vec::from_iter(identity.map(|identity| RowKey::for_request(assistant, identity.key)));
-        let mut draft = FrameDraft {
-            builder: FrameBuilder::new(self.config.origin, identity),
-            read_keys: request_keys.clone(),
-            written_keys: request_keys,
+        let context = PlanContext {
+            config: &self.config,
+            snapshot,
+            request,
+            identity,
+            request_seed: &self.build_request_seed(identity),
+            physical_time: self.get_physical_time(),
+            retention_start: self.compute_retention_start(),
+            mode,
         };
-        let attempt = identity.map_or(Ok(None), |identity| {
-            find_attempt(snapshot, request, identity, self.compute_retention_start(), mode)
-        });
-        let is_replayable = |frame: &Entries| {
-            frame.iter().all(|entry| Some(entry.timestamp()) > options.replay_after)
-        };
-        // An attempt whose content is erased cannot be repeated, so the request is executed again.
-        let is_usable =
-            |frame: &Entries| is_replayable(frame) || !frame.iter().any(|entry| entry.is_bare());
-        let is_delete_by_filter = matches!(action, WriteAction::DeleteMatching(_));
-        let mut earlier_attempt = None;
-        match attempt.map_err(|failure| self.convert_lookup_failure(failure))?.filter(is_usable) {
-            Some(frame) if is_replayable(&frame) => {
-                if is_delete_by_filter {
-                    *matches = Some(Box::new(FilterMatches {
-                        versions: Vec::new(),
-                        has_more: frame.iter().any(|entry| entry.has_more_matches()),
-                        context: build_context(snapshot, &options.token),
-                        earlier_attempt: None,
-                    }));
-                }
-                return Ok(Plan::Replay(frame));
+        let attempt = find_attempt(context, timing.key_timestamp().is_some());
+        let token = &request.options.token;
+        if let Some(frame) = attempt.map_err(|failure| self.convert_lookup_failure(failure))? {
+            if let WriteAction::DeleteMatching(_) = request.action {
+                let context = build_context(snapshot, token);
+                scans.matches = Some(FilterMatches::from_stored_attempt(&frame, context).into());
             }
-            // Its ids may have been written again, with content that does not match the filter.
-            Some(frame) if is_delete_by_filter => {
-                earlier_attempt = frame.iter().last().map(|last| (last.origin(), last.sequence()));
-            }
-            Some(frame)
-                if (draft.has_later_update(&frame, snapshot, mode))
-                    .map_err(|failure| self.convert_failure(failure))? =>
-            {
-                tracing::debug!("executing an update again after a later one");
-            }
-            Some(frame) => {
-                tracing::debug!("repeating a stored attempt with a later timestamp");
-                draft.push_stored_frame(&frame);
-                return Ok(Plan::from_draft(draft, request, snapshot));
-            }
-            None => {}
+            return Ok(Plan::Replay(frame));
         }
-        match action {
-            WriteAction::Erase => draft.push_tombstone(OperationKind::Erase, assistant, ""),
-            WriteAction::Batch(operations) => {
-                if operations.iter().any(|operation| matches!(operation, Operation::Update { .. }))
-                {
-                    check_token_for_update(snapshot, &options.token)?;
-                }
-                let (id_seed, dimension) = (self.build_id_seed(identity), self.config.dimension);
-                (draft.push_operations(
-                    (assistant, operations),
-                    &id_seed,
-                    dimension,
-                    snapshot,
-                    mode,
-                ))
-                .map_err(|failure| self.convert_failure(failure))?;
-            }
-            WriteAction::DeleteMatching(filter) => {
-                let matches = match matches {
-                    Some(matches) => {
-                        (matches.drop_changed_versions(snapshot, assistant))
-                            .map_err(|failure| self.convert_failure(failure))?;
-                        matches
-                    }
-                    None => matches.insert(self.find_matches(request, filter)?.into()),
-                };
-                matches.earlier_attempt = earlier_attempt;
-                draft.builder.set_has_more_matches(matches.has_more);
-                for (id, _) in &matches.versions {
-                    draft.push_tombstone(OperationKind::Delete, assistant, id);
-                }
-                draft.read_keys.clone_from(&draft.written_keys);
-                draft.read_keys.push(RowKey::for_erase(assistant));
-            }
+        admission?;
+        check_session(context, timing)?;
+        if let (WriteAction::DeleteMatching(filter), None) = (&request.action, &scans.matches) {
+            scans.matches = Some(FilterMatches::find(self, request, filter)?.into());
         }
-        Ok(Plan::from_draft(draft, request, snapshot))
+        if let (WriteAction::DeleteMatching(_) | WriteAction::Erase, None) =
+            (&request.action, &scans.view)
+        {
+            scans.view = Some(self.load_view(&request.assistant)?);
+        }
+        let mut draft =
+            build_draft(context, timing, scans).map_err(|failure| self.convert_failure(failure))?;
+        draft.timing.choose_timestamp(context.physical_time)?;
+        draft.builder.push_dependencies(&snapshot.cluster.select_omitted_writes(token));
+        Ok(Plan::Commit(Box::new(draft)))
     }
 
     /// Damage may hide a stored attempt, so the outcome is unknown instead of refused.
@@ -250,89 +189,47 @@ impl Replica {
         }
     }
 
-    /// Attempts of one request get the same seed on every replica, so their adds merge.
-    fn build_id_seed(&self, identity: Option<RequestIdentity>) -> Vec<u8> {
-        match identity {
-            Some(RequestIdentity { key, fingerprint }) => {
-                [&key.0[..], &fingerprint.to_le_bytes()].concat()
-            }
-            None => {
-                let number = self.anonymous_request_count.fetch_add(1, Ordering::Relaxed);
-                [self.config.origin.incarnation.0, number].map(u64::to_le_bytes).concat()
-            }
-        }
-    }
-
-    fn find_matches(
-        &self,
-        request: &WriteRequest,
-        filter: &Filter,
-    ) -> RequestResult<FilterMatches> {
-        let list = ListRequest {
-            scope: Scope::Named(vec![request.assistant.clone()]),
-            filter: Some(filter.clone()),
-            limit: MAX_DELETE_MATCHES,
-            order: ListOrder::Id,
-            cursor: None,
-        };
-        let response = self.list_versions(&list, &request.options.token)?;
-        let (versions, has_more) = response.value;
-        Ok(FilterMatches { versions, has_more, context: response.context, earlier_attempt: None })
+    /// Attempts of one request get the same seed on every replica. Any other seed is unique.
+    fn build_request_seed(&self, identity: Option<RequestIdentity>) -> Vec<u8> {
+        identity.map(RequestIdentity::to_seed).unwrap_or_else(|| {
+            let number = self.anonymous_request_count.fetch_add(1, Ordering::Relaxed);
+            [self.config.origin.incarnation.0, number].map(u64::to_le_bytes).concat()
+        })
     }
 }
 
-impl FilterMatches {
-    /// A memory that changed may no longer match. It is left for the client's next call.
-    fn drop_changed_versions(
-        &mut self,
-        snapshot: &Snapshot,
-        assistant: &str,
-    ) -> Result<(), Failure> {
-        let find_winner = |key| snapshot.rows().find_winner(key, ReadMode::Blocking);
-        let erase =
-            find_winner(RowKey::for_erase(assistant))?.map_or(Timestamp(0), |row| row.timestamp());
-        for (id, version) in std::mem::take(&mut self.versions) {
-            let winner = find_winner(RowKey::for_memory(assistant, &id))?;
-            if winner.is_some_and(|row| row.version == version && !is_erased(row.creation, erase)) {
-                self.versions.push((id, version));
-            } else {
-                self.has_more = true;
-            }
+/// Refuses a write that could lose to something which its session has seen and this replica lacks.
+fn check_session(context: PlanContext<'_>, timing: WriteTiming) -> Result<(), StoreError> {
+    let PlanContext { snapshot, request, physical_time, .. } = context;
+    let token = &request.options.token;
+    let timestamp =
+        timing.key_timestamp().unwrap_or(choose_request_timestamp(physical_time, token.timestamp));
+    let is_update = |operation: &Operation| matches!(operation, Operation::Update { .. });
+    match &request.action {
+        // Only the history of its own memories can then date the write after the session's.
+        _ if timestamp <= token.timestamp => check_whole_token(snapshot, token),
+        WriteAction::Batch(operations) if operations.iter().any(is_update) => {
+            check_token_for_update(snapshot, token)
         }
-        Ok(())
+        _ => Ok(()),
     }
 }
 
-/// Returns the latest stored attempt that has the request's idempotency key.
-fn find_attempt(
-    snapshot: &Snapshot,
-    request: &WriteRequest,
-    identity: RequestIdentity,
-    retention_start: Timestamp,
-    mode: ReadMode,
-) -> Result<Option<Entries>, Failure> {
-    let key = RowKey::for_request(&request.assistant, identity.key);
-    let mut rows = snapshot.rows().list_rows(key, mode)?.into_iter();
-    let frame = loop {
-        let Some(row) = rows.next() else { return Ok(None) };
-        let frame = snapshot.log.read_frame(row.location(), mode)?;
-        if frame.byte_count() > 0 && !frame.iter().any(|entry| entry.is_skip()) {
-            break frame;
+fn build_draft(
+    context: PlanContext<'_>,
+    timing: WriteTiming,
+    scans: &mut IndexScans,
+) -> Result<FrameDraft, Failure> {
+    const SCANNED: &str = "the index is scanned before the plan";
+    let mut planner = Planner::new(context, timing)?;
+    match &context.request.action {
+        WriteAction::Batch(operations) => planner.plan_batch(operations)?,
+        WriteAction::Import(memories) => planner.plan_import(memories)?,
+        WriteAction::Erase => planner.plan_erase(scans.view.as_ref().expect(SCANNED))?,
+        WriteAction::DeleteMatching(_) => {
+            let (matches, view) = scans.matches.as_mut().zip(scans.view.as_ref()).expect(SCANNED);
+            planner.plan_filter_delete(matches, view)?;
         }
-        // The attempt has expired, unless a repair removed a damaged dead entry early.
-        if row.timestamp() > retention_start {
-            let message =
-                "an attempt with this Idempotency-Key was committed, but its receipt is lost";
-            return Err(StoreError::new(ErrorCode::ReplicationTimeout, message).into());
-        }
-    };
-    if frame.iter().all(|entry| entry.request() == Some(identity)) {
-        return Ok(Some(frame));
     }
-    let key =
-        String::from_utf8_lossy(request.options.idempotency_key.as_deref().unwrap_or_default());
-    // For the write of an API key, `key` is a secret hash instead of the header's value.
-    let value = if request.assistant == KEY_ASSISTANT { "" } else { &format!(" {key:?}") };
-    let message = format!("Idempotency-Key{value} was already used for a different request");
-    Err(StoreError::new(ErrorCode::IdempotencyConflict, message).into())
+    Ok(planner.finish_draft())
 }

@@ -1,7 +1,7 @@
 //! A client's write, and its answer. `Replica::prepare_write` checks every limit.
 
 use recallstore_model::filter::Filter;
-use recallstore_model::{DateTime, EntityTag, Origin, Sequence, StoreError, Timestamp, Token};
+use recallstore_model::{DateTime, EntityTag, ImportOutcome, Origin, Sequence, StoreError, Token};
 use recallstore_replication::Durability;
 
 use crate::ReadContext;
@@ -17,13 +17,9 @@ pub struct WriteRequest {
 pub struct WriteOptions {
     pub token: Token,
     pub idempotency_key: Option<Vec<u8>>,
-    /// `Recall-After`: the write's timestamp exceeds this.
-    pub after: Option<Timestamp>,
-    /// `Recall-Not-After`: the write is refused if its timestamp would exceed this.
-    pub not_after: Option<Timestamp>,
-    /// `Recall-Replay-After`: a stored attempt with a timestamp up to this is written again
-    /// instead of replayed, because a later attempt may be committed on another replica.
-    pub replay_after: Option<Timestamp>,
+    /// `Recall-First-Attempt`: no other attempt has the timestamped key, so a refusal of its time
+    /// is safe, and lets the client choose a later one.
+    pub is_first_attempt: bool,
     pub durability: Durability,
 }
 
@@ -33,6 +29,8 @@ pub enum WriteAction {
     Batch(Vec<Operation>),
     DeleteMatching(Filter),
     Erase,
+    /// Memories by id. Only the ids that were never written are stored.
+    Import(Vec<(String, MemoryInput)>),
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +57,8 @@ pub struct MemoryInput {
 pub struct MemoryChanges {
     pub text: Option<String>,
     pub metadata: Option<String>,
+    /// JSON text of an object whose top-level keys are set, or removed if they are null.
+    pub metadata_patch: Option<String>,
     pub embedding: Option<EmbeddingInput>,
     pub created_at: Option<DateTime>,
     pub updated_at: Option<DateTime>,
@@ -70,6 +70,7 @@ impl From<MemoryInput> for MemoryChanges {
         Self {
             text: Some(memory.text),
             metadata: Some(memory.metadata.unwrap_or_else(|| "{}".to_owned())),
+            metadata_patch: None,
             embedding: Some(memory.embedding),
             created_at: memory.created_at,
             updated_at: memory.updated_at,
@@ -107,7 +108,7 @@ pub struct Receipt {
 /// An acknowledged write.
 #[derive(Clone, Debug)]
 pub struct WriteResponse {
-    /// One for each operation, or for each memory that a delete by filter removed.
+    /// One for each operation, or for each memory that a delete by filter or an import wrote.
     pub receipts: Vec<Receipt>,
     pub token: Token,
     pub is_replay: bool,
@@ -115,6 +116,10 @@ pub struct WriteResponse {
     pub has_more: bool,
     /// Present for a delete by filter: the snapshot in which it found its matches.
     pub read_context: Option<ReadContext>,
+    /// Present for an erase: the number of memories that were live on its replica.
+    pub erased_count: Option<u64>,
+    /// One for each memory of an import.
+    pub import_outcomes: Vec<ImportOutcome>,
 }
 
 /// Receives a write's result exactly once. It must return at once and not call the replica.

@@ -3,10 +3,10 @@
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use recallstore_api::headers as names;
-use recallstore_model::{EntityTag, Timestamp, Token};
+use recallstore_model::{EntityTag, Token};
 use recallstore_replica::{Durability, Precondition, WriteOptions};
 
-use super::route::{build_value_error, parse_value};
+use super::route::build_value_error;
 use super::{Api, ApiResult};
 
 pub(super) const TIME: HeaderName = HeaderName::from_static(names::TIME);
@@ -38,11 +38,6 @@ fn precedes_restore(text: &str, api: &Api) -> bool {
 }
 
 pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {
-    let parse_timestamp = |name: &str, display_name| {
-        let expected = "decimal nanoseconds since the Unix epoch";
-        let value = headers.get(name).map(decode_value);
-        value.map(|value| parse_value(display_name, &value, expected).map(Timestamp)).transpose()
-    };
     let durability = match headers.get(names::DURABILITY).map(decode_value).as_deref() {
         None | Some("replica") => Durability::Replica,
         Some("region") => Durability::Region,
@@ -53,9 +48,7 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
     Ok(WriteOptions {
         token: parse_token(headers, api)?,
         idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec()),
-        after: parse_timestamp(names::AFTER, "Recall-After")?,
-        not_after: parse_timestamp(names::NOT_AFTER, "Recall-Not-After")?,
-        replay_after: parse_timestamp(names::REPLAY_AFTER, "Recall-Replay-After")?,
+        is_first_attempt: false,
         durability,
     })
 }

@@ -4,7 +4,7 @@
 //! share one byte for their lengths.
 
 use super::Row;
-use super::row::{CREATION_INDEX, FIELD_COUNT, GENERATION_INDEX, REVISION_INDEX};
+use super::row::{CREATION_INDEX, FIELD_COUNT, GENERATION_INDEX, PARENT_INDEX, REVISION_INDEX};
 
 const WORD_BYTES: usize = size_of::<u64>();
 
@@ -12,7 +12,10 @@ const WORD_BYTES: usize = size_of::<u64>();
 #[inline]
 fn predict_field(fields: &[u64; FIELD_COUNT], index: usize) -> u64 {
     match index {
+        // The revision of an add is the complement of its creation.
+        CREATION_INDEX if fields[REVISION_INDEX].cast_signed() < 0 => !fields[REVISION_INDEX],
         REVISION_INDEX | CREATION_INDEX => fields[GENERATION_INDEX],
+        _ if index == PARENT_INDEX || index == PARENT_INDEX + 1 => 0,
         _ => fields[index],
     }
 }

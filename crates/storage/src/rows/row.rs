@@ -5,19 +5,29 @@ use std::mem::offset_of;
 
 use bytemuck::{Pod, Zeroable};
 use recallstore_model::{
-    Entries, LogLocation, LogPosition, OperationKind, RequestKey, Timestamp, VectorId, Version,
+    EmbeddingKind, Entries, HasLineage, Incarnation, Lineage, LogLocation, LogPosition,
+    OperationKind, RequestKey, Sequence, Timestamp, VectorId, Version,
 };
 
 use crate::StoredForm;
 
-const REQUEST_KIND: u8 = 0;
+const REQUEST_KIND: u32 = 0;
 /// Set in every key but that of the erases, which therefore precede an assistant's other rows.
 const NOT_ERASE_BIT: u64 = 1 << 63;
+/// Clear in the key of every memory and request. See [`RowKey::to_sibling_key`].
+const SIBLING_BIT: u64 = 1;
+/// The bits of `Row::flags`. The lowest three hold an `OperationKind` or `REQUEST_KIND`.
+const KIND_MASK: u32 = 7;
+const FLAG_BARE: u32 = 8;
+const FLAG_ENDS_FRAME: u32 = 16;
+const FLAG_FORMAT_1: u32 = 32;
+const FLAG_CLIENT_EMBEDDING: u32 = 64;
 /// The length of `Row::to_fields`, and the indexes of its timestamps.
 pub(super) const FIELD_COUNT: usize = size_of::<Row>() / size_of::<u64>();
 pub(super) const GENERATION_INDEX: usize = offset_of!(Row, version.generation) / size_of::<u64>();
 pub(super) const REVISION_INDEX: usize = offset_of!(Row, version.revision) / size_of::<u64>();
 pub(super) const CREATION_INDEX: usize = offset_of!(Row, creation) / size_of::<u64>();
+pub(super) const PARENT_INDEX: usize = offset_of!(Row, parent_incarnation) / size_of::<u64>();
 
 /// Names a memory, an assistant's erases, or a request. Keys of one assistant are adjacent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Pod, Zeroable)]
@@ -54,11 +64,22 @@ impl RowKey {
         let assistant_hash = xxhash_rust::xxh3::xxh3_64(assistant.as_bytes());
         let [first, second]: [u64; 2] = bytemuck::cast(hash);
         let first = if is_erase { first & !NOT_ERASE_BIT } else { first | NOT_ERASE_BIT };
-        Self { assistant_hash, hash: [first, second] }
+        Self { assistant_hash, hash: [first, second & !SIBLING_BIT] }
     }
 
+    /// Returns the key that directly follows this one. Under it, a run repeats the memory's heads
+    /// other than the first, so that a lookup need not scan a long history for them.
+    pub(super) fn to_sibling_key(self) -> Self {
+        Self { hash: [self.hash[0], self.hash[1] | SIBLING_BIT], ..self }
+    }
+
+    pub(super) fn is_sibling_key(self) -> bool {
+        self.hash[1] & SIBLING_BIT != 0
+    }
+
+    /// Returns the input of a Bloom filter, which uses the bits as they are.
     pub(super) fn to_hash_bytes(self) -> [u8; 16] {
-        bytemuck::cast(self.hash)
+        bytemuck::cast(self.hash.map(|word| if self.is_sibling_key() { !word } else { word }))
     }
 }
 
@@ -70,11 +91,11 @@ pub struct Row {
     pub key: RowKey,
     pub version: Version,
     pub creation: Timestamp,
+    parent_incarnation: Incarnation,
+    parent_sequence: Sequence,
     pub position: LogPosition,
     byte_count: u32,
-    kind: u8,
-    is_bare: u8,
-    ends_frame: u16,
+    flags: u32,
 }
 
 impl Row {
@@ -84,7 +105,12 @@ impl Row {
 
     /// The entry's operation, or `None` for the row of a request.
     pub fn operation(&self) -> Option<OperationKind> {
-        OperationKind::from_byte(self.kind)
+        OperationKind::from_byte((self.flags & KIND_MASK) as u8)
+    }
+
+    /// Whether the row belongs to an operation, and not to a request or a skip.
+    pub fn is_operation(&self) -> bool {
+        self.operation().is_some_and(|kind| kind != OperationKind::Skip)
     }
 
     pub fn has_content(&self) -> bool {
@@ -92,17 +118,22 @@ impl Row {
     }
 
     pub fn ends_frame(&self) -> bool {
-        self.ends_frame != 0
+        self.flags & FLAG_ENDS_FRAME != 0
     }
 
-    /// The timestamp of the entry's frame.
+    /// Whether the entry had a client's embedding when the row was derived.
+    pub fn has_client_embedding(&self) -> bool {
+        self.flags & FLAG_CLIENT_EMBEDDING != 0
+    }
+
+    /// The timestamp of the entry or request.
     pub fn timestamp(&self) -> Timestamp {
-        self.version.revision.max(self.creation)
+        self.version.revision_time().max(self.creation)
     }
 
     /// The entry's form when the row was derived. Compaction may have changed it since.
     pub fn original_form(&self) -> StoredForm {
-        match (self.operation(), self.is_bare) {
+        match (self.operation(), self.flags & FLAG_BARE) {
             (Some(OperationKind::Skip), _) => StoredForm::Skip,
             (_, 0) => StoredForm::Whole,
             _ => StoredForm::Bare,
@@ -110,15 +141,14 @@ impl Row {
     }
 
     pub fn is_request(&self) -> bool {
-        self.kind == REQUEST_KIND
+        self.flags & KIND_MASK == REQUEST_KIND
     }
 
     /// The last field joins those that are smaller than a word, so that its high bytes are zero.
     #[inline]
     pub(super) fn to_fields(self) -> [u64; FIELD_COUNT] {
         let mut fields: [u64; FIELD_COUNT] = bytemuck::cast(self);
-        let flags = u16::from(self.kind << 2 | self.is_bare << 1) | self.ends_frame;
-        fields[FIELD_COUNT - 1] = u64::from(self.byte_count) << 8 | u64::from(flags);
+        fields[FIELD_COUNT - 1] = u64::from(self.byte_count) << 8 | u64::from(self.flags);
         fields
     }
 
@@ -127,11 +157,25 @@ impl Row {
         let last = fields[FIELD_COUNT - 1];
         Self {
             byte_count: (last >> 8) as u32,
-            kind: last as u8 >> 2,
-            is_bare: last as u8 >> 1 & 1,
-            ends_frame: last as u16 & 1,
+            flags: (last as u8).into(),
             ..bytemuck::cast(fields)
         }
+    }
+}
+
+impl HasLineage for Row {
+    #[inline]
+    fn lineage(&self) -> Lineage {
+        Lineage {
+            version: self.version,
+            creation: self.creation,
+            parent: (self.parent_incarnation, self.parent_sequence),
+            is_format_1: self.flags & FLAG_FORMAT_1 != 0,
+        }
+    }
+
+    fn has_content(&self) -> bool {
+        Row::has_content(self)
     }
 }
 
@@ -157,30 +201,40 @@ impl RowBatch {
         let mut rows = Vec::with_capacity(2 * frames.iter().count());
         let mut frame_start = None;
         for (range, entry) in frames.iter_with_ranges() {
+            let Lineage { version, creation, parent, is_format_1 } = entry.lineage();
+            let flags = [
+                (entry.is_bare(), FLAG_BARE),
+                (entry.ends_frame(), FLAG_ENDS_FRAME),
+                (is_format_1, FLAG_FORMAT_1),
+                (entry.embedding_kind() == EmbeddingKind::Client, FLAG_CLIENT_EMBEDDING),
+            ];
+            let flags: u32 = flags.iter().map(|(is_set, flag)| u32::from(*is_set) * flag).sum();
             let row = Row {
                 key: RowKey::for_memory(entry.assistant(), entry.id()),
-                version: entry.version(),
-                creation: entry.creation(),
+                version,
+                creation,
+                parent_incarnation: parent.0,
+                parent_sequence: parent.1,
                 position: LogPosition(range.start as u64),
                 byte_count: range.len() as u32,
-                kind: entry.operation() as u8,
-                is_bare: entry.is_bare().into(),
-                ends_frame: entry.ends_frame().into(),
+                flags: flags | entry.operation() as u32,
             };
             rows.push(row);
-            let start = frame_start.take().unwrap_or(range.start);
+            // A request ages from its lowest timestamp, since a memory's history can raise others.
+            let (start, timestamp) = frame_start.take().unwrap_or((range.start, entry.timestamp()));
+            let timestamp = entry.timestamp().min(timestamp);
             if !entry.ends_frame() {
-                frame_start = Some(start);
+                frame_start = Some((start, timestamp));
                 continue;
             }
-            let timestamp = entry.timestamp();
             rows.extend(entry.request().map(|request| Row {
                 key: RowKey::for_request(entry.assistant(), request.key),
-                version: Version { generation: timestamp, revision: timestamp, ..row.version },
+                version: Version { generation: timestamp, revision: timestamp, ..version },
+                creation: timestamp,
                 position: LogPosition(start as u64),
                 byte_count: (range.end - start) as u32,
-                kind: REQUEST_KIND,
-                ..row
+                flags: flags | REQUEST_KIND,
+                ..Row::zeroed()
             }));
         }
         Self(rows)

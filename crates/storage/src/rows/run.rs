@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
-use recallstore_model::Timestamp;
+use recallstore_model::{Heads, Timestamp};
 
 use super::bloom::{BloomBlock, BloomFilter};
 use super::page::{decode_page, encode_page};
@@ -69,11 +69,38 @@ impl RowRun {
         key: RowKey,
         mode: ReadMode,
     ) -> impl Iterator<Item = StorageResult<Row>> + '_ {
-        let scan = self.filter.may_contain(key.to_hash_bytes()).then(|| self.scan_from(key, mode));
+        let scan = self.filter.may_contain(key.to_hash_bytes()).then(|| self.scan_pages(key, mode));
         scan.into_iter().flatten().take_while(move |row| !matches!(row, Ok(row) if row.key != key))
     }
 
-    pub(super) fn scan_from(&self, start: RowKey, mode: ReadMode) -> RowScan<'_> {
+    /// Adds the heads of `key` in this run to `heads`.
+    pub(super) fn collect_heads(
+        &self,
+        key: RowKey,
+        heads: &mut Heads<Row>,
+        mode: ReadMode,
+    ) -> StorageResult<()> {
+        if let Some(winner) = self.scan_key(key, mode).next() {
+            heads.insert(winner?);
+            for sibling in self.scan_key(key.to_sibling_key(), mode) {
+                let mut sibling = sibling?;
+                sibling.key = key;
+                heads.insert(sibling);
+            }
+        }
+        Ok(())
+    }
+
+    /// Yields the rows of entries and requests from `start` on.
+    pub(super) fn scan_from(
+        &self,
+        start: RowKey,
+        mode: ReadMode,
+    ) -> impl Iterator<Item = StorageResult<Row>> + '_ {
+        self.scan_pages(start, mode).filter_ok(|row| !row.key.is_sibling_key())
+    }
+
+    fn scan_pages(&self, start: RowKey, mode: ReadMode) -> RowScan<'_> {
         let pages = &self.pages[self.pages.partition_point(|page| page.last_key < start)..];
         RowScan { file: &self.file, pages, start, mode, rows: Vec::new(), index: 0, page_count: 1 }
     }
@@ -88,7 +115,7 @@ impl RowRun {
         let mut filter = BloomFilter::with_capacity(max_row_count);
         let mut pages = Vec::with_capacity(max_row_count.div_ceil(PAGE_ROW_COUNT));
         let mut page_rows = Vec::with_capacity(PAGE_ROW_COUNT);
-        let (mut rows, mut page) = (rows.fuse(), Vec::new());
+        let (mut rows, mut page) = (insert_sibling_rows(rows), Vec::new());
         loop {
             for row in rows.by_ref().take(PAGE_ROW_COUNT) {
                 page_rows.push(row?);
@@ -102,6 +129,28 @@ impl RowRun {
         let footer = Footer { pages, filter: filter.0, summary: Cow::Borrowed(summary) };
         writer.finish_run(&postcard::to_stdvec(&footer).expect("a footer always serializes"))
     }
+}
+
+/// Follows the rows of each key with copies of its further heads, under the sibling key.
+fn insert_sibling_rows(
+    rows: impl Iterator<Item = StorageResult<Row>>,
+) -> impl Iterator<Item = StorageResult<Row>> {
+    let (mut rows, mut heads, mut siblings) =
+        (rows.fuse().peekable(), Heads::default(), Vec::new());
+    std::iter::from_fn(move || {
+        if let Some(sibling) = siblings.pop() {
+            return Some(Ok(sibling));
+        }
+        Some(rows.next()?.inspect(|row| {
+            heads.insert(*row);
+            if !matches!(rows.peek(), Some(Ok(next)) if next.key == row.key) {
+                siblings.extend(std::mem::take(&mut heads)[1..].iter().rev());
+                siblings
+                    .iter_mut()
+                    .for_each(|sibling: &mut Row| sibling.key = row.key.to_sibling_key());
+            }
+        }))
+    })
 }
 
 impl Run for RowRun {
@@ -128,6 +177,8 @@ impl Run for RowRun {
         let mut summary = LogSummary::default();
         inputs.iter().for_each(|input| summary.append_summary(&input.summary));
         let expiry = summary.max_timestamp().0.saturating_sub(REQUEST_RETENTION.as_nanos() as u64);
+        // Both the entries and the local clock must agree, because either can be ahead.
+        let expiry = expiry.min(retention_start.0);
         let mut previous_key = None;
         let rows = Self::scan_union(inputs).filter_ok(|row| {
             if row.is_request() {

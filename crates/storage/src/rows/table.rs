@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use recallstore_model::{Incarnation, LogPosition, Sequence};
+use recallstore_model::{Heads, Incarnation, LogPosition, Sequence, Timestamp};
 
 use super::{Row, RowKey, RowRun, RowTail};
 use crate::{LogRange, LogSummary, ReadMode, Run, StorageResult};
@@ -24,6 +24,20 @@ impl<'a> RowTable<'a> {
         let in_runs = self.runs.iter().filter_map(|run| run.scan_key(key, mode).next());
         let in_tails = self.tails.iter().filter_map(|tail| tail.find_winner(key, self.end));
         itertools::process_results(in_runs, |in_runs| in_runs.chain(in_tails).min())
+    }
+
+    /// Returns the rows of `key` that can supply its state. The cost does not grow with its history.
+    pub fn find_heads(self, key: RowKey, mode: ReadMode) -> StorageResult<Heads<Row>> {
+        let mut heads = Heads::default();
+        self.runs.iter().try_for_each(|run| run.collect_heads(key, &mut heads, mode))?;
+        self.tails.iter().for_each(|tail| tail.collect_heads(key, self.end, &mut heads));
+        Ok(heads)
+    }
+
+    /// Returns the timestamp of the greatest version of `key` in the tails. It reads no file.
+    pub fn find_unflushed_timestamp(self, key: RowKey) -> Option<Timestamp> {
+        let winner = self.tails.iter().filter_map(|tail| tail.find_winner(key, self.end)).min();
+        winner.as_ref().map(Row::timestamp)
     }
 
     /// Returns the rows of `key`, greatest version first.
@@ -59,23 +73,26 @@ impl<'a> RowTable<'a> {
                 || self.tails.iter().any(|tail| tail.has_row_since(key, position)))
     }
 
-    /// Lists, in log order, the greatest version within the flushed `range` of each of the
+    /// Lists, in log order, the heads within the flushed `range` of each of the
     /// assistant's memories and of its erase.
     pub fn list_assistant_rows(self, assistant: &str, range: LogRange) -> StorageResult<Vec<Row>> {
         let start = RowKey::for_first_row(assistant);
         let mut rows = Vec::new();
         for run in self.iter_overlapping_runs(range) {
-            let mut previous_key = None;
+            let mut heads = Heads::<Row>::default();
             for row in run.scan_from(start, ReadMode::Blocking) {
                 let row = row?;
                 if row.key.assistant_hash != start.assistant_hash {
                     break;
                 }
-                let is_candidate = !row.is_request() && range.contains(row.position);
-                if is_candidate && previous_key.replace(row.key) != Some(row.key) {
-                    rows.push(row);
+                if heads.winner().is_some_and(|winner| winner.key != row.key) {
+                    rows.extend_from_slice(&std::mem::take(&mut heads));
+                }
+                if !row.is_request() && range.contains(row.position) {
+                    heads.insert(row);
                 }
             }
+            rows.extend_from_slice(&heads);
         }
         rows.sort_unstable_by_key(|row| row.position);
         Ok(rows)
@@ -113,11 +130,30 @@ impl<'a> RowTable<'a> {
         let is_selected =
             |row: &Row| hashes.contains(&row.key.assistant_hash) && row.position < self.end;
         let in_tails = self.tails.iter().flat_map(|tail| tail.collect_rows(is_selected));
+        self.merge_with_runs(hashes.clone(), in_tails.collect())
+    }
+
+    /// Yields, in order, all rows of the runs, and those of the tails from the frame at `start` on.
+    pub fn scan_recent_rows(
+        self,
+        start: LogPosition,
+    ) -> impl Iterator<Item = StorageResult<Row>> + 'a {
+        let range = LogRange { start, end: self.end };
+        let in_tails = self.tails.iter().flat_map(|tail| tail.collect_range(range));
+        self.merge_with_runs(0..=u64::MAX, in_tails.filter(|row| !row.is_request()).collect())
+    }
+
+    fn merge_with_runs(
+        self,
+        hashes: RangeInclusive<u64>,
+        mut tail_rows: Vec<Row>,
+    ) -> impl Iterator<Item = StorageResult<Row>> + 'a {
+        tail_rows.sort_unstable();
         let (start, last_hash) = (RowKey::for_assistant_hash(*hashes.start()), *hashes.end());
         (self.runs.iter().map(|run| run.scan_from(start, ReadMode::Blocking)))
             .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
             .take_while(move |row| !matches!(row, Ok(row) if row.key.assistant_hash > last_hash))
-            .merge_by(in_tails.sorted_unstable().map(Ok), |left, right| {
+            .merge_by(tail_rows.into_iter().map(Ok), |left, right| {
                 left.as_ref().ok() < right.as_ref().ok()
             })
     }

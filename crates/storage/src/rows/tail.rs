@@ -6,12 +6,13 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
-use recallstore_model::{Entries, LogPosition};
+use recallstore_model::{Entries, Heads, LogPosition};
 
 use super::{Row, RowBatch, RowKey, RowRun};
-use crate::{LogSummary, RunWriter, StorageResult};
+use crate::{LogRange, LogSummary, RunWriter, StorageResult};
 
 const NO_ROW: u32 = u32::MAX;
+const ROWS_PER_LOCK: usize = 1024;
 
 /// Append-only, so that snapshots can share it: each ignores the rows at or after its end.
 pub struct RowTail {
@@ -23,6 +24,8 @@ struct TailState {
     /// In log order for each key.
     nodes: Vec<Node>,
     heads: HashTable<Head>,
+    /// The state of a key after each row that left it with concurrent versions.
+    sibling_sets: Vec<Heads<Row>>,
     hasher: FixedState,
     summary: LogSummary,
 }
@@ -44,6 +47,17 @@ struct Node {
     previous: u32,
     /// Index of the key's greatest version up to this row, so a lookup need not visit the history.
     winner: u32,
+    /// Index into `sibling_sets`, or `NO_ROW` if the winner supersedes all rows up to this one.
+    sibling_set: u32,
+}
+
+impl Node {
+    fn collect_heads(&self, nodes: &[Self], sibling_sets: &[Heads<Row>], heads: &mut Heads<Row>) {
+        match sibling_sets.get(self.sibling_set as usize) {
+            Some(siblings) => heads.extend(siblings.iter().copied()),
+            None => heads.insert(nodes[self.winner as usize].row),
+        }
+    }
 }
 
 impl TailState {
@@ -60,8 +74,9 @@ impl TailState {
 
 impl RowTail {
     pub fn new(start: LogPosition, hash_seed: u64) -> Self {
-        let (nodes, heads, summary) = Default::default();
-        let state = TailState { nodes, heads, hasher: FixedState::with_seed(hash_seed), summary };
+        let (nodes, heads, sibling_sets, summary) = Default::default();
+        let hasher = FixedState::with_seed(hash_seed);
+        let state = TailState { nodes, heads, sibling_sets, hasher, summary };
         Self { start, state: RwLock::new(state) }
     }
 
@@ -78,7 +93,7 @@ impl RowTail {
 
     /// Adds `batch`, which was derived from `frames`, whose first entry is at `position`.
     pub fn append_batch(&self, batch: &RowBatch, frames: &Entries, position: LogPosition) {
-        let TailState { nodes, heads, hasher, summary } = &mut *self.state.write();
+        let TailState { nodes, heads, sibling_sets, hasher, summary } = &mut *self.state.write();
         summary.record_frames(frames, position);
         for row in batch.iter_at(position) {
             let index = nodes.len() as u32;
@@ -93,7 +108,17 @@ impl RowTail {
             let winner = (nodes.get(previous as usize).map(|node| node.winner))
                 .filter(|&winner| nodes[winner as usize].row.version > row.version)
                 .unwrap_or(index);
-            nodes.push(Node { row, previous, winner });
+            let mut sibling_set = NO_ROW;
+            if let Some(node) = nodes.get(previous as usize) {
+                let mut siblings = Heads::default();
+                node.collect_heads(nodes, sibling_sets, &mut siblings);
+                siblings.insert(row);
+                if siblings.len() > 1 {
+                    sibling_set = sibling_sets.len() as u32;
+                    sibling_sets.push(siblings);
+                }
+            }
+            nodes.push(Node { row, previous, winner, sibling_set });
         }
     }
 
@@ -112,10 +137,31 @@ impl RowTail {
         self.state.read().nodes.iter().map(|node| node.row).filter(predicate).collect()
     }
 
+    /// Returns the rows of the frames in `range`. It holds the lock only briefly at a time.
+    pub(super) fn collect_range(&self, range: LogRange) -> Vec<Row> {
+        let find_index =
+            |position| self.state.read().nodes.partition_point(|node| node.row.position < position);
+        let indexes = find_index(range.start)..find_index(range.end);
+        let mut rows = Vec::with_capacity(indexes.len());
+        for start in indexes.clone().step_by(ROWS_PER_LOCK) {
+            let end = indexes.end.min(start + ROWS_PER_LOCK);
+            rows.extend(self.state.read().nodes[start..end].iter().map(|node| node.row));
+        }
+        rows
+    }
+
     pub(super) fn find_winner(&self, key: RowKey, end: LogPosition) -> Option<Row> {
         let state = self.state.read();
         let winner = state.iter_nodes(key, end).next()?.winner;
         Some(state.nodes[winner as usize].row)
+    }
+
+    /// Adds the heads of `key` before `end` to `heads`.
+    pub(super) fn collect_heads(&self, key: RowKey, end: LogPosition, heads: &mut Heads<Row>) {
+        let state = self.state.read();
+        if let Some(node) = state.iter_nodes(key, end).next() {
+            node.collect_heads(&state.nodes, &state.sibling_sets, heads);
+        }
     }
 
     /// Returns the `limit` greatest versions of `key` before `end` that satisfy `predicate`.

@@ -1,0 +1,140 @@
+//! The part of an entry that format 2 adds: typed sections after the dependencies.
+//!
+//! Each section is a kind and a length, of 32 bits each, and then that many bytes, a multiple of
+//! eight. Empty sections are left out, so an add has none. A new kind of stored data, such as an
+//! expiry or a further embedding, becomes a new section and changes no other part of the entry.
+
+use bytemuck::{Pod, Zeroable};
+
+use super::header::{FLAG_FORMAT_2, Field, WORD_BYTES};
+use super::{Entry, OperationKind};
+use crate::{
+    FieldId, FieldRevision, FieldRevisions, Incarnation, Revision, Sequence, Version, WriterId,
+};
+
+/// The values are stored.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum SectionKind {
+    FieldRevisions = 1,
+    Parents = 2,
+    ErasedCount = 3,
+    /// Only in a merged entry, instead of the merged field revisions, whose size has no bound.
+    RevisionDigest = 4,
+    /// Only in a merged entry: the versions of the other entries that supply a field.
+    Siblings = 5,
+}
+
+impl SectionKind {
+    /// Returns the size of one item of a stored section, or `None` for any other `kind`.
+    fn get_stored_item_bytes(kind: u32) -> Option<usize> {
+        let sizes = [
+            (Self::FieldRevisions, size_of::<FieldRevision>()),
+            (Self::Parents, size_of::<[u64; 2]>()),
+            (Self::ErasedCount, size_of::<u64>()),
+        ];
+        sizes.into_iter().find(|size| size.0 as u32 == kind).map(|size| size.1)
+    }
+}
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+struct SectionHeader {
+    kind: u32,
+    byte_count: u32,
+}
+
+/// Appends the non-empty `sections` to `output`.
+pub(super) fn write_sections(sections: &[(SectionKind, &[u8])], output: &mut Vec<u8>) {
+    for (kind, bytes) in sections.iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        let header = SectionHeader { kind: *kind as u32, byte_count: bytes.len() as u32 };
+        output.extend_from_slice(bytemuck::bytes_of(&header));
+        output.extend_from_slice(bytes);
+    }
+}
+
+pub(super) fn count_section_bytes(sections: &[(SectionKind, &[u8])]) -> usize {
+    let lengths = sections.iter().map(|(_, bytes)| bytes.len()).filter(|length| *length > 0);
+    lengths.map(|length| size_of::<SectionHeader>() + length).sum()
+}
+
+/// Removes the first section from `bytes`, and returns its kind and content.
+#[inline]
+fn take_section<'a>(bytes: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
+    let (header, remaining) = bytes.split_first_chunk::<WORD_BYTES>()?;
+    let header: SectionHeader = bytemuck::cast(*header);
+    let (content, remaining) = remaining.split_at_checked(header.byte_count as usize)?;
+    *bytes = remaining;
+    Some((header.kind, content))
+}
+
+/// Whether `bytes` consists of whole sections of the kinds that a log can hold.
+pub(super) fn is_valid_extension(mut bytes: &[u8]) -> bool {
+    while let Some((kind, content)) = take_section(&mut bytes) {
+        let item_bytes = SectionKind::get_stored_item_bytes(kind);
+        let is_whole =
+            item_bytes.is_some_and(|item_bytes| content.len().is_multiple_of(item_bytes));
+        // The index stores the length of the field revisions in 16 bits.
+        if !is_whole || content.len() > u16::MAX.into() {
+            return false;
+        }
+    }
+    bytes.is_empty()
+}
+
+impl<'a> Entry<'a> {
+    /// Whether the first release wrote this entry. It then has no section.
+    #[inline]
+    pub fn is_format_1(self) -> bool {
+        self.header().flags & FLAG_FORMAT_2 == 0
+    }
+
+    /// Returns which write last set each field. An update of format 1 wrote all of them.
+    pub fn field_revisions(self) -> FieldRevisions<'a> {
+        if !self.is_format_1() || self.operation() != OperationKind::Update {
+            return FieldRevisions::from_bytes(self.find_section(SectionKind::FieldRevisions));
+        }
+        // The incarnation orders equal timestamps as the versions do.
+        let writer: WriterId = bytemuck::cast(self.incarnation());
+        let revision = Revision { timestamp: self.timestamp(), writer };
+        let fields = [FieldId::TEXT, FieldId::METADATA, FieldId::CREATED_AT, FieldId::UPDATED_AT];
+        fields.into_iter().map(|field| (field, revision)).collect()
+    }
+
+    /// Yields the newest entries of other origins that the writer had seen of this memory, or of
+    /// the whole assistant for an erase. Each stands for the earlier entries of its origin too.
+    #[inline]
+    pub fn iter_parents(self) -> impl Iterator<Item = (Incarnation, Sequence)> {
+        (self.iter_section::<[u64; 2]>(SectionKind::Parents))
+            .map(|[incarnation, sequence]| (Incarnation(incarnation), Sequence(sequence)))
+    }
+
+    /// Returns how many memories were live on the replica of this erase.
+    pub fn erased_count(self) -> Option<u64> {
+        self.iter_section(SectionKind::ErasedCount).next()
+    }
+
+    /// Yields the versions of the log entries that supply this memory: one, unless it is merged.
+    pub fn iter_source_versions(self) -> impl Iterator<Item = Version> {
+        std::iter::once(self.version()).chain(self.iter_section(SectionKind::Siblings))
+    }
+
+    /// Returns the hash of the field revisions, or zero if there are none.
+    pub(super) fn compute_revision_digest(self) -> u64 {
+        match self.find_section(SectionKind::FieldRevisions) {
+            [] => self.iter_section(SectionKind::RevisionDigest).next().unwrap_or(0),
+            bytes => xxhash_rust::xxh3::xxh3_64(bytes),
+        }
+    }
+
+    #[inline]
+    fn iter_section<T: Pod>(self, kind: SectionKind) -> impl Iterator<Item = T> {
+        self.find_section(kind).chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned)
+    }
+
+    #[inline]
+    fn find_section(self, kind: SectionKind) -> &'a [u8] {
+        let mut bytes = &self.as_bytes()[self.header().locate_field(Field::Extension)];
+        let mut sections = std::iter::from_fn(|| take_section(&mut bytes));
+        sections.find(|section| section.0 == kind as u32).map_or(&[], |section| section.1)
+    }
+}

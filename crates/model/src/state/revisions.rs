@@ -1,0 +1,157 @@
+//! The table in which an entry records which write last set each of its fields.
+
+use std::borrow::Cow;
+
+use bytemuck::{Pod, Zeroable};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::Timestamp;
+use crate::limits::MAX_BATCH_OPERATIONS;
+
+/// Names a part of a memory that updates write as a unit. The values are stored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct FieldId(u64);
+
+impl FieldId {
+    /// Identifies the put or import that started the generation. Updates never write it.
+    pub const ROOT: Self = Self(0);
+    /// The text, with the embedding that was written beside it.
+    pub const TEXT: Self = Self(1);
+    /// An embedding that was written later than the text.
+    pub const EMBEDDING: Self = Self(2);
+    /// Every metadata key, present or absent, that has no revision of its own.
+    pub const METADATA: Self = Self(3);
+    pub const CREATED_AT: Self = Self(4);
+    pub const UPDATED_AT: Self = Self(5);
+
+    const METADATA_KEY_BIT: u64 = 1 << 63;
+
+    /// Names a top-level metadata key by a hash, so that a removed key leaves no content behind.
+    pub fn for_metadata_key(key: &str) -> Self {
+        Self(xxh3_64(key.as_bytes()) | Self::METADATA_KEY_BIT)
+    }
+
+    pub fn is_metadata_key(self) -> bool {
+        self.0 & Self::METADATA_KEY_BIT != 0
+    }
+
+    /// Returns the larger field whose write also sets this one.
+    pub(super) fn get_container(self) -> Option<Self> {
+        match self {
+            Self::EMBEDDING => Some(Self::TEXT),
+            _ => self.is_metadata_key().then_some(Self::METADATA),
+        }
+    }
+}
+
+/// Orders the operations that have equal timestamps. It is equal for all attempts of a request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct WriterId(u64);
+
+impl WriterId {
+    const INDEX_MASK: u64 = MAX_BATCH_OPERATIONS.next_power_of_two() as u64 - 1;
+
+    /// Identifies the operation at `batch_index` of the request that `request_seed` names.
+    pub fn new(request_seed: &[u8], batch_index: usize) -> Self {
+        Self(xxh3_64(request_seed) & !Self::INDEX_MASK | batch_index as u64)
+    }
+
+    pub(super) fn is_same_request(self, other: Self) -> bool {
+        self.0 ^ other.0 <= Self::INDEX_MASK
+    }
+}
+
+/// Identifies one write of a field. The greatest revision supplies the field's value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[repr(C)]
+pub struct Revision {
+    pub timestamp: Timestamp,
+    pub writer: WriterId,
+}
+
+/// One stored item of [`FieldRevisions`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C, packed)]
+pub struct FieldRevision {
+    pub field: FieldId,
+    pub revision: Revision,
+}
+
+/// Orders the values of one field. An embedding ranks by its text first, so that it never outlives
+/// the text that it was written for. For other fields the two parts are equal.
+pub(super) type Rank = (Revision, Revision);
+
+/// The revision of each field that was written since the put or add, sorted by field.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct FieldRevisions<'a>(Cow<'a, [FieldRevision]>);
+
+impl<'a> FieldRevisions<'a> {
+    /// `bytes` must come from [`Self::as_bytes`].
+    pub fn from_bytes(bytes: &'a [u8]) -> Self {
+        Self(Cow::Borrowed(bytemuck::cast_slice(bytes)))
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (FieldId, Revision)> {
+        self.0.iter().map(|item| (item.field, item.revision))
+    }
+
+    /// Returns the revision that is listed for `field`, or zero.
+    pub fn get_revision(&self, field: FieldId) -> Revision {
+        let index = self.0.binary_search_by_key(&field, |item| item.field);
+        index.map(|index| self.0[index].revision).unwrap_or_default()
+    }
+
+    pub fn get_latest_revision(&self) -> Revision {
+        self.iter().map(|(_, revision)| revision).max().unwrap_or_default()
+    }
+
+    pub fn count_metadata_keys(&self) -> usize {
+        self.0.len() - self.0.partition_point(|item| !{ item.field }.is_metadata_key())
+    }
+
+    /// Records a write of `fields`, which also replaces the fields that they contain.
+    pub fn record_write(&mut self, fields: impl IntoIterator<Item = FieldId>, revision: Revision) {
+        let mut fields = Vec::from_iter(fields);
+        fields.sort_unstable();
+        fields.dedup();
+        let is_written = |field: FieldId| fields.binary_search(&field).is_ok();
+        let kept = self.iter().filter(|(field, _)| {
+            !is_written(*field) && !field.get_container().is_some_and(is_written)
+        });
+        *self = kept.chain(fields.iter().map(|field| (*field, revision))).collect();
+    }
+
+    pub(super) fn get_rank(&self, field: FieldId) -> Rank {
+        let field = if field == FieldId::TEXT { FieldId::EMBEDDING } else { field };
+        let container = field.get_container().map(|field| self.get_revision(field));
+        let latest = self.get_revision(field).max(container.unwrap_or_default());
+        (container.filter(|_| field == FieldId::EMBEDDING).unwrap_or(latest), latest)
+    }
+}
+
+impl FromIterator<(FieldId, Revision)> for FieldRevisions<'_> {
+    fn from_iter<I: IntoIterator<Item = (FieldId, Revision)>>(items: I) -> Self {
+        let to_item = |(field, revision)| FieldRevision { field, revision };
+        let mut items = Vec::from_iter(items.into_iter().map(to_item));
+        items.sort_by_key(|item| item.field);
+        Self(Cow::Owned(items))
+    }
+}
+
+/// Returns the index of the table whose value of `field` wins. Of equal ranks, the first wins.
+pub(super) fn find_field_source<'a, 'b: 'a>(
+    tables: impl IntoIterator<Item = &'a FieldRevisions<'b>>,
+    field: FieldId,
+) -> usize {
+    if field == FieldId::ROOT {
+        return 0;
+    }
+    let ranks = tables.into_iter().map(|table| table.get_rank(field)).enumerate();
+    ranks.min_by_key(|(_, rank)| std::cmp::Reverse(*rank)).map_or(0, |(index, _)| index)
+}

@@ -1,0 +1,87 @@
+//! Reports the writes that lost to a concurrent one: in a trace, in a list and in a counter.
+//!
+//! Nothing is stored for this, and applying an entry reads nothing. The rows show which memories
+//! were written on several origins, and only the entries of those are read.
+
+mod counter;
+mod listing;
+
+pub(crate) use counter::ConflictCounter;
+use itertools::Itertools;
+pub use listing::{ConflictCursor, ConflictPage};
+use recallstore_model::{
+    Conflict, KEY_ASSISTANT, OperationKind, WriteSummary, find_conflicts, is_erased,
+};
+use recallstore_storage::{ReadMode, Row, StorageResult, reduce_memory_charge};
+
+use crate::snapshot::{Snapshot, group_rows};
+
+/// The rows of a write that lost and of the write that beat it.
+pub(crate) struct ConflictRows {
+    pub lost: Row,
+    pub winner: Row,
+}
+
+impl ConflictRows {
+    pub fn read_conflict(&self, snapshot: &Snapshot) -> StorageResult<Conflict> {
+        let read_header = |row| {
+            let entry = snapshot.read_row_entry(row, ReadMode::Blocking)?;
+            reduce_memory_charge(0);
+            StorageResult::Ok(entry.as_entry().to_bare_entry())
+        };
+        Ok(Conflict { lost: read_header(&self.lost)?, winner: read_header(&self.winner)? })
+    }
+}
+
+/// The rows of one memory, and then those of the erases that can hide it.
+pub(crate) struct MemoryHistory(Vec<Row>);
+
+impl MemoryHistory {
+    pub fn new(mut rows: Vec<Row>, erases: &[Row]) -> Self {
+        let creation = rows.iter().map(|row| row.creation).min().unwrap_or_default();
+        rows.extend(erases.iter().filter(|erase| is_erased(creation, erase.timestamp())));
+        Self(rows)
+    }
+
+    /// Reads the entries, unless one origin wrote them all. It blocks, and retains no entry.
+    pub fn find_conflicts(self, snapshot: &Snapshot) -> StorageResult<Vec<ConflictRows>> {
+        if !self.has_several_origins() {
+            return Ok(Vec::new());
+        }
+        let (mut writes, mut assistant) = (Vec::new(), None);
+        for row in self.0.into_iter().filter(|row| snapshot.has_entry(row)) {
+            let entry = snapshot.read_row_entry(&row, ReadMode::Blocking)?;
+            let (entry, name) = (entry.as_entry(), entry.as_entry().assistant());
+            // Rows name an assistant only by a hash, so an erase can belong to another one.
+            if name == assistant.get_or_insert_with(|| name.to_owned()) && name != KEY_ASSISTANT {
+                writes.push((row, WriteSummary::from(entry)));
+            }
+            reduce_memory_charge(0);
+        }
+        writes.sort_by_key(|(row, _)| row.version);
+        let (rows, summaries): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
+        let conflicts = find_conflicts(&summaries, &snapshot.watermark).into_iter();
+        Ok(conflicts
+            .map(|(lost, winner)| ConflictRows { lost: rows[lost], winner: rows[winner] })
+            .collect())
+    }
+
+    fn has_several_origins(&self) -> bool {
+        !self.0.iter().map(|row| row.version.incarnation).all_equal()
+    }
+}
+
+/// Groups sorted `rows` by memory.
+fn group_histories(
+    rows: impl Iterator<Item = StorageResult<Row>>,
+) -> impl Iterator<Item = StorageResult<MemoryHistory>> {
+    let mut erases = Vec::<Row>::new();
+    group_rows(rows.filter_ok(Row::is_operation)).filter_map_ok(move |rows| {
+        erases.retain(|erase| erase.key.assistant_hash == rows[0].key.assistant_hash);
+        if rows[0].operation() != Some(OperationKind::Erase) {
+            return Some(MemoryHistory::new(rows, &erases));
+        }
+        erases.extend(rows);
+        None
+    })
+}

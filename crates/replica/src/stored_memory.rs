@@ -1,0 +1,83 @@
+//! Looks up the state of one memory in the row table.
+
+use recallstore_model::{Heads, OwnedEntry, Timestamp, merge_entries, select_content_sources};
+use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
+
+use crate::error::Failure;
+use crate::snapshot::{Snapshot, build_bare_winner_error, check_row_entry};
+
+/// The rows that determine a memory's state in one snapshot.
+pub(crate) struct StoredMemory {
+    pub key: RowKey,
+    /// Empty if the id was never written.
+    pub heads: Heads<Row>,
+    /// The assistant's latest erase.
+    pub erase: Option<Row>,
+}
+
+impl Snapshot {
+    pub fn find_erase(&self, assistant: &str, mode: ReadMode) -> StorageResult<Option<Row>> {
+        self.rows().find_winner(RowKey::for_erase(assistant), mode)
+    }
+
+    pub fn find_memory(
+        &self,
+        assistant: &str,
+        id: &str,
+        mode: ReadMode,
+    ) -> StorageResult<StoredMemory> {
+        let key = RowKey::for_memory(assistant, id);
+        let heads = self.rows().find_heads(key, mode)?;
+        Ok(StoredMemory { key, heads, erase: self.find_erase(assistant, mode)? })
+    }
+}
+
+impl StoredMemory {
+    pub fn is_live(&self) -> bool {
+        self.heads.is_live(self.erase.as_ref().map(Row::timestamp).unwrap_or_default())
+    }
+
+    /// Returns the assistant's latest erase if it hides the memory.
+    pub fn find_hiding_erase(&self) -> Option<&Row> {
+        self.erase.as_ref().filter(|erase| self.heads.is_erased(erase.timestamp()))
+    }
+
+    /// Returns the timestamp that a write must exceed to follow all held versions.
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.heads.winner().map(Row::timestamp).unwrap_or_default()
+    }
+
+    /// Reads the entries that supply the memory's content. There are none unless it is live.
+    pub fn read_sources(
+        &self,
+        snapshot: &Snapshot,
+        mode: ReadMode,
+    ) -> Result<Vec<OwnedEntry>, Failure> {
+        if !self.is_live() {
+            return Ok(Vec::new());
+        }
+        let siblings = self.heads[1..].iter().filter(|row| snapshot.has_entry(row));
+        let rows = self.heads[..1].iter().chain(siblings);
+        let locations = Vec::from_iter(rows.clone().map(Row::location));
+        let entries = snapshot.entries.read_entries(&snapshot.log, &locations, mode)?;
+        let entries = entries.into_iter().zip(rows).map(|(entry, row)| check_row_entry(row, entry));
+        let sources = select_content_sources(entries.collect::<StorageResult<_>>()?);
+        if sources.len() > 1 {
+            tracing::debug!("merging concurrent updates");
+        }
+        match sources.iter().map(OwnedEntry::as_entry).find(|entry| entry.is_bare()) {
+            Some(entry) => Err(build_bare_winner_error(entry.assistant()).into()),
+            None => Ok(sources),
+        }
+    }
+
+    /// Reads the memory as one entry, unless it is absent, deleted or erased.
+    pub fn read_entry(
+        &self,
+        snapshot: &Snapshot,
+        mode: ReadMode,
+    ) -> Result<Option<OwnedEntry>, Failure> {
+        let sources = self.read_sources(snapshot, mode)?;
+        Ok((!sources.is_empty()).then(|| merge_entries(sources)))
+    }
+}

@@ -1,0 +1,42 @@
+//! Finds the stored attempt of a request by its idempotency key.
+
+use recallstore_model::{Entries, ErrorCode, KEY_ASSISTANT, StoreError};
+use recallstore_storage::RowKey;
+
+use super::PlanContext;
+use crate::error::Failure;
+
+/// Returns the latest stored attempt that has the request's idempotency key.
+///
+/// With `is_timestamped`, executing the request again is harmless, so a lost receipt is no error.
+pub(in crate::write) fn find_attempt(
+    context: PlanContext<'_>,
+    is_timestamped: bool,
+) -> Result<Option<Entries>, Failure> {
+    let PlanContext { snapshot, request, retention_start, mode, .. } = context;
+    let Some(identity) = context.identity else { return Ok(None) };
+    let key = RowKey::for_request(&request.assistant, identity.key);
+    let mut rows = snapshot.rows().list_rows(key, mode)?.into_iter();
+    let frame = loop {
+        let Some(row) = rows.next() else { return Ok(None) };
+        let frame = snapshot.log.read_frame(row.location(), mode)?;
+        if frame.byte_count() > 0 && !frame.iter().any(|entry| entry.is_skip()) {
+            break frame;
+        }
+        // The attempt has expired, unless a repair removed a damaged dead entry early.
+        if row.timestamp() > retention_start && !is_timestamped {
+            let message =
+                "an attempt with this Idempotency-Key was committed, but its receipt is lost";
+            return Err(StoreError::new(ErrorCode::ReplicationTimeout, message).into());
+        }
+    };
+    if frame.iter().all(|entry| entry.request() == Some(identity)) {
+        return Ok(Some(frame));
+    }
+    let key =
+        String::from_utf8_lossy(request.options.idempotency_key.as_deref().unwrap_or_default());
+    // For the write of an API key, `key` is a secret hash instead of the header's value.
+    let value = if request.assistant == KEY_ASSISTANT { "" } else { &format!(" {key:?}") };
+    let message = format!("Idempotency-Key{value} was already used for a different request");
+    Err(StoreError::new(ErrorCode::IdempotencyConflict, message).into())
+}

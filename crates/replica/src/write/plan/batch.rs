@@ -1,0 +1,222 @@
+//! Plans a batch of adds, puts, updates and deletes. A single write is a batch of one.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry as MapEntry;
+
+use recallstore_model::{
+    Ancestor, EntityTag, EntryDraft, EntryHistory, ErrorCode, Fields, FrameBuilder, OperationKind,
+    OwnedEntry, Revision, StoreError, Timestamp, WriterId, hash_parts, merge_entries,
+};
+use recallstore_storage::{Row, StorageResult};
+
+use super::operation::{apply_update, build_fields, check_embedding_kind};
+use super::{PlanContext, Planner};
+use crate::error::Failure;
+use crate::stored_memory::StoredMemory;
+use crate::write::validate::{OperationFields, add_operation_index};
+use crate::{EmbeddingInput, Operation, Precondition};
+
+/// What the snapshot has of an id that the batch names.
+struct Target {
+    memory: StoredMemory,
+    /// The entries that supply its content, if it is live and an operation needs them.
+    sources: Vec<OwnedEntry>,
+}
+
+/// A live memory as the next operation sees it: stored, or written earlier in the same batch.
+struct Record<'a> {
+    fields: Fields<'a>,
+    /// `None` if a put of this batch started the generation.
+    ancestor: Option<Ancestor>,
+    /// `None` for a version of this batch, whose tag no client can know.
+    entity_tag: Option<EntityTag>,
+}
+
+impl Target {
+    fn to_record(&self) -> Option<Record<'_>> {
+        let generation = self.sources.first()?.as_entry().version().generation;
+        let creation = self.memory.heads.find_creation_source()?.creation;
+        Some(Record {
+            fields: Fields::from_entries(self.sources.iter().map(OwnedEntry::as_entry)),
+            ancestor: Some(Ancestor { generation, creation }),
+            entity_tag: Some(merge_entries(self.sources.clone()).as_entry().entity_tag()),
+        })
+    }
+}
+
+impl<'a> Planner<'a> {
+    /// Encodes `operations` in order.
+    pub fn plan_batch(&mut self, operations: &'a [Operation]) -> Result<(), Failure> {
+        let operations = operations.iter().map(OperationFields::from);
+        let has_kind = |kind| operations.clone().any(|operation| operation.kind == kind);
+        if has_kind(OperationKind::Add) || has_kind(OperationKind::Put) {
+            self.follow_erase();
+        }
+        if has_kind(OperationKind::Update) {
+            self.draft.read_keys.push(self.erase_key);
+        }
+        let targets = self.read_targets(operations.clone())?;
+        let mut records = BTreeMap::from_iter(
+            targets.iter().filter_map(|(id, target)| Some((*id, target.to_record()?))),
+        );
+        for (index, operation) in operations.clone().enumerate() {
+            let id = match operation.id {
+                Some(id) => Cow::Borrowed(id),
+                None => Cow::Owned(self.choose_add_id(index)?),
+            };
+            let stored = operation.id.map(|id| &targets[id].memory);
+            let record = (self.apply_operation(operation, index, stored, records.remove(&*id)))
+                .map_err(|error| add_operation_index(error, index, operations.len()))?;
+            self.push_record(operation.kind, &id, stored, &record);
+            if let Some(id) = operation.id.filter(|_| operation.kind.has_content()) {
+                records.insert(id, record);
+            }
+        }
+        Ok(())
+    }
+
+    /// Looks up each named id, and reads its content only where an operation depends on it.
+    fn read_targets(
+        &mut self,
+        operations: impl Iterator<Item = OperationFields<'a>>,
+    ) -> Result<BTreeMap<&'a str, Target>, Failure> {
+        let mut targets = BTreeMap::new();
+        for operation in operations {
+            let Some(id) = operation.id else { continue };
+            let Target { memory, sources } = match targets.entry(id) {
+                MapEntry::Occupied(slot) => slot.into_mut(),
+                MapEntry::Vacant(slot) => {
+                    slot.insert(Target { memory: self.find_memory(id)?, sources: Vec::new() })
+                }
+            };
+            self.draft.timing.record_held_version(memory.get_timestamp());
+            let is_update = operation.kind == OperationKind::Update;
+            let keys =
+                if is_update { &mut self.draft.read_keys } else { &mut self.draft.ordered_keys };
+            keys.push(memory.key);
+            let may_lose_embedding = matches!(operation.embedding, Some(EmbeddingInput::BuiltIn))
+                && memory.heads.iter().any(Row::has_client_embedding)
+                && !self
+                    .draft
+                    .timing
+                    .is_later_write(memory.get_timestamp(), self.context.physical_time);
+            if (is_update || may_lose_embedding) && sources.is_empty() {
+                *sources = memory.read_sources(self.context.snapshot, self.context.mode)?;
+            }
+        }
+        Ok(targets)
+    }
+
+    /// Returns the id of the add at `batch_index`, which all attempts of the request share.
+    ///
+    /// Once an opaque key has expired and its memory is gone, the request is a new write. It gets
+    /// the next id of a fixed series, because the old id's tombstone would hide it.
+    fn choose_add_id(&mut self, batch_index: usize) -> StorageResult<String> {
+        let PlanContext { snapshot, identity, retention_start, mode, .. } = self.context;
+        let mut id = generate_id(self.context.request_seed, batch_index);
+        if identity.is_none() || self.draft.timing.is_first_attempt() {
+            return Ok(id);
+        }
+        loop {
+            let memory = self.find_memory(&id)?;
+            if memory.heads.is_empty() {
+                return Ok(id);
+            }
+            let is_expired = |row: &Row| row.creation <= retention_start;
+            if self.draft.timing.key_timestamp().is_some()
+                || memory.is_live()
+                || snapshot.rows().select_rows(memory.key, is_expired, 1, mode)?.is_empty()
+            {
+                self.draft.outcome.is_replay = true;
+                return Ok(id);
+            }
+            tracing::debug!("giving a new id to an add whose key has expired");
+            id = generate_id(id.as_bytes(), batch_index);
+        }
+    }
+
+    /// Returns the record that the operation stores. Only an update builds on `previous`.
+    fn apply_operation<'r>(
+        &mut self,
+        operation: OperationFields<'r>,
+        batch_index: usize,
+        stored: Option<&StoredMemory>,
+        previous: Option<Record<'r>>,
+    ) -> Result<Record<'r>, StoreError> {
+        let dimension = self.context.config.dimension;
+        let revision = Revision {
+            timestamp: self.draft.timing.key_timestamp().unwrap_or(FrameBuilder::COMMIT_TIMESTAMP),
+            writer: WriterId::new(self.context.request_seed, batch_index),
+        };
+        let Some(precondition) = operation.precondition else {
+            previous
+                .map_or(Ok(()), |previous| check_embedding_kind(operation, &previous.fields))?;
+            let root = (operation.kind == OperationKind::Put).then_some(revision);
+            let fields = build_fields(operation, root, dimension);
+            return Ok(Record { fields, ancestor: None, entity_tag: None });
+        };
+        let base = check_precondition(precondition, operation.id.unwrap_or_default(), previous)?;
+        if let (Precondition::Matches(_), Some(stored)) = (precondition, stored) {
+            // The client has seen this state, so it cannot be a later write.
+            self.draft.timing.record_preceding_version(stored.get_timestamp());
+        }
+        let fields =
+            if base.ancestor.is_some_and(|ancestor| revision.timestamp < ancestor.generation) {
+                tracing::debug!("keeping a put that is later than a repeated update");
+                base.fields
+            } else {
+                apply_update(operation, revision, base.fields, dimension)?
+            };
+        Ok(Record { fields, ancestor: base.ancestor, entity_tag: None })
+    }
+
+    fn push_record(
+        &mut self,
+        operation: OperationKind,
+        id: &str,
+        stored: Option<&StoredMemory>,
+        record: &Record<'_>,
+    ) {
+        let Record { fields, ancestor, .. } = record;
+        let heads = stored.iter().flat_map(|stored| stored.heads.iter());
+        let mut parents = self.list_parents(heads.map(|row| row.version));
+        if matches!(operation, OperationKind::Put | OperationKind::Delete) {
+            parents.extend(self.iter_session_parents());
+        }
+        // An update contains the state that it read, so even a late one has a greater version.
+        let base_timestamp = ancestor.and(stored).map(StoredMemory::get_timestamp);
+        let history = EntryHistory {
+            revisions: fields.revisions.clone(),
+            parents: &parents,
+            min_timestamp: base_timestamp.map_or(Timestamp(0), |base| Timestamp(base.0 + 1)),
+            erased_count: None,
+        };
+        let (assistant, content, ancestor) = (self.assistant, fields.as_content(), *ancestor);
+        self.push_entry(EntryDraft { operation, assistant, id, content, ancestor }, &history);
+    }
+}
+
+fn check_precondition<'a>(
+    precondition: &Precondition,
+    id: &str,
+    current: Option<Record<'a>>,
+) -> Result<Record<'a>, StoreError> {
+    let cause = match (current, precondition) {
+        (None, _) => "does not exist",
+        (Some(record), Precondition::Matches(tags))
+            if !record.entity_tag.is_some_and(|tag| tags.contains(&tag)) =>
+        {
+            "has another ETag"
+        }
+        (Some(record), _) => return Ok(record),
+    };
+    Err(StoreError::new(
+        ErrorCode::PreconditionFailed,
+        format!("If-Match failed: memory {id:?} {cause}"),
+    ))
+}
+
+fn generate_id(seed: &[u8], batch_index: usize) -> String {
+    format!("{:032x}", u128::from_be_bytes(hash_parts(&[seed, &batch_index.to_le_bytes()])))
+}

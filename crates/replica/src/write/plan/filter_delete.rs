@@ -1,0 +1,88 @@
+//! Plans a delete by filter.
+
+use recallstore_index::{AssistantView, ListOrder};
+use recallstore_model::filter::Filter;
+use recallstore_model::limits::MAX_DELETE_MATCHES;
+use recallstore_model::{Entries, EntryHistory, LogPosition, OperationKind};
+use recallstore_storage::{RowKey, StorageResult};
+
+use super::Planner;
+use crate::read::MatchedMemory;
+use crate::{ListRequest, ReadContext, Replica, RequestResult, Scope, WriteRequest};
+
+/// The memories that a delete by filter found. They are kept if the write is planned again.
+pub(in crate::write) struct FilterMatches {
+    memories: Vec<MatchedMemory>,
+    /// The end of the log in the snapshot in which they matched.
+    log_end: LogPosition,
+    pub has_more: bool,
+    pub context: ReadContext,
+}
+
+impl FilterMatches {
+    /// Evaluates `filter` on the current snapshot. It blocks.
+    pub fn find(replica: &Replica, request: &WriteRequest, filter: &Filter) -> RequestResult<Self> {
+        let list = ListRequest {
+            scope: Scope::Named(vec![request.assistant.clone()]),
+            filter: Some(filter.clone()),
+            limit: MAX_DELETE_MATCHES,
+            order: ListOrder::Id,
+            cursor: None,
+        };
+        let response = replica.list_matches(&list, &request.options.token)?;
+        let (page, context) = (response.value, response.context);
+        Ok(Self {
+            memories: page.memories,
+            log_end: page.log_end,
+            has_more: page.has_more,
+            context,
+        })
+    }
+
+    pub fn from_stored_attempt(frame: &Entries, context: ReadContext) -> Self {
+        let has_more = frame.iter().any(|entry| entry.has_more_matches());
+        Self { memories: Vec::new(), log_end: LogPosition(0), has_more, context }
+    }
+}
+
+impl Planner<'_> {
+    pub fn plan_filter_delete(
+        &mut self,
+        matches: &mut FilterMatches,
+        view: &AssistantView,
+    ) -> StorageResult<()> {
+        // Any version or tombstone of the assistant can be the reason why an id did not match.
+        self.draft.outcome.relied_on.extend(view.iter_versions().map(|version| version.entry_id()));
+        let physical_time = self.context.physical_time;
+        for memory in &matches.memories {
+            let key = RowKey::for_memory(self.assistant, &memory.id);
+            if self.draft.timing.is_later_write(memory.timestamp, physical_time) {
+                // A memory that existed before the request may have matched before its update too.
+                matches.has_more |=
+                    !self.draft.timing.is_later_write(memory.creation, physical_time);
+            } else if self.has_changed(&memory.id, key, matches.log_end)? {
+                // It may no longer match, so it is left for the client's next call.
+                matches.has_more = true;
+            } else {
+                let mut parents = self.list_parents(memory.versions.iter().copied());
+                parents.extend(self.iter_session_parents());
+                let history = EntryHistory { parents: &parents, ..EntryHistory::default() };
+                self.push_tombstone(OperationKind::Delete, &memory.id, &history);
+                self.draft.timing.record_held_version(memory.timestamp);
+                self.draft.read_keys.push(key);
+            }
+        }
+        self.draft.builder.set_has_more_matches(matches.has_more);
+        self.draft.read_keys.push(self.erase_key);
+        Ok(())
+    }
+
+    fn has_changed(&self, id: &str, key: RowKey, since: LogPosition) -> StorageResult<bool> {
+        let rows = self.context.snapshot.rows();
+        if !rows.may_have_changed(key, since) && !rows.may_have_changed(self.erase_key, since) {
+            return Ok(false);
+        }
+        let memory = self.find_memory(id)?;
+        Ok(!memory.is_live() || memory.heads.iter().any(|row| row.position >= since))
+    }
+}

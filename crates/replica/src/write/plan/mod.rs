@@ -1,0 +1,133 @@
+//! Turns a request into a frame of entries, based on one snapshot. Nothing here writes.
+
+mod attempt;
+mod batch;
+mod erase;
+mod filter_delete;
+mod import;
+mod operation;
+
+pub(super) use attempt::find_attempt;
+pub(super) use filter_delete::FilterMatches;
+use recallstore_model::{
+    Content, Dependencies, EntryDraft, EntryHistory, FrameBuilder, ImportOutcome, Incarnation,
+    OperationKind, RequestIdentity, Sequence, Timestamp, Version,
+};
+use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
+
+use super::timing::WriteTiming;
+use crate::snapshot::Snapshot;
+use crate::stored_memory::StoredMemory;
+use crate::{ReplicaConfig, WriteRequest};
+
+/// A frame of one assistant that has no sequences yet, and what its commit needs to know.
+pub(super) struct FrameDraft {
+    pub builder: FrameBuilder,
+    pub timing: WriteTiming,
+    /// The frame is planned again if one of these keys changes before the commit.
+    pub read_keys: Vec<RowKey>,
+    /// The frame's timestamp must follow the versions of these keys, whatever their content.
+    pub ordered_keys: Vec<RowKey>,
+    /// The key of each entry, in order, and then that of the request.
+    pub written_keys: Vec<RowKey>,
+    pub outcome: PlanOutcome,
+}
+
+/// The parts of a write's answer that its entries do not show.
+#[derive(Default)]
+pub(super) struct PlanOutcome {
+    /// Whether an earlier attempt of the request has taken effect.
+    pub is_replay: bool,
+    /// Entries because of which the write changes less. The answer needs their second copy too.
+    pub relied_on: Dependencies,
+    pub import_outcomes: Vec<ImportOutcome>,
+}
+
+/// The inputs of one plan.
+#[derive(Clone, Copy)]
+pub(super) struct PlanContext<'a> {
+    pub config: &'a ReplicaConfig,
+    pub snapshot: &'a Snapshot,
+    pub request: &'a WriteRequest,
+    pub identity: Option<RequestIdentity>,
+    /// Equal for all attempts of the request, so that they get the same ids and writer ids.
+    pub request_seed: &'a [u8],
+    pub physical_time: Timestamp,
+    pub retention_start: Timestamp,
+    pub mode: ReadMode,
+}
+
+/// Builds the draft of one request. Each kind of request has its method in its own module.
+pub(super) struct Planner<'a> {
+    context: PlanContext<'a>,
+    assistant: &'a str,
+    /// The assistant's latest erase.
+    erase: Option<Row>,
+    erase_key: RowKey,
+    draft: FrameDraft,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(context: PlanContext<'a>, timing: WriteTiming) -> StorageResult<Self> {
+        let assistant = &context.request.assistant;
+        let erase_key = RowKey::for_erase(assistant);
+        let erase = context.snapshot.rows().find_winner(erase_key, context.mode)?;
+        let builder = FrameBuilder::new(context.config.origin, context.identity);
+        let draft = FrameDraft {
+            builder,
+            timing,
+            read_keys: Vec::new(),
+            ordered_keys: Vec::new(),
+            written_keys: Vec::new(),
+            outcome: PlanOutcome::default(),
+        };
+        Ok(Self { context, assistant, erase, erase_key, draft })
+    }
+
+    pub fn finish_draft(mut self) -> FrameDraft {
+        if let Some(identity) = self.context.identity {
+            let key = RowKey::for_request(self.assistant, identity.key);
+            self.draft.read_keys.push(key);
+            self.draft.written_keys.push(key);
+        }
+        self.draft
+    }
+
+    fn find_memory(&self, id: &str) -> StorageResult<StoredMemory> {
+        let key = RowKey::for_memory(self.assistant, id);
+        let heads = self.context.snapshot.rows().find_heads(key, self.context.mode)?;
+        Ok(StoredMemory { key, heads, erase: self.erase })
+    }
+
+    /// Dates the frame after the assistant's erase, which would otherwise hide what it creates.
+    fn follow_erase(&mut self) {
+        self.draft.ordered_keys.push(self.erase_key);
+        let timestamp = self.erase.as_ref().map(Row::timestamp).unwrap_or_default();
+        self.draft.timing.record_held_version(timestamp);
+    }
+
+    /// Lists the `held` versions of other origins. An entry always follows those of its own.
+    fn list_parents(&self, held: impl Iterator<Item = Version>) -> Vec<(Incarnation, Sequence)> {
+        let own = self.context.config.origin.incarnation;
+        held.filter(|version| version.incarnation != own)
+            .map(|version| version.entry_id())
+            .collect()
+    }
+
+    /// Yields the entries that the session has seen and this replica lacks.
+    fn iter_session_parents(&self) -> impl Iterator<Item = (Incarnation, Sequence)> + use<'a> {
+        let PlanContext { request, snapshot, .. } = self.context;
+        (request.options.token.iter_entry_ids())
+            .filter(|(origin, sequence)| !snapshot.watermark.contains(*origin, *sequence))
+    }
+
+    fn push_tombstone(&mut self, operation: OperationKind, id: &str, history: &EntryHistory<'_>) {
+        let (assistant, content) = (self.assistant, Content::default());
+        self.push_entry(EntryDraft { operation, assistant, id, content, ancestor: None }, history);
+    }
+
+    fn push_entry(&mut self, entry: EntryDraft<'_>, history: &EntryHistory<'_>) {
+        self.draft.written_keys.push(RowKey::for_memory(entry.assistant, entry.id));
+        self.draft.builder.push_entry_with_history(entry, history);
+    }
+}

@@ -1,0 +1,110 @@
+//! Computes the fields that one operation stores. It reads nothing.
+
+use std::borrow::Cow;
+
+use recallstore_model::limits::{MAX_METADATA_BYTES, MAX_PATCHED_KEYS, check_range};
+use recallstore_model::metadata::apply_patch;
+use recallstore_model::{EmbeddingKind, ErrorCode, FieldId, Fields, Revision, StoreError};
+use recallstore_vector::embed_text;
+
+use crate::EmbeddingInput;
+use crate::write::validate::OperationFields;
+
+/// Returns the fields of an operation that keeps nothing. `root` makes their ETag unique.
+pub(super) fn build_fields(
+    operation: OperationFields<'_>,
+    root: Option<Revision>,
+    dimension: usize,
+) -> Fields<'_> {
+    let revisions = root.map(|revision| (FieldId::ROOT, revision)).into_iter().collect();
+    replace_values(operation, Fields { revisions, ..Fields::default() }, dimension)
+}
+
+/// Returns `base` after an update. A field that has a greater revision keeps its value.
+pub(super) fn apply_update<'a>(
+    operation: OperationFields<'a>,
+    revision: Revision,
+    base: Fields<'a>,
+    dimension: usize,
+) -> Result<Fields<'a>, StoreError> {
+    check_embedding_kind(operation, &base)?;
+    let later_state = (revision <= base.revisions.get_latest_revision()).then(|| base.clone());
+    let mut fields = replace_values(operation, base, dimension);
+    let written = [
+        (FieldId::TEXT, operation.text.is_some()),
+        (FieldId::EMBEDDING, operation.text.is_none() && operation.embedding.is_some()),
+        (FieldId::METADATA, operation.metadata.is_some()),
+        (FieldId::CREATED_AT, operation.created_at.is_some()),
+        (FieldId::UPDATED_AT, true),
+    ];
+    let mut written = Vec::from_iter(written.iter().filter(|item| item.1).map(|item| item.0));
+    if let Some(patch) = operation.metadata_patch {
+        let (metadata, keys) = apply_patch(&fields.metadata, patch);
+        fields.metadata = metadata.into();
+        written.extend(keys.iter().map(|key| FieldId::for_metadata_key(key)));
+    }
+    fields.revisions.record_write(written, revision);
+    if let Some(later_state) = later_state {
+        tracing::debug!("keeping fields that are later than a repeated update");
+        fields = Fields::merge_states(&[later_state, fields]);
+    }
+    check_range(
+        "the metadata's size in bytes after the update",
+        fields.metadata.len(),
+        0,
+        MAX_METADATA_BYTES,
+    )?;
+    let subject = "the number of keys that were patched since `metadata` was last replaced";
+    check_range(subject, fields.revisions.count_metadata_keys(), 0, MAX_PATCHED_KEYS)?;
+    Ok(fields)
+}
+
+/// Refuses a new text without an embedding, after which vector searches would miss the memory.
+pub(super) fn check_embedding_kind(
+    operation: OperationFields<'_>,
+    current: &Fields<'_>,
+) -> Result<(), StoreError> {
+    let lacks_embedding = matches!(operation.embedding, None | Some(EmbeddingInput::BuiltIn));
+    if operation.text.is_some()
+        && lacks_embedding
+        && current.embedding_kind == EmbeddingKind::Client
+    {
+        let message = format!(
+            "memory {:?} has a client embedding, so a write of `text` needs `embedding` too; to \
+             use the built-in one instead, delete the memory first",
+            operation.id.unwrap_or_default()
+        );
+        return Err(StoreError::new(ErrorCode::EmbeddingMismatch, message));
+    }
+    Ok(())
+}
+
+/// Replaces the values that `operation` has. A built-in embedding follows the text.
+fn replace_values<'a>(
+    operation: OperationFields<'a>,
+    base: Fields<'a>,
+    dimension: usize,
+) -> Fields<'a> {
+    let text = operation.text.unwrap_or(base.text);
+    let (embedding_kind, embedding_bytes) =
+        match (operation.embedding, operation.text, base.embedding_kind) {
+            (Some(EmbeddingInput::Client(values)), ..) => {
+                (EmbeddingKind::Client, Cow::Borrowed(bytemuck::cast_slice(values)))
+            }
+            (Some(EmbeddingInput::None), ..) => (EmbeddingKind::None, Cow::default()),
+            (Some(EmbeddingInput::BuiltIn), ..) | (None, Some(_), EmbeddingKind::BuiltIn) => {
+                let bytes = bytemuck::cast_slice(&embed_text(text, dimension)).to_vec();
+                (EmbeddingKind::BuiltIn, Cow::Owned(bytes))
+            }
+            (None, _, kind) => (kind, base.embedding_bytes),
+        };
+    Fields {
+        text,
+        metadata: operation.metadata.map_or(base.metadata, Cow::Borrowed),
+        embedding_kind,
+        embedding_bytes,
+        created_at: operation.created_at.or(base.created_at),
+        updated_at: operation.updated_at,
+        revisions: base.revisions,
+    }
+}

@@ -1,0 +1,171 @@
+//! Chooses the timestamp of a write, or refuses the one in its idempotency key.
+//!
+//! There is no logical clock. A write is dated by physical time and by the history of the memories
+//! that it writes, so a wrong or hostile time affects no other memory (journal/retries-and-clocks.md).
+
+use std::time::Duration;
+
+use recallstore_model::{MAX_CLOCK_ERROR, StoreError, Timestamp, TimestampedKey};
+
+use crate::WriteOptions;
+
+/// A timestamped key is accepted for this long, or for the history retention if that is longer.
+const MIN_KEY_LIFETIME: Duration = Duration::from_hours(1);
+
+#[derive(Clone, Copy)]
+pub(super) struct WriteTiming {
+    /// The time in the idempotency key, or `None` if the commit chooses one.
+    key_timestamp: Option<Timestamp>,
+    is_first_attempt: bool,
+    /// Separates the timestamps that are suggested to concurrent requests. Below one step.
+    offset_nanoseconds: u64,
+    /// The latest timestamp among the held versions that the write replaces.
+    held_timestamp: Timestamp,
+    /// The latest timestamp that is known to precede the request, whichever attempt this is.
+    preceding_timestamp: Timestamp,
+}
+
+impl WriteTiming {
+    pub fn new(
+        key: Option<&[u8]>,
+        options: &WriteOptions,
+        physical_time: Timestamp,
+    ) -> Result<Self, StoreError> {
+        let key = key.unwrap_or_default();
+        let token_timestamp =
+            Some(options.token.timestamp).filter(|token| !token.is_far_ahead_of(physical_time));
+        Ok(Self {
+            key_timestamp: TimestampedKey::parse(key)?,
+            is_first_attempt: options.is_first_attempt,
+            offset_nanoseconds: xxhash_rust::xxh3::xxh3_64(key) % Timestamp(0).next().0,
+            held_timestamp: token_timestamp.unwrap_or_default(),
+            preceding_timestamp: Timestamp(0),
+        })
+    }
+
+    pub fn key_timestamp(&self) -> Option<Timestamp> {
+        self.key_timestamp
+    }
+
+    /// Whether no other attempt of this request can have been committed before this one was sent.
+    pub fn is_first_attempt(&self) -> bool {
+        self.key_timestamp.is_some() && self.is_first_attempt
+    }
+
+    /// Whether a held version with `timestamp` may have followed an earlier attempt of this request.
+    pub fn is_later_write(&self, timestamp: Timestamp, physical_time: Timestamp) -> bool {
+        !self.is_first_attempt
+            && self.key_timestamp.is_some_and(|key_timestamp| key_timestamp <= timestamp)
+            && !timestamp.is_far_ahead_of(physical_time)
+    }
+
+    /// Records a held version. A retry may stay below it, because it can be a later write.
+    pub fn record_held_version(&mut self, timestamp: Timestamp) {
+        self.held_timestamp = self.held_timestamp.max(timestamp);
+    }
+
+    /// Records a held version that every attempt must exceed.
+    pub fn record_preceding_version(&mut self, timestamp: Timestamp) {
+        self.record_held_version(timestamp);
+        self.preceding_timestamp = self.preceding_timestamp.max(timestamp);
+    }
+
+    /// Refuses a key that is too old. Checked on arrival, so that queueing does not count.
+    pub fn check_key_age(
+        &self,
+        physical_time: Timestamp,
+        retention: Duration,
+    ) -> Result<(), StoreError> {
+        let max_age =
+            if self.is_first_attempt { MAX_CLOCK_ERROR } else { retention.max(MIN_KEY_LIFETIME) };
+        self.check_max_age(physical_time, max_age)
+    }
+
+    pub fn check_max_age(
+        &self,
+        physical_time: Timestamp,
+        max_age: Duration,
+    ) -> Result<(), StoreError> {
+        let age = physical_time.0.saturating_sub(self.key_timestamp.unwrap_or(physical_time).0);
+        if Duration::from_nanos(age) <= max_age {
+            return Ok(());
+        }
+        Err(self.build_error(&format!("is more than {max_age:?} old"), physical_time))
+    }
+
+    /// Returns the timestamp of the write's frame.
+    pub fn choose_timestamp(&self, physical_time: Timestamp) -> Result<Timestamp, StoreError> {
+        let Some(timestamp) = self.key_timestamp else {
+            return Ok(physical_time.max(self.held_timestamp.next()));
+        };
+        let held = self.held_timestamp;
+        if timestamp <= self.preceding_timestamp
+            || timestamp <= held && !self.is_later_write(held, physical_time)
+        {
+            Err(self.build_error(
+                &format!("is not later than the stored version {held}"),
+                physical_time,
+            ))
+        } else if timestamp.is_far_ahead_of(physical_time) && timestamp > held.next().next() {
+            Err(self.build_error(&format!("is more than {MAX_CLOCK_ERROR:?} ahead"), physical_time))
+        } else {
+            Ok(timestamp)
+        }
+    }
+
+    fn build_error(&self, cause: &str, physical_time: Timestamp) -> StoreError {
+        tracing::debug!("refusing the timestamp of a key");
+        let suggested =
+            physical_time.max(self.held_timestamp.next()).0.saturating_add(self.offset_nanoseconds);
+        let message = format!(
+            "the time {} in Idempotency-Key {cause}; unless an earlier attempt with this key has an \
+             unknown outcome, send the request with a new key whose time is {suggested}",
+            self.key_timestamp.unwrap_or_default()
+        );
+        StoreError::invalid_timestamp(message, Timestamp(suggested))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MILLISECOND: u64 = 1_000_000;
+    const NOW: u64 = 10_000_000;
+
+    /// All times are in milliseconds. An error has the suggested time.
+    fn choose_time(key: Option<u64>, is_first_attempt: bool, held: u64) -> Result<u64, u64> {
+        let to_timestamp = |milliseconds| Timestamp(milliseconds * MILLISECOND);
+        let key = key.map(|key| TimestampedKey::format(to_timestamp(key), "n").into_bytes());
+        let options = WriteOptions { is_first_attempt, ..WriteOptions::default() };
+        let mut timing = WriteTiming::new(key.as_deref(), &options, to_timestamp(NOW)).unwrap();
+        timing.record_held_version(to_timestamp(held));
+        (timing.check_key_age(to_timestamp(NOW), Duration::ZERO))
+            .and_then(|()| timing.choose_timestamp(to_timestamp(NOW)))
+            .map(|timestamp| timestamp.0 / MILLISECOND)
+            .map_err(|error| error.timestamp.unwrap().0 / MILLISECOND)
+    }
+
+    #[test]
+    fn a_write_without_a_time_follows_the_clock_or_its_own_history() {
+        assert_eq!(choose_time(None, false, NOW - 5), Ok(NOW));
+        assert_eq!(choose_time(None, false, 2 * NOW), Ok(2 * NOW));
+    }
+
+    #[test]
+    fn only_a_retry_may_stay_below_a_held_version_and_only_within_the_bound() {
+        assert_eq!(choose_time(Some(NOW - 9), true, NOW - 5), Err(NOW));
+        assert_eq!(choose_time(Some(NOW - 9), false, NOW - 5), Ok(NOW - 9));
+        assert_eq!(choose_time(Some(NOW - 9), false, NOW + 501), Err(NOW + 501));
+    }
+
+    #[test]
+    fn a_time_outside_the_bounds_is_refused() {
+        assert_eq!(choose_time(Some(NOW + 500), false, 0), Ok(NOW + 500));
+        assert_eq!(choose_time(Some(NOW + 501), false, 0), Err(NOW));
+        assert_eq!(choose_time(Some(2 * NOW + 1), false, 2 * NOW), Err(2 * NOW));
+        assert_eq!(choose_time(Some(NOW - 501), true, 0), Err(NOW));
+        assert_eq!(choose_time(Some(NOW - 3_600_000), false, 0), Ok(NOW - 3_600_000));
+        assert_eq!(choose_time(Some(NOW - 3_600_001), false, 0), Err(NOW));
+    }
+}
