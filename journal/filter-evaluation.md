@@ -81,3 +81,13 @@ A path with n dots has 2^n spellings, so both evaluators follow the keys that ex
 `$icontains` lowercased, which missed `ß` against `SS` and decomposed against composed text. It now compares NFC(casefold(NFD(x))), with the crates
 `caseless` and `unicode-normalization`. Ending with NFD, as Unicode does for equality, would find `e` in `é` and 하 in 한. Compatibility normalization
 would equate `x²` with `x2`, and can expand a character eighteenfold. `icu_casemap` would add ICU4X's provider crates to the server.
+
+Nanoseconds per byte, the best of 500 calls on about 1 KB, on two busy cores. Pure ASCII needs no table and is unchanged.
+
+| Text | Lowercasing | Folding | Folding that skips ASCII characters (chosen) |
+|---|---|---|---|
+| English with an accent in each sentence | 11 | 62 | 7 |
+| Greek | 13 | 41 | 44 |
+| Japanese | 11 | 29 | 29 |
+
+The event loop's work budget assumes 12 to 20 ns, so a filter on such text moves to a blocking thread up to 3.5 times later than planned.

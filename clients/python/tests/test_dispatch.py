@@ -173,8 +173,9 @@ def test_timestamp_exceeds_that_of_the_token_within_the_clock_bound(offset_ms, i
     token_timestamp = 10**18 + offset_ms * MILLISECOND
     for part in (encode_token(token_timestamp), encode_token(1), "?"):
         simulation.session.token.merge_response((), part.encode())
-    simulation.run_write(["ok"])
-    (attempt,) = simulation.attempts
+    simulation.run_write(["lost", "ok"])
+    attempt, retry = simulation.attempts
+    assert ("Recall-First-Attempt" in retry) == (offset_ms > 500)
     expected = token_timestamp + 1000 if is_raised else attempt["now"]
     assert parse_timestamp(attempt["Idempotency-Key"]) == expected
 

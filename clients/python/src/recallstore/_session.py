@@ -276,7 +276,8 @@ class Session:
         return generate_key(self._draw_timestamp())
 
     def _draw_timestamp(self) -> int:
-        timestamp_ns = self.dispatcher.server_clock.draw_timestamp(self.token.list_timestamps())
+        earlier = [self.token.drawn_timestamp_ns, *self.token.list_timestamps()]
+        timestamp_ns = self.dispatcher.server_clock.draw_timestamp(earlier)
         self.token.drawn_timestamp_ns = timestamp_ns
         return timestamp_ns
 
@@ -288,7 +289,8 @@ class Session:
         idempotency_key: str | None = None,
         durability: Durability | None = None,
     ) -> Steps[T]:
-        request.write = WriteAttempts(idempotency_key, self._draw_timestamp)
+        token_timestamp_ns = max(self.token.list_timestamps(), default=0)
+        request.write = WriteAttempts(idempotency_key, self._draw_timestamp, token_timestamp_ns)
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True

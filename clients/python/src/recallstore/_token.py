@@ -23,7 +23,7 @@ class SessionToken:
         self._lock = threading.Lock()
 
     def list_timestamps(self) -> list[int]:
-        return [self.drawn_timestamp_ns, *map(decode_timestamp, self.parts)]
+        return list(map(decode_timestamp, self.parts))
 
     def merge_response(self, sent_parts: tuple[bytes, ...], received: bytes) -> None:
         replaced = {*sent_parts, received}
