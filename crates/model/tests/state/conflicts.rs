@@ -1,0 +1,60 @@
+//! Which writes are reported as lost to a concurrent one.
+
+use recallstore_model::{OwnedEntry, VersionVector, WriteSummary, find_conflicts};
+
+use crate::history::{Change, write_change};
+
+/// Each step has an origin, a change, and the indexes of the steps that its replica holds. Step 0
+/// is a put that all hold. Returns the indexes of each loser and its winner.
+fn list_conflicts(steps: &[(u64, Change, &[usize])]) -> Vec<(u64, u64)> {
+    let mut entries = vec![write_change(9, 1, &Change::Put, &[])];
+    for (origin, change, held) in steps {
+        let held = Vec::from_iter([0].iter().chain(*held).map(|index| entries[*index].clone()));
+        entries.push(write_change(*origin, entries.len() as u64 + 1, change, &held));
+    }
+    let mut entries = Vec::from_iter(entries.iter().map(OwnedEntry::as_entry));
+    entries.sort_by_key(|entry| entry.version());
+    let mut watermark = VersionVector::default();
+    watermark.extend(entries.iter().map(|entry| (entry.origin(), entry.sequence())));
+    let history = Vec::from_iter(entries.iter().copied().map(WriteSummary::from));
+    let get_step = |index: usize| entries[index].sequence().0 - 1;
+    let conflicts = find_conflicts(&history, &watermark).into_iter();
+    conflicts.map(|(lost, winner)| (get_step(lost), get_step(winner))).collect()
+}
+
+fn build_text() -> Change {
+    Change::Text("tea".to_owned())
+}
+
+fn build_patch(key: &str) -> Change {
+    Change::Patch(format!(r#"{{"{key}": 1}}"#))
+}
+
+#[test]
+fn sequential_writes_and_different_fields_are_no_conflict() {
+    let chain = [(1, build_text(), &[][..]), (2, build_patch("a"), &[1]), (3, build_text(), &[2])];
+    assert_eq!(list_conflicts(&chain), []);
+    assert_eq!(list_conflicts(&[(1, build_patch("a"), &[]), (2, build_patch("b"), &[])]), []);
+    assert_eq!(list_conflicts(&[(1, Change::Delete, &[]), (2, Change::Delete, &[])]), []);
+}
+
+#[test]
+fn a_loser_stays_marked_after_a_write_that_saw_both() {
+    for change in [Change::Put, build_text(), build_patch("a")] {
+        let steps = [(1, change.clone(), &[][..]), (2, change.clone(), &[]), (1, change, &[1, 2])];
+        assert_eq!(list_conflicts(&steps), [(1, 2)]);
+    }
+}
+
+#[test]
+fn a_later_write_can_lose_to_a_delete_or_to_a_text_edit() {
+    assert_eq!(list_conflicts(&[(1, Change::Delete, &[]), (2, build_text(), &[])]), [(2, 1)]);
+    assert_eq!(list_conflicts(&[(1, build_text(), &[]), (2, Change::Embedding(1), &[])]), [(2, 1)]);
+}
+
+#[test]
+fn whole_metadata_conflicts_with_any_key() {
+    let whole = Change::Metadata("{}".to_owned());
+    assert_eq!(list_conflicts(&[(1, whole.clone(), &[]), (2, build_patch("a"), &[])]), [(1, 2)]);
+    assert_eq!(list_conflicts(&[(1, build_patch("a"), &[]), (2, whole, &[])]), [(1, 2)]);
+}
