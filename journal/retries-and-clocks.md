@@ -75,3 +75,53 @@ The repeat now also records the keys that it read, so the commit thread notices 
 
 What remains follows from T2 without consensus: a replica that lacks V writes an attempt that is concurrent with V, exactly as U2 can. A repeated put, delete or erase
 supersedes V too. Its call is still in progress, and it promises to keep no field, so it was not made to fail.
+
+# One timestamp for each request
+
+Everything above describes the first release. It was replaced as a whole.
+
+## Problem
+
+Trials as a user found three faults in it. A repeat from curl or a second CLI call has no headers, and undid a later write. 400 writes of one tenant, each with
+`Recall-After` 10 s ahead, moved every replica's clock by an hour, and a region that restarted a day ahead moved it by a day. A loaded cluster logged over 60,000
+`not_after_exceeded` refusals in four minutes.
+
+## The rejected option was the right one
+
+The first table rejects "one timestamp for all attempts" for two reasons, and both were wrong.
+
+- *Every put needs a row read.* It does, and the same read now finds the put's parents and a client embedding that it would drop. Adds, the most frequent writes, need none.
+- *It can be refused for ever under contention.* Only if every attempt must exceed what the replica holds. The second time is above everything that was held when the
+  request first arrived, so whatever is above it is concurrent with the call. The restamped attempt is therefore sent as a retry, and one refusal is the most.
+
+The replica must know whether an attempt is the first. The header marks first attempts instead of retries, so that a client which forgets it gets the safe behavior.
+
+Every byte string of up to 256 bytes was a valid key, so no short form is strictly new. A key of 257 bytes would be, but people copy these keys into commands. The prefix
+names the product and its format instead.
+
+## The clock
+
+| Option | Verdict |
+|---|---|
+| Keep the logical clock, and cap its lead | A hostile tenant holds all replicas at the cap. Honest clients then stamp at the cap too, and a replica with a slightly slower clock refuses them. |
+| Ignore only the entries beyond the cap | The same, through tokens, which carried the snapshot's greatest timestamp. |
+| **No logical clock (chosen)** | A write is dated by physical time and by the memories that it writes. A token carries only the time of the assistants that the session read. |
+
+A token from a wrong clock must not date the session's other writes. Such a write waits for the session's entries instead, and then finds them in the history of its own ids.
+For that, tokens also list the adds and tombstones that a read saw. My first plan put those into the existing list of reads, but updates wait for that list, and would then
+have been refused after a failover because of any unreplicated add of the assistant.
+
+A retry could still lose to its own session's write, if the client's time came from a replica that was behind. The replica cannot tell that from a late repeat, but the
+client can: when its time is not above its token's, it marks every attempt as a first one.
+
+## Erasing future-dated memories
+
+| Option | Verdict |
+|---|---|
+| Date the erase after them | Simplest, and exact for causal order. But it hides what cut-off regions add for the next day, which is the loss that was reported. |
+| A version vector in the erase | Every liveness test would need the origin of the memory's put, and all erases instead of the latest. That adds 16 bytes to each row and index slot for a rare case. |
+| A second time in the key, as a ceiling for deletes | Narrows the gap below, but a put over a future-dated tombstone still falls into it. |
+| **Deletes in the erase's own frame (chosen)** | No new rule. The erase already visits the live memories to count them. |
+
+A late attempt cannot tell whether a future-dated memory was written after its request, so it is refused once it is 500 ms old. Within those 500 ms the gap remains. It needs
+a wrong clock, a duplicate, and a replica that has the later write but not the erase.
