@@ -23,8 +23,9 @@ mod script;
 mod simulation;
 mod task;
 mod threads;
+mod timeline;
 
-pub use clients::{AttemptIndex, WriteIndex};
+pub use clients::{AttemptIndex, RetryStyle, WriteIndex};
 pub use counters::{Counters, get_count, set_verbose};
 pub use disk::DiskFaults;
 pub use faults::Fault;

@@ -47,6 +47,10 @@ pub struct WorkloadParameters {
     pub assistant_count: usize,
     pub id_count: usize,
     pub max_request_gap_millis: u64,
+    /// How often an operation on a live memory is an update.
+    pub update_percent: u32,
+    /// How often a write is repeated after its client has stopped sending attempts.
+    pub repeat_percent: u32,
     /// How often a request is delayed by seconds, and how often a reply is lost.
     pub loss_percent: u32,
     pub min_hedge_delay_millis: u64,
@@ -95,6 +99,8 @@ impl Parameters {
                 assistant_count: rng.usize(1..=4),
                 id_count: rng.draw_item(&[1, 3, 8, 30]),
                 max_request_gap_millis: rng.draw_item(&[100, 300, 1000]),
+                update_percent: rng.draw_item(&[40, 40, 75, 95]),
+                repeat_percent: rng.draw_item(&[0, 5, 30]),
                 loss_percent: rng.draw_item(&[0, 3, 20]),
                 min_hedge_delay_millis: rng.draw_item(&[1, 30, 300]),
             },

@@ -17,6 +17,7 @@ use crate::parameters::DiskParameters;
 use crate::random::Draw;
 use crate::simulation::{CLUSTER_ID, Event};
 use crate::threads::Threads;
+use crate::timeline::Timeline;
 use crate::{Simulation, checkers, counters};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,6 +37,7 @@ pub struct Node {
     pub is_retired: bool,
     pub disk: Arc<Mutex<DiskState>>,
     pub process: Option<Process>,
+    pub has_had_wrong_clock: bool,
     pub clock_offset_nanoseconds: i64,
     pub has_had_bit_flip: bool,
     /// The frames, by last entry, that were synced here until a fault destroyed them.
@@ -58,6 +60,7 @@ impl Node {
             is_retired: false,
             disk: Arc::new(Mutex::new(DiskState::new(parameters, rng))),
             process: None,
+            has_had_wrong_clock: false,
             clock_offset_nanoseconds: 0,
             has_had_bit_flip: false,
             destroyed_frames: BTreeSet::new(),
@@ -84,6 +87,9 @@ pub struct Process {
     pub logged: VersionVector,
     pub watermark: VersionVector,
     pub watermark_at_start: VersionVector,
+    pub watermarks: Timeline<VersionVector>,
+    /// The nanoseconds by which the replica's corrected time was ahead of the true time.
+    pub clock_offsets: Timeline<i64>,
     /// The watermark at the last commit during which the replica served.
     pub watermark_while_serving: VersionVector,
     /// For each node, the watermark when this process first listed it as a member.
@@ -148,6 +154,8 @@ impl Simulation {
                     logged: watermark.clone(),
                     watermark_at_start: watermark.clone(),
                     watermark,
+                    watermarks: Timeline::default(),
+                    clock_offsets: Timeline::default(),
                     watermark_while_serving: VersionVector::default(),
                     watermarks_at_addition: BTreeMap::new(),
                     catching_up_since: Some(self.now),
@@ -258,6 +266,7 @@ impl Simulation {
     }
 
     pub(crate) fn execute_outputs(&mut self, node: usize) {
+        checkers::check_clock(self, node);
         for output in self.get_process(node).host.take_outputs() {
             match output {
                 Output::Send(link, channel, message) => {

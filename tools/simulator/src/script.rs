@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, Token};
+use recallstore_model::{ErrorCode, OwnedEntry, Token};
 use recallstore_replica::{
     Directory, Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction,
     WriteResponse,
@@ -40,6 +40,25 @@ impl Simulation {
         self.begin_action(session, action, Some(condition))
     }
 
+    pub fn begin_import(&mut self, id: &str, text: &str) -> WriteIndex {
+        let memory = MemoryInput {
+            text: format!("{} {text}", self.clients.writes.len()),
+            ..MemoryInput::default()
+        };
+        let session = self.create_session();
+        self.begin_action(session, WriteAction::Import(vec![(id.to_owned(), memory)]), None)
+    }
+
+    pub fn begin_batch(&mut self, operations: Vec<Operation>) -> WriteIndex {
+        let session = self.create_session();
+        self.begin_action(session, WriteAction::Batch(operations), None)
+    }
+
+    /// Call before the first attempt. The default is a timestamped key.
+    pub fn set_retry_style(&mut self, write: WriteIndex, style: RetryStyle) {
+        self.clients.writes[write.0].input.style = style;
+    }
+
     fn begin_action(
         &mut self,
         session: usize,
@@ -50,7 +69,7 @@ impl Simulation {
             assistant: ASSISTANT.to_owned(),
             action,
             condition,
-            style: RetryStyle::Windows,
+            style: RetryStyle::TimestampedKey,
             durability: Durability::Replica,
         };
         self.create_write(session, input)
@@ -80,11 +99,11 @@ impl Simulation {
         get_result(self).expect("checked above").map_err(|error| error.code)
     }
 
-    /// Sends attempts to `node` until one is not refused for its timestamp window.
+    /// Sends attempts to `node` until one is not refused for its timestamp.
     pub fn complete_write(&mut self, write: WriteIndex, node: usize) -> Result<(), ErrorCode> {
-        let mut result = Err(ErrorCode::NotAfterExceeded);
+        let mut result = Err(ErrorCode::InvalidTimestamp);
         for _ in 0..5 {
-            if result == Err(ErrorCode::NotAfterExceeded) {
+            if result == Err(ErrorCode::InvalidTimestamp) {
                 let attempt = self.create_attempt(write, node);
                 result = self.execute_attempt(attempt, node).map(drop);
                 self.receive_reply(attempt);
@@ -146,7 +165,8 @@ impl Simulation {
                     &self.clients.sessions[session],
                     &response.context.watermark,
                 );
-                let (returned, entries) = (&response.context.token, response.value.as_slice());
+                let (returned, entries) =
+                    (&response.context.token, response.value.iter().map(OwnedEntry::as_entry));
                 self.clients.sessions[session].record_answer(&token, returned, entries);
                 Ok(response.value.ok_or(ErrorCode::NotFound)?.as_entry().text().to_owned())
             }

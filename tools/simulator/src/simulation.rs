@@ -39,7 +39,8 @@ pub struct Simulation {
     /// Random faults and requests start only while this is set.
     pub(crate) is_fault_phase: bool,
     pub(crate) event_count: u64,
-    /// The greatest offset that any clock has had.
+    /// The least and the greatest offset that any clock has had.
+    pub(crate) min_clock_offset_nanoseconds: i64,
     pub(crate) max_clock_offset_nanoseconds: i64,
     events: BTreeMap<(Duration, u64), Event>,
 }
@@ -70,6 +71,7 @@ impl Simulation {
             observations: Observations::default(),
             is_fault_phase: false,
             event_count: 0,
+            min_clock_offset_nanoseconds: 0,
             max_clock_offset_nanoseconds: 0,
             events: BTreeMap::new(),
         };

@@ -1,37 +1,40 @@
 //! C1: the winner, and the order of the losers, depend only on the set of applied entries.
 
-use super::Read;
-use super::e1_retention::CompactedEntries;
-use super::s1_exact_reads::check_answer;
-use crate::clients::{Answer, Query};
+use recallstore_model::VersionVector;
+
+use crate::Simulation;
+use crate::clients::Answer;
 
 const MAX_TRACE_VERSION_COUNT: usize = 1000;
 
-/// A trace lists all versions of a memory. The model ranks them without knowing their arrival order.
-/// It adapts `expected` to the losers that E1 has allowed to be bare or absent.
+/// A trace lists all versions of a memory, after the erase that hides it. The model ranks them
+/// without knowing their arrival order. E1 has allowed some losers to be bare or absent.
 pub fn check_trace(
-    read: &Read,
+    simulation: &Simulation,
+    (assistant, id): (&str, &str),
+    watermark: &VersionVector,
     answer: &Answer,
-    expected: &mut Answer,
-    compacted: &CompactedEntries,
 ) {
-    if !matches!(read.query, Query::Trace { .. }) {
-        return;
-    }
-    for loser in expected.entries.split_off(expected.entries.len().min(1)) {
-        let entry = loser.as_entry();
+    let model = &simulation.model;
+    let erase = model.find_memory(assistant, id, watermark).and_then(|memory| memory.hiding_erase);
+    let mut records = erase.into_iter().chain(model.iter_versions(assistant, id, watermark));
+    let mut expected = Vec::from_iter(records.next().map(|current| current.entry.clone()));
+    for loser in records {
+        let entry = loser.entry.as_entry();
         match answer.entries.iter().find(|served| served.as_entry().version() == entry.version()) {
-            Some(served) if served.as_entry().is_bare() => {
-                expected.entries.push(entry.to_bare_entry())
-            }
-            None if compacted.is_removed(entry) => {}
-            _ => expected.entries.push(loser),
+            Some(served) if served.as_entry().is_bare() => expected.push(entry.to_bare_entry()),
+            None if simulation.observations.compacted.is_removed(entry) => {}
+            _ => expected.push(loser.entry.clone()),
         }
     }
     // The limit counts the memory's remaining versions, so a hiding erase is extra.
-    let has_erase = expected.entries.first().is_some_and(|entry| entry.as_entry().id().is_empty());
-    let limit = MAX_TRACE_VERSION_COUNT + usize::from(has_erase);
-    expected.has_more = expected.entries.len() > limit;
-    expected.entries.truncate(limit);
-    check_answer("C1", read, answer, expected);
+    let limit = MAX_TRACE_VERSION_COUNT + usize::from(erase.is_some());
+    let has_more = expected.len() > limit;
+    expected.truncate(limit);
+    require!(
+        "C1",
+        answer.entries == expected && answer.has_more == has_more,
+        "the trace of {assistant:?}/{id:?} has {:?}, not {expected:?}",
+        answer.entries
+    );
 }

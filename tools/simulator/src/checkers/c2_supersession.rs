@@ -1,75 +1,106 @@
 //! C2: a write supersedes what its replica held, and what its session wrote or read.
+//!
+//! A retry with a timestamped key may stay below a held version that is within the clock bound.
 
-use recallstore_model::{Entry, OperationKind, Sequence, Version, VersionVector};
-use recallstore_replica::{Operation, Precondition, WriteAction};
+use recallstore_model::{Entry, OperationKind, Sequence, Timestamp};
 
+use super::commit::{Change, Commit};
 use crate::Simulation;
-use crate::clients::{Write, WriteInput};
 use crate::faults::list_recoverable_frames;
-use crate::model::{Model, Record};
+use crate::model::{EntryId, Record, holds_entry};
 
-pub fn check_record(model: &Model, write: &Write, record: &Record, held: &VersionVector) {
-    let entry = record.entry.as_entry();
-    let (assistant, timestamp, seen) =
-        (entry.assistant(), entry.timestamp(), write.session.max_timestamp);
-    require!(
-        "C2",
-        timestamp > seen,
-        "{entry:?} has timestamp {timestamp}, but its session saw {seen}"
-    );
-    if let Some(winner) = model.iter_versions(assistant, entry.id(), held).next() {
-        // An add whose id exists is a late attempt, which must lose.
-        let is_add = entry.operation() == OperationKind::Add;
-        require!(
-            "C2",
-            is_add || record.get_rank() > winner.get_rank(),
-            "{record:?} loses to {winner:?}"
-        );
+pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
+    if changes[0].record.get_operation() == OperationKind::Erase {
+        return check_erase(commit, changes);
     }
-    if let Some(erase) = model.iter_versions(assistant, "", held).next() {
-        require!("C2", record.creation >= erase.revision, "the earlier {erase:?} hides {record:?}");
-    }
-    if entry.operation() == OperationKind::Erase {
-        for live in model.list_live(|name| name == assistant, held) {
-            require!("C2", live.as_entry().timestamp() < timestamp, "{entry:?} precedes {live:?}");
+    let (model, assistant) = (&commit.simulation.model, &commit.write.input.assistant);
+    for Change { record, .. } in changes {
+        for id in [record.entry.as_entry().id(), ""] {
+            if let Some(held) = model.iter_versions(assistant, id, commit.held).next()
+                && !supersedes_record(record, held)
+            {
+                tracing::debug!("check: a retry stays below a later write");
+                require!("C2", commit.may_precede(held.revision), "{record:?} loses to {held:?}");
+            }
+            let key = (assistant.clone(), id.to_owned());
+            if let Some(seen) = commit.write.session.seen_versions.get(&key) {
+                let seen = get_record(commit, seen.entry_id());
+                require!(
+                    "C2",
+                    supersedes_record(record, seen) || !must_follow_session(commit, seen),
+                    "{record:?} loses to {seen:?}, which its session saw"
+                );
+            }
         }
     }
 }
 
-/// A version that no replica holds any more was never acknowledged, and has disappeared.
-pub fn check_read_version(simulation: &Simulation, write: &Write, record: &Record) {
-    let entry = record.entry.as_entry();
-    let key = (entry.assistant().to_owned(), entry.id().to_owned());
-    let Some(read) = write.session.read_versions.get(&key) else { return };
-    let holds_version = |node: usize| match &simulation.nodes[node].process {
-        Some(process) => process.watermark.contains(read.incarnation, read.sequence),
-        None => can_recover_version(simulation, node, read),
-    };
-    require!(
-        "C2",
-        entry.operation() == OperationKind::Add
-            || (record.generation, record.revision) > (read.generation, read.revision)
-            || !simulation.list_nodes().any(holds_version),
-        "{record:?} loses to {read:?}, which its session read"
-    );
+fn supersedes_record(record: &Record, other: &Record) -> bool {
+    match (record.get_operation(), other.get_operation()) {
+        (OperationKind::Delete, OperationKind::Erase) => true,
+        (_, OperationKind::Erase) => record.creation >= other.revision,
+        // An add whose id exists is a late attempt, which must lose.
+        (OperationKind::Add, _) => true,
+        _ => (record.generation, record.request_timestamp) > (other.generation, other.revision),
+    }
 }
 
-/// Whether the disk has the frame of `version`, and all earlier frames of its origin.
-fn can_recover_version(simulation: &Simulation, node: usize, version: &Version) -> bool {
+/// An erase and the deletes of its frame remove what was live when the request arrived.
+fn check_erase(commit: &Commit<'_>, changes: &[Change]) {
+    let (model, assistant) = (&commit.simulation.model, &commit.write.input.assistant);
+    let erase = &changes[0].record;
+    let find_surviving_creation = |record: &Record| -> Option<Timestamp> {
+        let memory =
+            model.resolve_with(record, |other| holds_entry(commit.held, other.entry.as_entry()));
+        let is_deleted = changes.iter().any(|Change { record: delete, .. }| {
+            delete.entry.as_entry().id() == record.entry.as_entry().id()
+                && delete.generation > record.generation
+        });
+        let is_current = memory.is_live() && memory.winner.generation == record.generation;
+        Some(memory.creation_source.creation)
+            .filter(|creation| is_current && !is_deleted && *creation >= erase.revision)
+    };
+    for live in model.list_live(|name| name == assistant, &commit.attempts[0].watermark_at_arrival)
+    {
+        require!(
+            "C2",
+            find_surviving_creation(live.winner).is_none_or(|time| commit.may_precede(time)),
+            "{:?} survives {erase:?}",
+            live.winner
+        );
+    }
+    for ((name, _), seen) in &commit.write.session.seen_versions {
+        let seen = get_record(commit, seen.entry_id());
+        require!(
+            "C2",
+            name != assistant
+                || find_surviving_creation(seen).is_none()
+                || !must_follow_session(commit, seen),
+            "{seen:?} survives {erase:?}, whose session saw it"
+        );
+    }
+}
+
+fn get_record<'a>(commit: &Commit<'a>, id: EntryId) -> &'a Record {
+    commit.simulation.model.find_record(id).expect("a session sees only written entries")
+}
+
+/// A version that no replica holds any more was never acknowledged, and has disappeared.
+fn must_follow_session(commit: &Commit<'_>, seen: &Record) -> bool {
+    let simulation = commit.simulation;
+    let holds_version = |node: usize| match &simulation.nodes[node].process {
+        Some(process) => holds_entry(&process.watermark, seen.entry.as_entry()),
+        None => can_recover_entry(simulation, node, seen.get_id()),
+    };
+    commit.attempts.iter().all(|attempt| attempt.follows_session)
+        && simulation.list_nodes().any(holds_version)
+}
+
+/// Whether the disk has the frame of the entry, and all earlier frames of its origin.
+fn can_recover_entry(simulation: &Simulation, node: usize, (origin, last): EntryId) -> bool {
     let recoverable = list_recoverable_frames(simulation, node);
-    let ids = (1..).map(|sequence| (version.incarnation, Sequence(sequence)));
+    let ids = (1..).map(|sequence| (origin, Sequence(sequence)));
     (ids.filter(|id| simulation.model.find_entry(*id).is_none_or(Entry::ends_frame)))
         .take_while(|id| recoverable.contains(id))
-        .any(|id| id.1 >= version.sequence)
-}
-
-/// `If-Match` is atomic on one replica: an update supersedes exactly the version that it names.
-pub fn check_precondition(input: &WriteInput, position: usize, base: Option<&Record>) {
-    if let WriteAction::Batch(operations) = &input.action
-        && let Operation::Update { precondition: Precondition::Matches(tags), .. } =
-            &operations[position]
-    {
-        let is_match = base.is_some_and(|base| tags.contains(&base.entry.as_entry().entity_tag()));
-        require!("C2", is_match, "an update with If-Match {tags:?} replaced {base:?}");
-    }
+        .any(|id| id.1 >= last)
 }

@@ -1,13 +1,15 @@
 //! E1: compaction removes only what is dead, replicated and old enough.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use recallstore_model::{Entry, OperationKind, Skip, Timestamp, VersionVector};
+use recallstore_model::{Entry, MAX_CLOCK_ERROR, OperationKind, Skip, VersionVector};
 
+use super::commit::add_duration;
 use crate::Simulation;
 use crate::host::compute_wall_time;
-use crate::model::{EntryId, Record, get_entry_id, holds_entry, list_entry_ids};
+use crate::model::{EntryId, Model, Record, get_entry_id, holds_entry, list_entry_ids};
 
 /// What any replica has compacted. Other checkers accept such an entry in its smaller form.
 #[derive(Default)]
@@ -97,47 +99,57 @@ pub fn record_awaited_members(simulation: &mut Simulation, node: usize, entry: E
     }
 }
 
-/// While a skipped entry is a winner, the version that it replaced would come back to life.
+/// While the state depends on a skipped entry, what that one replaced would come back to life.
 pub fn check_skipped_winners(simulation: &mut Simulation, node: usize, is_serving: bool) {
     let mut winners = std::mem::take(&mut simulation.get_process_mut(node).skipped_winners);
     let watermark = &simulation.get_process(node).watermark;
     winners.retain(|id| {
-        simulation
-            .model
-            .iter_greater_versions(get_record(simulation, *id), watermark)
-            .next()
-            .is_none()
+        let record = get_record(simulation, *id);
+        let is_held = |other: &Record| holds_entry(watermark, other.entry.as_entry());
+        simulation.model.resolve_with(record, is_held).needs_header(record)
     });
     require!("E1", !is_serving || winners.is_empty(), "node {node} serves without {winners:?}");
     simulation.get_process_mut(node).skipped_winners = winners;
 }
 
 fn depends_on_superseder(simulation: &Simulation, skip: &Skip, id: EntryId) -> bool {
-    let (record, written) = (get_record(simulation, id), &simulation.observations.written);
-    simulation.model.iter_greater_versions(record, written).any(|greater| {
-        let (origin, sequence) = get_entry_id(greater.entry.as_entry());
-        allows_removal(greater, record) && skip.dependencies.contains(origin, sequence)
+    allows_removal(&simulation.model, get_record(simulation, id), |other| {
+        let (origin, sequence) = other.get_id();
+        skip.dependencies.contains(origin, sequence)
     })
 }
 
+/// Whether the entries for which `is_included` holds give the same state without `record`.
 /// The latest delete of an id stays, because a restore applies it to older backups.
-pub fn allows_removal(greater: &Record, record: &Record) -> bool {
-    let is_delete = |record: &Record| record.entry.as_entry().operation() == OperationKind::Delete;
-    is_delete(greater) || !is_delete(record)
+pub fn allows_removal(
+    model: &Model,
+    record: &Record,
+    is_included: impl Fn(&Record) -> bool,
+) -> bool {
+    let is_delete = |record: &Record| record.get_operation() == OperationKind::Delete;
+    let may_supersede =
+        |other: &Record| (is_delete(other) || !is_delete(record)) && is_included(other);
+    !model.resolve_with(record, may_supersede).needs_header(record)
 }
 
 fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
     let (record, held) = (get_record(simulation, id), &simulation.get_process(node).logged);
     let retention = simulation.parameters.settings.history_retention;
-    is_older(simulation, record, retention)
-        && simulation.model.iter_greater_versions(record, held).any(|greater| {
-            allows_removal(greater, record)
-                && is_older(simulation, greater, retention)
-                && (0..simulation.nodes.len()).all(|other| {
-                    holds_entry(&simulation.nodes[other].ever_held, greater.entry.as_entry())
-                        || may_ignore_member(simulation, node, other, greater)
-                })
+    let max_offset = *get_offset_bounds(simulation, node).end();
+    is_older(simulation, record, retention, max_offset)
+        && allows_removal(&simulation.model, record, |other| {
+            holds_entry(held, other.entry.as_entry())
+                && is_older(simulation, other, retention, max_offset)
+                && is_held_by_all(simulation, node, other.get_id())
         })
+}
+
+/// Whether every member that `node` has to wait for has held the entry.
+pub fn is_held_by_all(simulation: &Simulation, node: usize, id: EntryId) -> bool {
+    (0..simulation.nodes.len()).all(|other| {
+        simulation.nodes[other].ever_held.contains(id.0, id.1)
+            || may_ignore_member(simulation, node, other, get_record(simulation, id))
+    })
 }
 
 /// Whether `node` holds the removal of `other`, or held `record` before it learned of `other`.
@@ -157,11 +169,24 @@ fn may_remove_content(simulation: &Simulation, node: usize, id: EntryId) -> bool
     let (record, process) = (get_record(simulation, id), simulation.get_process(node));
     let settings = &simulation.parameters.settings;
     let retention = settings.history_retention.min(settings.erasure_deadline / 3);
-    let is_due =
-        |record| process.compaction_request.is_some() || is_older(simulation, record, retention);
-    is_due(record)
-        && (simulation.model.iter_superseders(record, &process.logged))
-            .any(|superseder| is_due(superseder) && count_holders(simulation, superseder) >= 2)
+    let offsets = get_offset_bounds(simulation, node);
+    // A future-dated entry tells no age, so a purge does not wait for it.
+    let is_future_dated = |record: &Record| {
+        let written_at = simulation.observations.provenances.get_write_time(record);
+        let time = compute_wall_time(written_at, *offsets.start());
+        record.entry.as_entry().timestamp() > add_duration(time, MAX_CLOCK_ERROR)
+    };
+    let is_due = |record: &Record| {
+        process.compaction_request.is_some()
+            || is_older(simulation, record, retention, *offsets.end())
+            || is_future_dated(record)
+    };
+    let may_supersede = |other: &Record| {
+        holds_entry(&process.logged, other.entry.as_entry())
+            && is_due(other)
+            && count_holders(simulation, other) >= 2
+    };
+    is_due(record) && !simulation.model.resolve_with(record, may_supersede).needs_content(record)
 }
 
 fn get_record(simulation: &Simulation, id: EntryId) -> &Record {
@@ -179,8 +204,13 @@ fn count_holders(simulation: &Simulation, record: &Record) -> usize {
         .count()
 }
 
-/// Measures the age with the fastest clock that any node has had.
-fn is_older(simulation: &Simulation, record: &Record, age: Duration) -> bool {
-    let time = compute_wall_time(simulation.now, simulation.max_clock_offset_nanoseconds);
-    record.entry.as_entry().timestamp() <= Timestamp(time.0 - age.as_nanos() as u64)
+/// Returns the range of the clock offsets that the process of `node` has had.
+fn get_offset_bounds(simulation: &Simulation, node: usize) -> RangeInclusive<i64> {
+    let offsets = simulation.get_process(node).clock_offsets.iter_since(Duration::ZERO).copied();
+    offsets.clone().fold(i64::MAX, i64::min)..=offsets.fold(i64::MIN, i64::max)
+}
+
+fn is_older(simulation: &Simulation, record: &Record, age: Duration, clock_offset: i64) -> bool {
+    add_duration(record.entry.as_entry().timestamp(), age)
+        <= compute_wall_time(simulation.now, clock_offset)
 }

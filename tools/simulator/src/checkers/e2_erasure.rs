@@ -1,12 +1,20 @@
-//! E2: after a requested compaction, no file holds content that was dead at the request.
+//! E2: dead content leaves every file on request, and otherwise within the erasure deadline.
+
+use std::time::Duration;
 
 use memchr::memmem;
-use recallstore_model::{EmbeddingKind, Entry, KEY_ASSISTANT};
+use recallstore_model::{EmbeddingKind, Entry, KEY_ASSISTANT, VersionVector};
 
+use super::commit::add_duration;
 use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::{Record, get_entry_id, holds_entry};
+use crate::random::Draw;
 
+/// A longer deadline takes too many idle events to wait for.
+const MAX_AWAITED_DEADLINE: Duration = Duration::from_secs(3);
+/// Unlike a real deadline, a simulated one can be shorter than an erasure pass on a slow disk.
+const MAX_PASS_SECONDS: usize = 20;
 /// Shorter byte strings occur by chance.
 const MIN_PATTERN_BYTES: usize = 9;
 /// Codes of smaller vectors are mostly padding.
@@ -18,12 +26,48 @@ pub fn check_finished_request(simulation: &mut Simulation, node: usize) {
     let finished =
         process.compaction_request.take_if(|_| process.replica.get_status().compaction.is_none());
     let Some(watermark) = finished else { return };
+    let content = find_dead_content(simulation, node, &watermark);
+    require!("E2", content.is_none(), "node {node} has {}", content.unwrap_or_default());
+    tracing::debug!("check: erased content is in no file");
+}
+
+/// In a converged cluster, waits until the periodic passes have purged what is dead now. Only some
+/// seeds pay for this, but all those do in which the dates of entries lie beyond the wait.
+pub fn check_erasure_deadline(simulation: &mut Simulation) {
+    let deadline = simulation.parameters.settings.erasure_deadline;
+    let first_node = simulation.list_nodes().as_slice()[0];
+    let max_wait = deadline + Duration::from_secs(MAX_PASS_SECONDS as u64);
+    let wait_end = add_duration(simulation.get_replica(first_node).get_time(), max_wait);
+    let has_future_dates = simulation.model.iter_records().any(|record| record.revision > wait_end);
+    if deadline > MAX_AWAITED_DEADLINE || !(has_future_dates || simulation.rng.draw_percent(10)) {
+        return;
+    }
+    let watermark = simulation.get_process(first_node).watermark.clone();
+    simulation.run_for(deadline);
+    let mut remaining_seconds = 0..MAX_PASS_SECONDS;
+    for node in simulation.list_nodes() {
+        while let Some(content) = find_dead_content(simulation, node, &watermark) {
+            let is_in_time = remaining_seconds.next().is_some();
+            require!("E2", is_in_time, "after {max_wait:?}, node {node} has {content}");
+            simulation.run_for(Duration::from_secs(1));
+        }
+    }
+    tracing::debug!("check: the erasure deadline, with future dates: {has_future_dates}");
+}
+
+/// Describes some content in the files of `node` that is dead at `watermark`.
+fn find_dead_content(
+    simulation: &Simulation,
+    node: usize,
+    watermark: &VersionVector,
+) -> Option<String> {
     let model = &simulation.model;
+    let is_held = |record: &Record| holds_entry(watermark, record.entry.as_entry());
     let is_dead = |record: &Record| {
-        holds_entry(&watermark, record.entry.as_entry())
+        is_held(record)
             // E1 requires that member changes stay whole.
             && record.entry.as_entry().assistant() != KEY_ASSISTANT
-            && model.iter_superseders(record, &watermark).next().is_some()
+            && !model.resolve_with(record, is_held).needs_content(record)
     };
     let disk = simulation.nodes[node].disk.lock();
     let files: Vec<_> = disk.image.iter_recoverable_files().collect();
@@ -34,13 +78,9 @@ pub fn check_finished_request(simulation: &mut Simulation, node: usize) {
         found.map(|(directory, name, _)| format!("{}/{name}", directory.as_str())).collect()
     };
     for entry in scan_entries(&bytes).filter(|entry| has_content(*entry)) {
-        let is_erased = model.find_record(get_entry_id(entry)).is_some_and(is_dead);
-        require!(
-            "E2",
-            !is_erased,
-            "node {node} has {entry:?} in {:?}",
-            list_files_with(entry.as_bytes())
-        );
+        if model.find_record(get_entry_id(entry)).is_some_and(is_dead) {
+            return Some(format!("{entry:?} in {:?}", list_files_with(entry.as_bytes())));
+        }
     }
     let records = model.iter_records().filter(|record| has_content(record.entry.as_entry()));
     let (dead, others): (Vec<_>, Vec<_>) = records.partition(|record| is_dead(record));
@@ -60,17 +100,15 @@ pub fn check_finished_request(simulation: &mut Simulation, node: usize) {
             ("code", &code),
         ];
         for (field, pattern) in fields {
-            require!(
-                "E2",
-                pattern.len() < MIN_PATTERN_BYTES
-                    || memmem::find(&bytes, pattern).is_none()
-                    || memmem::find(&shared, pattern).is_some(),
-                "node {node} has the {field} of {entry:?} in {:?}",
-                list_files_with(pattern)
-            );
+            if pattern.len() >= MIN_PATTERN_BYTES
+                && memmem::find(&bytes, pattern).is_some()
+                && memmem::find(&shared, pattern).is_none()
+            {
+                return Some(format!("the {field} of {entry:?} in {:?}", list_files_with(pattern)));
+            }
         }
     }
-    tracing::debug!("check: erased content is in no file");
+    None
 }
 
 fn has_content(entry: Entry<'_>) -> bool {

@@ -1,4 +1,4 @@
-//! E4: once the history has expired, a compacted log holds only winners, latest deletes, and skips between them.
+//! E4: once the history has expired, a compacted log holds only needed entries, latest deletes, and skips between them.
 
 use std::time::Duration;
 
@@ -8,9 +8,9 @@ use super::e1_retention::allows_removal;
 use super::{r1_sequences, r3_convergence};
 use crate::Simulation;
 use crate::disk::scan_entries;
-use crate::model::get_entry_id;
+use crate::model::{Record, get_entry_id, holds_entry};
 
-/// Exceeds what retries can add to the logical clock.
+/// Exceeds the clock bound, by which a timestamp can be ahead of the fastest clock.
 const CLOCK_MARGIN: Duration = Duration::from_secs(600);
 const HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
 
@@ -38,13 +38,12 @@ fn check_stored_entries(simulation: &Simulation, node: usize) {
         let kept = scan_entries(bytes)
             .filter(|entry| !entry.is_skip() && entry.assistant() != KEY_ASSISTANT);
         for record in kept.filter_map(|entry| model.find_record(get_entry_id(entry))) {
-            let greater = model
-                .iter_greater_versions(record, watermark)
-                .find(|greater| allows_removal(greater, record));
+            let is_held = |other: &Record| holds_entry(watermark, other.entry.as_entry());
             require!(
                 "E4",
-                greater.is_none(),
-                "node {node} keeps {record:?} in {name} despite {greater:?}"
+                !allows_removal(model, record, is_held),
+                "node {node} keeps {record:?} in {name} despite {:?}",
+                model.resolve_with(record, is_held)
             );
         }
     }

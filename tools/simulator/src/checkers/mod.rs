@@ -10,6 +10,10 @@ macro_rules! require {
 mod c1_conflict_order;
 mod c2_supersession;
 mod c3_delete_wins;
+mod c4_merged_updates;
+mod c5_conflict_reports;
+mod c6_time;
+mod commit;
 mod e1_retention;
 mod e2_erasure;
 mod e3_service;
@@ -29,38 +33,45 @@ mod s4_rebuilds;
 mod s5_vector_ids;
 mod s6_damage;
 mod t1_idempotency;
-mod t2_abandoned_attempts;
+mod t2_one_write;
+mod t3_repeated_adds;
 mod traffic;
 mod w1_durability;
 mod w2_refusals;
 mod w3_atomic_batches;
 mod w4_availability;
 mod w5_backpressure;
+mod w6_imports;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use recallstore_model::{
     Entries, Incarnation, MemberChange, MemberRecord, Origin, OwnedEntry, Sequence, VectorId,
     VersionVector,
 };
-use recallstore_replica::{AuditReport, ReadResponse, ReplicaState};
+use recallstore_replica::{AuditReport, ReadResponse, ReplicaState, WriteAction};
 
+pub use c6_time::check_clock;
+use commit::{Commit, ExecutionWindow};
+pub use e2_erasure::check_erasure_deadline;
 pub use r5_staleness::ApplyDelays;
 pub use s1_exact_reads::check_log_page;
 pub use s3_read_your_writes::{check_session_loss, check_session_writes};
 pub use s6_damage::check_refusal_cause;
-pub use t2_abandoned_attempts::check_attempt_order;
 pub use w4_availability::check_exit_cause;
 
 use crate::clients::{Answer, Query, Session};
 use crate::disk::scan_entries;
-use crate::model::{Record, get_entry_id, get_last_entry, holds_entry, list_entry_ids};
+use crate::model::{Record, get_entry_id, get_last_entry, holds_all, holds_entry, list_entry_ids};
 use crate::{AttemptIndex, Simulation};
 
 /// What the checkers remember across replicas and restarts.
 #[derive(Default)]
 pub struct Observations {
     vector_ids: BTreeMap<(String, String), VectorId>,
+    entity_tags: c4_merged_updates::EntityTags,
+    provenances: c5_conflict_reports::Provenances,
     digests_by_watermark: BTreeMap<Vec<(Origin, Sequence)>, String>,
     max_frame_bytes: u64,
     /// Every entry of the model.
@@ -86,6 +97,7 @@ pub struct Read {
     pub query: Query,
     pub session: Session,
     node: usize,
+    arrived_at: Duration,
     watermark_at_arrival: VersionVector,
     was_rebuilding: bool,
 }
@@ -95,7 +107,14 @@ impl Read {
         r4_catch_up::check_serving_state(simulation, node);
         let watermark_at_arrival = simulation.get_process(node).watermark.clone();
         let was_rebuilding = s4_rebuilds::is_rebuilding(simulation, node);
-        Self { query, session, node, watermark_at_arrival, was_rebuilding }
+        Self {
+            query,
+            session,
+            node,
+            arrived_at: simulation.now,
+            watermark_at_arrival,
+            was_rebuilding,
+        }
     }
 }
 
@@ -107,6 +126,9 @@ pub fn observe_start(simulation: &mut Simulation, node: usize) {
     r2_no_orphans::check_recovered_entries(simulation, node);
     let watermark = watermark.clone();
     simulation.nodes[node].ever_held.extend(watermark.iter());
+    let now = simulation.now;
+    simulation.get_process_mut(node).watermarks.record_value(now, watermark);
+    check_clock(simulation, node);
 }
 
 pub fn observe_tick(simulation: &mut Simulation, node: usize) {
@@ -156,7 +178,7 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         m2_drain::check_change(simulation, node, &change);
         simulation.observations.member_changes.push((change, last.to_owned_entry()));
         simulation.observations.written.advance_to(last.origin(), last.sequence());
-        simulation.model.insert_record(Record::new(last, None));
+        simulation.model.insert_record(Record::from_header(last));
     } else {
         observe_client_frame(simulation, node, frame);
         if last.iter_dependencies().next().is_some() {
@@ -171,38 +193,31 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
 
 fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
     let index = w2_refusals::find_write(simulation, frame);
-    // The frame's earlier entries are in `held`, but enter the model only one by one below.
-    let held = simulation.get_process(node).logged.clone();
-    let Simulation { model, clients, observations, .. } = simulation;
-    let write = &mut clients.writes[index.0];
-    let stored =
-        t1_idempotency::find_repeated_attempt(model, write, frame, &held, &observations.compacted)
-            .cloned();
-    let unexpired =
-        t1_idempotency::find_unexpired_attempt(write, &held, &observations.compacted).cloned();
-    write.frames.push(frame.clone());
+    simulation.clients.writes[index.0].frames.push(frame.clone());
+    let write = &simulation.clients.writes[index.0];
     w2_refusals::check_frames(write);
-    t1_idempotency::check_new_frame(write, frame, unexpired.as_ref());
-    check_attempt_order(write);
-    for (position, entry) in frame.iter().enumerate() {
-        let (model, write) = (&simulation.model, &simulation.clients.writes[index.0]);
-        tracing::debug!("operation: {:?}", entry.operation());
-        let repeated = stored.as_ref().and_then(|stored| stored.iter().nth(position));
-        // A repeated update keeps its ancestry, unless it follows a put of its own frame.
-        let base = (repeated.and_then(|repeated| model.find_record(get_entry_id(repeated))))
-            .filter(|repeated| repeated.generation != repeated.revision)
-            .or_else(|| model.find_live(entry.assistant(), entry.id(), &held));
-        w3_atomic_batches::check_entry(&write.input, position, entry, base);
-        c3_delete_wins::check_update(entry, base);
-        let record = Record::new(entry, base);
-        if repeated.is_none() {
-            c2_supersession::check_record(model, write, &record, &held);
-            c2_supersession::check_read_version(simulation, write, &record);
-            c2_supersession::check_precondition(&write.input, position, base);
-        }
-        simulation.model.insert_record(record);
-        simulation.observations.written.advance_to(entry.origin(), entry.sequence());
+    let commit = Commit::new(simulation, node, write, frame);
+    t1_idempotency::check_commit(&commit);
+    let changes = commit.derive_changes();
+    for (batch_index, change) in changes.iter().enumerate() {
+        tracing::debug!(write = index.0, record = ?change.record, "operation: {:?}", change.record.get_operation());
+        t2_one_write::check_change(&commit, batch_index, change);
+        t3_repeated_adds::check_change(&commit, batch_index, change);
+        w3_atomic_batches::check_content(change);
+        w6_imports::check_change(&commit, change);
+        c4_merged_updates::check_change(&commit, batch_index, change);
     }
+    c2_supersession::check_commit(&commit, &changes);
+    c6_time::check_commit(&commit, &changes);
+    let provenance = simulation.observations.provenances.build_provenance(&commit, index);
+    let Simulation { model, observations, .. } = simulation;
+    observations.provenances.insert_provenance(frame, provenance);
+    for change in changes {
+        observations.entity_tags.check_written_tag(&change.record);
+        model.insert_record(change.record);
+    }
+    let last = get_last_entry(frame);
+    observations.written.advance_to(last.origin(), last.sequence());
 }
 
 pub fn observe_commit(simulation: &mut Simulation, node: usize) {
@@ -216,6 +231,7 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     let now = simulation.now;
     let process = simulation.get_process_mut(node);
     process.apply_delays.record_commit(&process.watermark, &status.watermark, now);
+    process.watermarks.record_value(now, status.watermark.clone());
     process.watermark = status.watermark;
     let is_serving = status.state == ReplicaState::Ready;
     if is_serving {
@@ -232,25 +248,33 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
 pub fn observe_write_result(simulation: &Simulation, node: usize, index: AttemptIndex) {
     let write = &simulation.clients.writes[index.write];
     let attempt = &write.attempts[index.number];
-    match attempt.result.as_ref().expect("the attempt has ended") {
-        Ok(response) => {
-            w1_durability::check_acknowledgement(simulation, node, write, response);
-            t1_idempotency::check_receipts(write, response);
-            if !response.is_replay {
-                w3_atomic_batches::check_filter_matches(simulation, &write.input, response);
-            }
-        }
+    let window = ExecutionWindow::new(simulation, node, attempt.arrived_at);
+    let (model, assistant) = (&simulation.model, &*write.input.assistant);
+    let response = match attempt.result.as_ref().expect("the attempt has ended") {
+        Ok(response) => response,
         Err(error) => {
             w2_refusals::check_frames(write);
-            t1_idempotency::check_failure(
-                write,
-                attempt,
-                error,
-                &simulation.observations.compacted,
-            );
-            check_refusal_cause(simulation, node, error);
+            t1_idempotency::check_failure(simulation, write, attempt, error);
+            c4_merged_updates::check_failed_precondition(simulation, &write.input, &window, error);
+            return check_refusal_cause(simulation, node, error);
         }
-    }
+    };
+    w1_durability::check_acknowledgement(simulation, node, write, response);
+    t1_idempotency::check_receipts(write, response);
+    t3_repeated_adds::check_acknowledgement(model, attempt, response);
+    let snapshots = match (&write.input.action, &response.read_context) {
+        (WriteAction::Import(memories), _) => {
+            w6_imports::check_outcomes(simulation, (assistant, memories), &window, response)
+        }
+        (_, Some(context)) if !response.is_replay => {
+            w3_atomic_batches::check_filter_matches(model, (write, attempt), &window, response);
+            (window.watermarks.iter().filter(|later| holds_all(later, &context.watermark)))
+                .map(|watermark| model.list_memories(|name| name == assistant, watermark))
+                .collect()
+        }
+        _ => return,
+    };
+    w1_durability::check_read_state(simulation, node, write, response, &snapshots);
 }
 
 pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadResponse<Answer>) {
@@ -261,10 +285,35 @@ pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadRes
         s6_damage::check_served_entry(simulation, entry.as_entry());
         s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());
     }
-    let mut expected = s1_exact_reads::evaluate_query(simulation, &read.query, watermark);
-    c1_conflict_order::check_trace(read, answer, &mut expected, &simulation.observations.compacted);
-    s4_rebuilds::check_answer(read, answer, &expected);
-    s1_exact_reads::check_answer("S1", read, answer, &expected);
+    let build_window = || ExecutionWindow::new(simulation, read.node, read.arrived_at);
+    match &read.query {
+        Query::Trace { assistant, id } => {
+            c1_conflict_order::check_trace(simulation, (assistant, id), watermark, answer);
+            let live = simulation.model.find_live(assistant, id, watermark);
+            c4_merged_updates::check_field_sources(answer, live.as_ref());
+            let (state, conflicts) =
+                ((watermark, &build_window()), Vec::from_iter(&answer.conflicts));
+            c5_conflict_reports::check_conflicts(simulation, (assistant, id), state, &conflicts);
+        }
+        Query::Conflicts { assistant, .. } => {
+            let (assistant, state) = (assistant.as_deref(), (watermark, &build_window()));
+            c5_conflict_reports::check_conflict_list(
+                simulation,
+                assistant,
+                state,
+                &answer.conflicts,
+            );
+        }
+        query => {
+            let Simulation { model, observations, parameters, .. } = simulation;
+            let expected =
+                s1_exact_reads::evaluate_query(model, parameters.dimension, query, watermark);
+            c4_merged_updates::check_merged_values(answer, &expected.memories);
+            s4_rebuilds::check_answer(read, answer, &expected);
+            s1_exact_reads::check_answer("S1", read, answer, &expected);
+            observations.entity_tags.check_served_tags(answer, &expected.memories);
+        }
+    }
 }
 
 pub fn observe_audit(simulation: &mut Simulation, node: usize, report: &AuditReport) {

@@ -107,12 +107,15 @@ pub fn check_answers(simulation: &mut Simulation) {
         check_digest(&mut simulation.observations, node, &report);
     }
     let live = simulation.model.list_live(|_| true, get_first_watermark(simulation));
-    let traced =
-        live.iter().step_by(live.len() / FINAL_QUERY_COUNT + 1).map(|entry| entry.as_entry());
+    let traced = live
+        .iter()
+        .step_by(live.len() / FINAL_QUERY_COUNT + 1)
+        .map(|memory| memory.winner.entry.as_entry());
     let mut queries: Vec<_> = traced
         .map(|entry| Query::Trace { assistant: entry.assistant().into(), id: entry.id().into() })
         .collect();
     queries.extend((0..FINAL_QUERY_COUNT).map(|_| simulation.draw_query()));
+    queries.push(Query::Conflicts { assistant: None, page_size: 3 });
     for query in queries {
         let mut answers = Vec::new();
         for node in simulation.list_nodes() {
@@ -132,6 +135,8 @@ pub fn check_answers(simulation: &mut Simulation) {
                     history.retain(|entry| !compacted.contains(entry.as_entry()));
                     value.entries.extend(history);
                 }
+                // C5 has checked the conflicts, which expire by each replica's clock.
+                value.conflicts.clear();
                 value
             }));
         }

@@ -11,13 +11,32 @@ use super::Read;
 use super::e1_retention::is_known_form;
 use crate::Simulation;
 use crate::clients::{Answer, Condition, Query};
-use crate::model::EntryId;
+use crate::model::{EntryId, Memory, Model, get_entry_id};
 
-pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &Answer) {
+#[derive(Debug, Default)]
+pub struct ExpectedAnswer<'a> {
+    pub memories: Vec<Memory<'a>>,
+    score_bits: Vec<u64>,
+    assistants: Vec<&'a str>,
+    has_more: bool,
+}
+
+pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &ExpectedAnswer<'_>) {
     let Read { node, query, .. } = read;
+    let matches_memory = |(entry, memory): (&OwnedEntry, &Memory<'_>)| {
+        if memory.is_merged() {
+            get_entry_id(entry.as_entry()) == memory.winner.get_id()
+                && memory.merge_fields().matches_entry(entry.as_entry())
+        } else {
+            *entry == memory.winner.entry
+        }
+    };
     require!(
         promise,
-        answer == expected,
+        answer.entries.len() == expected.memories.len()
+            && answer.entries.iter().zip(&expected.memories).all(matches_memory)
+            && (&answer.score_bits, answer.has_more) == (&expected.score_bits, expected.has_more)
+            && answer.assistants == expected.assistants,
         "node {node} answered {query:?} with {answer:?}, not {expected:?}"
     );
 }
@@ -58,54 +77,55 @@ pub fn check_log_page(
     );
 }
 
-pub fn evaluate_query(simulation: &Simulation, query: &Query, watermark: &VersionVector) -> Answer {
-    let model = &simulation.model;
+/// `query` must be neither a trace nor a list of conflicts.
+pub fn evaluate_query<'a>(
+    model: &'a Model,
+    dimension: usize,
+    query: &'a Query,
+    watermark: &VersionVector,
+) -> ExpectedAnswer<'a> {
     let list_matches = |scope: &Scope, condition: &Option<Condition>| {
         let is_selected = |assistant: &str| match scope {
             Scope::Named(names) => names.iter().any(|name| name == assistant),
             Scope::Prefix(prefix) => assistant.starts_with(prefix),
         };
         let mut live = model.list_live(is_selected, watermark);
-        live.retain(|entry| {
-            condition.is_none_or(|condition| condition.matches_entry(entry.as_entry()))
-        });
+        live.retain(|memory| condition.is_none_or(|condition| condition.matches_memory(memory)));
         live
     };
     match query {
-        Query::Get { assistant, id } => Answer::from_entries(
-            model.find_live(assistant, id, watermark).map(|live| live.entry.clone()),
-        ),
-        Query::Trace { assistant, id } => {
-            let current = model.find_current(assistant, id, watermark).map(|record| &record.entry);
-            let versions =
-                model.iter_versions(assistant, id, watermark).map(|record| &record.entry);
-            let history = versions.filter(|entry| Some(*entry) != current);
-            Answer::from_entries(current.into_iter().chain(history).cloned())
+        Query::Get { assistant, id } => ExpectedAnswer {
+            memories: Vec::from_iter(model.find_live(assistant, id, watermark)),
+            ..ExpectedAnswer::default()
+        },
+        Query::Trace { .. } | Query::Conflicts { .. } => unreachable!("C1 and C5 check {query:?}"),
+        Query::Search(request, condition) => {
+            evaluate_search(request, list_matches(&request.scope, condition), dimension)
         }
-        Query::Search(request, condition) => evaluate_search(
-            request,
-            list_matches(&request.scope, condition),
-            simulation.parameters.dimension,
-        ),
         Query::List(request, condition) => {
             evaluate_list(request, list_matches(&request.scope, condition))
         }
         Query::Assistants { prefix, after, limit } => {
             let live = list_matches(&Scope::Prefix(prefix.clone()), &None);
-            let mut names: Vec<_> = live.iter().map(|entry| entry.as_entry().assistant()).collect();
+            let mut names: Vec<_> =
+                live.iter().map(|memory| memory.winner.entry.as_entry().assistant()).collect();
             names.dedup();
             names.retain(|name| Some(*name) > after.as_deref());
-            let assistants = names.iter().take(*limit).map(|name| (*name).to_owned()).collect();
-            Answer { assistants, has_more: names.len() > *limit, ..Answer::default() }
+            let assistants = names.iter().take(*limit).copied().collect();
+            ExpectedAnswer {
+                assistants,
+                has_more: names.len() > *limit,
+                ..ExpectedAnswer::default()
+            }
         }
     }
 }
 
-fn evaluate_search(
+fn evaluate_search<'a>(
     request: &SearchRequest,
-    mut matches: Vec<&OwnedEntry>,
+    matches: Vec<Memory<'a>>,
     dimension: usize,
-) -> Answer {
+) -> ExpectedAnswer<'a> {
     let (vector, kind) = match &request.query {
         QueryInput::Text(text) => {
             (recallstore_vector::embed_text(text, dimension), EmbeddingKind::BuiltIn)
@@ -114,36 +134,38 @@ fn evaluate_search(
     };
     // The bits of a score are defined by this function, which has its own reference tests.
     let scorer = recallstore_vector::Query::new(&vector);
-    matches.retain(|entry| entry.as_entry().embedding_kind() == kind);
-    let scored = matches
-        .into_iter()
-        .map(|entry| (scorer.compute_score(entry.as_entry().embedding_bytes()), entry));
+    let scored = matches.into_iter().filter_map(|memory| {
+        let fields = memory.merge_fields();
+        let values =
+            Some(fields.get_text_values()).filter(|values| values.embedding_kind == kind)?;
+        Some((scorer.compute_score(&values.embedding_bytes), memory))
+    });
     let mut hits: Vec<_> = scored.filter(|(score, _)| Some(*score) >= request.min_score).collect();
     // The sort is stable, so ties stay ordered by assistant and id.
     hits.sort_by(|left, right| right.0.total_cmp(&left.0));
     hits.truncate(request.k);
-    Answer {
+    ExpectedAnswer {
         score_bits: hits.iter().map(|(score, _)| score.to_bits()).collect(),
-        ..Answer::from_entries(hits.into_iter().map(|(_, entry)| entry.clone()))
+        memories: hits.into_iter().map(|(_, memory)| memory).collect(),
+        ..ExpectedAnswer::default()
     }
 }
 
-fn evaluate_list<'a>(request: &'a ListRequest, mut matches: Vec<&'a OwnedEntry>) -> Answer {
+fn evaluate_list<'a>(request: &'a ListRequest, mut matches: Vec<Memory<'a>>) -> ExpectedAnswer<'a> {
     let build_key = |updated_at: DateTime, assistant: &'a str, id: &'a str| {
         (matches!(request.order, ListOrder::Newest).then_some(Reverse(updated_at)), assistant, id)
     };
-    let get_key = |entry: &&'a OwnedEntry| {
-        let entry = entry.as_entry();
-        build_key(entry.updated_at(), entry.assistant(), entry.id())
+    let get_key = |memory: &Memory<'a>| {
+        let entry = memory.winner.entry.as_entry();
+        build_key(memory.merge_fields().get_updated_at(), entry.assistant(), entry.id())
     };
     let start = request
         .cursor
         .as_ref()
         .map(|cursor| build_key(cursor.updated_at, &cursor.assistant, &cursor.id));
-    matches.retain(|entry| Some(get_key(entry)) > start);
-    matches.sort_by_key(get_key);
-    Answer {
-        has_more: matches.len() > request.limit,
-        ..Answer::from_entries(matches.into_iter().take(request.limit).cloned())
-    }
+    matches.retain(|memory| Some(get_key(memory)) > start);
+    matches.sort_by_cached_key(get_key);
+    let has_more = matches.len() > request.limit;
+    matches.truncate(request.limit);
+    ExpectedAnswer { memories: matches, has_more, ..ExpectedAnswer::default() }
 }

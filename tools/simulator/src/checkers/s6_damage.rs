@@ -6,12 +6,17 @@ use recallstore_replica::{AuditReport, Status};
 use super::e1_retention::is_known_form;
 use crate::Simulation;
 
+/// A merged entry is in no log. It has the header of a written one, and S1 checks its values.
 pub fn check_served_entry(simulation: &Simulation, entry: Entry<'_>) {
-    require!(
-        "S6",
-        is_known_form(simulation, entry),
-        "the served bytes of {entry:?} were never written"
-    );
+    let has_same_header = |written: Entry<'_>| {
+        (written.origin(), written.version(), written.assistant(), written.id())
+            == (entry.origin(), entry.version(), entry.assistant(), entry.id())
+    };
+    let is_written = match entry.iter_source_versions().count() {
+        1 => is_known_form(simulation, entry),
+        _ => simulation.model.find_entry(entry.version().entry_id()).is_some_and(has_same_header),
+    };
+    require!("S6", is_written, "the served bytes of {entry:?} were never written");
 }
 
 pub fn check_refusal_cause(simulation: &Simulation, node: usize, error: &StoreError) {

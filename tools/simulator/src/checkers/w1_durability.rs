@@ -1,12 +1,13 @@
 //! W1: an acknowledged write is in the synced bytes of two disks, and is never lost.
 
-use recallstore_model::Entries;
+use recallstore_model::{Dependencies, Entries};
 use recallstore_replica::{Durability, WriteResponse};
 
+use super::e1_retention::is_held_by_all;
 use crate::Simulation;
 use crate::clients::Write;
 use crate::faults::list_recoverable_frames;
-use crate::model::{get_entry_id, get_last_entry};
+use crate::model::{Memory, Record, get_entry_id, get_last_entry, holds_entry};
 
 pub fn record_ready_copy(simulation: &mut Simulation, node: usize) {
     let watermark = simulation.get_process(node).watermark.clone();
@@ -30,17 +31,63 @@ pub fn check_acknowledgement(
         "node {node} acknowledged {frame:?} before syncing it"
     );
     let durability = write.input.durability;
-    let has_second_copy = simulation.nodes.iter().enumerate().any(|(index, peer)| {
-        index != node
-            && (durability == Durability::Replica || !simulation.is_same_region(node, index))
-            && peer.held_while_ready.contains(incarnation, sequence)
-            && has_synced(simulation, index, frame)
-    });
     require!(
         "W1",
-        has_second_copy,
+        has_second_copy(simulation, node, frame, durability),
         "node {node} acknowledged {frame:?} without a ready copy for {durability:?}"
     );
+}
+
+/// The answer of an import or a delete by filter also describes the memories that it left alone.
+/// In one of the `snapshots` that it can have read, their states must have a second copy too.
+pub fn check_read_state(
+    simulation: &Simulation,
+    node: usize,
+    write: &Write,
+    response: &WriteResponse,
+    snapshots: &[Vec<Memory<'_>>],
+) {
+    let is_unchanged = |memory: &&Memory<'_>| {
+        response.receipts.iter().all(|receipt| receipt.id != memory.winner.entry.as_entry().id())
+    };
+    let find_single_copy = |memories: &Vec<Memory<'_>>| {
+        let mut required = Dependencies::default();
+        for memory in memories.iter().filter(is_unchanged) {
+            match memory.hiding_erase {
+                Some(erase) => required.extend([erase, memory.creation_source].map(Record::get_id)),
+                None => required.extend(memory.iter_content_sources().map(Record::get_id)),
+            }
+        }
+        required.iter().find(|id| {
+            let frame = simulation.model.get_frame(*id);
+            !has_second_copy(simulation, node, frame, write.input.durability)
+                && !is_held_by_all(simulation, node, *id)
+        })
+    };
+    require!(
+        "W1",
+        snapshots.iter().any(|memories| find_single_copy(memories).is_none()),
+        "node {node} acknowledged {:?}, but {:?} has no second copy",
+        write.input,
+        snapshots.first().and_then(find_single_copy)
+    );
+    if response.receipts.is_empty() {
+        tracing::debug!("check: a write that changes nothing");
+    }
+}
+
+fn has_second_copy(
+    simulation: &Simulation,
+    node: usize,
+    frame: &Entries,
+    durability: Durability,
+) -> bool {
+    simulation.nodes.iter().enumerate().any(|(index, peer)| {
+        index != node
+            && (durability == Durability::Replica || !simulation.is_same_region(node, index))
+            && holds_entry(&peer.held_while_ready, get_last_entry(frame))
+            && has_synced(simulation, index, frame)
+    })
 }
 
 pub fn check_final_state(simulation: &Simulation, node: usize) {

@@ -1,11 +1,12 @@
 //! W3: a frame holds exactly its request's operations, and no watermark divides a frame.
 
-use recallstore_model::{EmbeddingKind, Entry, OperationKind, VersionVector};
-use recallstore_replica::{EmbeddingInput, MemoryChanges, Operation, WriteAction, WriteResponse};
+use recallstore_model::{Entry, OperationKind, VersionVector};
+use recallstore_replica::{MemoryChanges, Operation, WriteAction, WriteResponse};
 
+use super::commit::{Change, ExecutionWindow};
 use crate::Simulation;
-use crate::clients::WriteInput;
-use crate::model::Record;
+use crate::clients::{Attempt, Write, WriteInput};
+use crate::model::{Memory, Model};
 
 pub fn check_watermark(simulation: &Simulation, watermark: &VersionVector) {
     for (origin, sequence) in watermark.iter() {
@@ -18,74 +19,88 @@ pub fn check_watermark(simulation: &Simulation, watermark: &VersionVector) {
     }
 }
 
-/// `base` is the version from which an update takes the fields that it does not change.
-pub fn check_entry(input: &WriteInput, position: usize, entry: Entry<'_>, base: Option<&Record>) {
-    let is_match = match &input.action {
-        WriteAction::Erase => entry.operation() == OperationKind::Erase && entry.ends_frame(),
-        WriteAction::DeleteMatching(_) => entry.operation() == OperationKind::Delete,
+/// Returns the values that `input` has for the entry at `index` of its frame.
+pub fn find_changes(input: &WriteInput, index: usize, entry: Entry<'_>) -> MemoryChanges {
+    let (kind, id, changes) = match &input.action {
+        WriteAction::Erase if index == 0 => (OperationKind::Erase, None, MemoryChanges::default()),
+        WriteAction::Erase | WriteAction::DeleteMatching(_) => {
+            (OperationKind::Delete, None, MemoryChanges::default())
+        }
+        WriteAction::Import(memories) => {
+            let (id, memory) =
+                memories.iter().find(|(id, _)| id == entry.id()).unwrap_or(&memories[0]);
+            (OperationKind::Add, Some(id), memory.clone().into())
+        }
         WriteAction::Batch(operations) => {
-            entry.ends_frame() == (position + 1 == operations.len())
-                && matches_operation(
-                    &operations[position],
-                    entry,
-                    base.map(|base| base.entry.as_entry()),
-                )
+            let is_last = index + 1 == operations.len();
+            require!("W3", entry.ends_frame() == is_last, "{entry:?} divides {input:?}");
+            match &operations[index] {
+                Operation::Add { memory } => (OperationKind::Add, None, memory.clone().into()),
+                Operation::Put { id, memory } => {
+                    (OperationKind::Put, Some(id), memory.clone().into())
+                }
+                Operation::Update { id, changes, .. } => {
+                    (OperationKind::Update, Some(id), changes.clone())
+                }
+                Operation::Delete { id } => {
+                    (OperationKind::Delete, Some(id), MemoryChanges::default())
+                }
+            }
         }
     };
     require!(
         "W3",
-        is_match && entry.assistant() == input.assistant,
-        "{entry:?} is not operation {position} of {input:?}"
+        (entry.operation(), entry.assistant()) == (kind, &input.assistant)
+            && id.is_none_or(|id| id == entry.id()),
+        "{entry:?} is not operation {index} of {input:?}"
+    );
+    changes
+}
+
+/// An entry has its operation's values, and the other values of the state that it read.
+pub fn check_content(Change { record, changes, base, is_base_merged, .. }: &Change) {
+    let entry = record.entry.as_entry();
+    let promise = match entry.operation() {
+        OperationKind::Update if record.request_timestamp < record.revision => "T2",
+        OperationKind::Update if *is_base_merged => "C4",
+        _ => "W3",
+    };
+    require!(
+        promise,
+        record.fields.matches_entry(entry),
+        "{entry:?} has {:?}, but {changes:?} on {base:?} gives {:?}",
+        entry.to_content(),
+        record.fields
     );
 }
 
-/// A delete by filter removes the matches in its snapshot, or some of them if it reports more.
-pub fn check_filter_matches(simulation: &Simulation, input: &WriteInput, response: &WriteResponse) {
-    let (Some(condition), Some(context)) = (input.condition, &response.read_context) else {
+/// A delete by filter removes the matches in its snapshot, or some of them if it reports more. A
+/// retry with a timestamped key leaves the memories that were created after its time.
+pub fn check_filter_matches(
+    model: &Model,
+    (write, attempt): (&Write, &Attempt),
+    window: &ExecutionWindow<'_>,
+    response: &WriteResponse,
+) {
+    let (Some(condition), Some(context)) = (write.input.condition, &response.read_context) else {
         return;
     };
-    let live = simulation.model.list_live(|name| name == input.assistant, &context.watermark);
-    let matches =
-        live.iter().map(|entry| entry.as_entry()).filter(|entry| condition.matches_entry(*entry));
-    let expected: Vec<&str> = matches.map(Entry::id).collect();
+    let mut matches = model.list_live(|name| name == write.input.assistant, &context.watermark);
+    matches.retain(|memory| condition.matches_memory(memory));
     let deleted: Vec<&str> = response.receipts.iter().map(|receipt| &*receipt.id).collect();
-    let is_partial = response.has_more && deleted.iter().all(|id| expected.contains(id));
+    let is_later_write = |memory: &Memory<'_>| {
+        write.key_timestamp.is_some_and(|timestamp| timestamp <= memory.creation_source.creation)
+            && !attempt.request.options.is_first_attempt
+            && !window.is_future_dated(memory.winner.entry.as_entry().timestamp())
+    };
+    let expected = matches.iter().filter_map(|memory| {
+        let id = memory.winner.entry.as_entry().id();
+        (deleted.contains(&id) || !(response.has_more || is_later_write(memory))).then_some(id)
+    });
     require!(
         "W3",
-        deleted == expected || is_partial,
-        "{condition:?} deleted {deleted:?}, not {expected:?}"
+        expected.eq(deleted.iter().copied()),
+        "{condition:?} deleted {deleted:?}, not {matches:?}"
     );
     tracing::debug!("check: the matches of a delete by filter");
-}
-
-fn matches_operation(operation: &Operation, entry: Entry<'_>, base: Option<Entry<'_>>) -> bool {
-    let (kind, id, changes) = match operation.clone() {
-        Operation::Add { memory } => (OperationKind::Add, None, Some(memory.into())),
-        Operation::Put { id, memory } => (OperationKind::Put, Some(id), Some(memory.into())),
-        Operation::Update { id, changes, .. } => (OperationKind::Update, Some(id), Some(changes)),
-        Operation::Delete { id } => (OperationKind::Delete, Some(id), None),
-    };
-    entry.operation() == kind
-        && id.is_none_or(|id| id == entry.id())
-        && changes.is_none_or(|changes| matches_content(&changes, entry, base.unwrap_or(entry)))
-}
-
-fn matches_content(changes: &MemoryChanges, entry: Entry<'_>, base: Entry<'_>) -> bool {
-    let stored = entry.embedding_bytes();
-    let is_stored = |vector: &[f32]| {
-        vector.iter().flat_map(|value| value.to_le_bytes()).eq(stored.iter().copied())
-    };
-    let is_embedding_match = match (&changes.embedding, entry.embedding_kind()) {
-        (None, kind) if kind != base.embedding_kind() => false,
-        (None | Some(EmbeddingInput::BuiltIn), EmbeddingKind::BuiltIn) => {
-            is_stored(&recallstore_vector::embed_text(entry.text(), stored.len() / 4))
-        }
-        (None, _) => stored == base.embedding_bytes(),
-        (Some(EmbeddingInput::Client(vector)), EmbeddingKind::Client) => is_stored(vector),
-        (Some(EmbeddingInput::None), EmbeddingKind::None) => true,
-        _ => false,
-    };
-    is_embedding_match
-        && entry.text() == changes.text.as_deref().unwrap_or(base.text())
-        && entry.metadata() == changes.metadata.as_deref().unwrap_or(base.metadata())
 }

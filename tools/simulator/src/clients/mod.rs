@@ -1,5 +1,6 @@
 //! Client sessions, and the history of what they sent and received.
 
+mod keys;
 mod query;
 mod read;
 mod workload;
@@ -7,12 +8,13 @@ mod write;
 
 use std::collections::BTreeMap;
 
-use recallstore_model::retry::TimeSample;
-use recallstore_model::{OwnedEntry, Timestamp, Token, Version, VersionVector};
+use recallstore_model::{EntityTag, Entry, Token, Version, VersionVector};
 
+pub use keys::RetryStyle;
+use keys::TimeSample;
 pub use query::{Answer, Condition, Query};
 pub use workload::parse_write_index;
-pub use write::{Attempt, AttemptIndex, RetryStyle, Write, WriteIndex, WriteInput};
+pub use write::{Attempt, AttemptIndex, Write, WriteIndex, WriteInput};
 
 use crate::Simulation;
 use crate::random::Draw;
@@ -24,6 +26,8 @@ pub struct Clients {
     pub probe_session: Option<usize>,
     pub writes: Vec<Write>,
     pub writes_by_key: BTreeMap<[u8; 16], WriteIndex>,
+    /// The ETag that any read last returned, for each assistant and id.
+    served_tags: BTreeMap<(String, String), EntityTag>,
 }
 
 #[derive(Clone, Default)]
@@ -31,21 +35,27 @@ pub struct Session {
     pub token: Token,
     /// The session's acknowledged writes, recorded apart from the token.
     pub acknowledged: VersionVector,
-    /// The greatest timestamp of any version that the session wrote or read.
-    pub max_timestamp: Timestamp,
-    /// The greatest version that the session read, for each assistant and id.
-    pub read_versions: imbl::OrdMap<(String, String), Version>,
+    /// The greatest version that the session wrote or read, for each assistant and id.
+    pub seen_versions: imbl::OrdMap<(String, String), Version>,
     time_sample: Option<TimeSample>,
     unfinished_write_count: usize,
 }
 
 impl Session {
-    pub(crate) fn record_answer(&mut self, sent: &Token, returned: &Token, entries: &[OwnedEntry]) {
+    pub(crate) fn record_answer<'a>(
+        &mut self,
+        sent: &Token,
+        returned: &Token,
+        entries: impl IntoIterator<Item = Entry<'a>>,
+    ) {
         self.update_token(sent, returned);
-        for entry in entries.iter().map(OwnedEntry::as_entry) {
-            self.max_timestamp = self.max_timestamp.max(entry.timestamp());
+        for entry in entries {
+            assert!(
+                returned.timestamp >= entry.timestamp(),
+                "violation C2: the timestamp of {returned:?} precedes {entry:?}"
+            );
             let key = (entry.assistant().to_owned(), entry.id().to_owned());
-            let version = self.read_versions.entry(key).or_default();
+            let version = self.seen_versions.entry(key).or_insert(entry.version());
             *version = entry.version().max(*version);
         }
     }

@@ -1,10 +1,12 @@
 //! The reads that clients send, and one form for all their answers.
 
 use recallstore_model::filter::Filter;
-use recallstore_model::{Entry, OwnedEntry, Token};
+use recallstore_model::{Conflict, FieldName, Origin, OwnedEntry, Sequence, Token};
 use recallstore_replica::{
-    ListRequest, ReadMode, ReadResponse, Replica, RequestResult, Scope, SearchRequest,
+    ListRequest, ReadMode, ReadResponse, Replica, RequestError, RequestResult, Scope, SearchRequest,
 };
+
+use crate::model::Memory;
 
 /// A filter that the model can evaluate without the product's filter code.
 #[derive(Clone, Copy, Debug)]
@@ -26,24 +28,40 @@ impl Condition {
         Filter::parse(&json).expect("a valid filter")
     }
 
-    pub fn matches_entry(self, entry: Entry<'_>) -> bool {
-        let stored = entry.metadata().bytes().find(u8::is_ascii_digit).map(|digit| digit - b'0');
+    pub fn matches_memory(self, memory: &Memory<'_>) -> bool {
+        let fields = memory.merge_fields();
+        let stored = fields.find_metadata_value("level");
         match self {
-            Self::LevelEquals(level) => stored == Some(level),
-            Self::LevelAtLeast(level) => stored >= Some(level),
+            Self::LevelEquals(level) => stored == Some(level.into()),
+            Self::LevelAtLeast(level) => stored >= Some(level.into()),
             Self::LevelMissing => stored.is_none(),
-            Self::TextContains(word) => entry.text().contains(word),
+            Self::TextContains(word) => fields.get_text_values().text.contains(word),
         }
     }
 }
 
 #[derive(Clone, Debug)]
 pub enum Query {
-    Get { assistant: String, id: String },
-    Trace { assistant: String, id: String },
+    Get {
+        assistant: String,
+        id: String,
+    },
+    Trace {
+        assistant: String,
+        id: String,
+    },
     Search(SearchRequest, Option<Condition>),
     List(ListRequest, Option<Condition>),
-    Assistants { prefix: String, after: Option<String>, limit: usize },
+    Assistants {
+        prefix: String,
+        after: Option<String>,
+        limit: usize,
+    },
+    /// Reads all pages, which have one watermark only if no entry arrives meanwhile.
+    Conflicts {
+        assistant: Option<String>,
+        page_size: usize,
+    },
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -52,6 +70,8 @@ pub struct Answer {
     pub score_bits: Vec<u64>,
     pub assistants: Vec<String>,
     pub has_more: bool,
+    pub field_sources: Vec<(FieldName, Origin, Sequence)>,
+    pub conflicts: Vec<Conflict>,
 }
 
 impl Answer {
@@ -68,6 +88,7 @@ impl Query {
             Self::Search(..) => "search",
             Self::List(..) => "list",
             Self::Assistants { .. } => "assistants",
+            Self::Conflicts { .. } => "conflicts",
         }
     }
 
@@ -83,10 +104,31 @@ impl Query {
             }
             Self::Trace { assistant, id } => {
                 map_response(replica.trace_memory(assistant, id, token, mode)?, |trace| {
-                    let has_more = trace.as_ref().is_some_and(|trace| trace.is_truncated);
-                    let entries = trace.map(|trace| [vec![trace.current], trace.history].concat());
-                    Answer { has_more, ..Answer::from_entries(entries.unwrap_or_default()) }
+                    trace.map_or_else(Answer::default, |trace| Answer {
+                        has_more: trace.is_truncated,
+                        field_sources: trace.fields,
+                        conflicts: trace.conflicts,
+                        ..Answer::from_entries([trace.current].into_iter().chain(trace.history))
+                    })
                 })
+            }
+            Self::Conflicts { .. } if mode == ReadMode::NonBlocking => {
+                return Err(RequestError::WouldBlock);
+            }
+            Self::Conflicts { assistant, page_size } => {
+                let (mut conflicts, mut cursor) = (Vec::new(), None);
+                loop {
+                    let mut response =
+                        replica.list_conflicts(assistant.as_deref(), cursor, *page_size, token)?;
+                    conflicts.append(&mut response.value.conflicts);
+                    cursor = response.value.next_cursor;
+                    if cursor.is_none() {
+                        break map_response(response, |_| Answer {
+                            conflicts,
+                            ..Answer::default()
+                        });
+                    }
+                }
             }
             Self::Search(request, _) => {
                 map_response(replica.search_memories(request, token, mode)?, |results| Answer {

@@ -3,7 +3,7 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, KEY_ASSISTANT, Sequence, StoreError, Token};
+use recallstore_model::{ErrorCode, KEY_ASSISTANT, OwnedEntry, Sequence, StoreError, Token};
 use recallstore_replica::{ReadMode, Replica, RequestError, RequestResult};
 
 use super::Query;
@@ -92,12 +92,15 @@ impl Simulation {
             Ok(response) => {
                 tracing::debug!("read: {}", read.query.get_name());
                 checkers::observe_read(this, &read, &response);
-                let session = &mut this.clients.sessions[session];
-                session.record_answer(
-                    &read.session.token,
-                    &response.context.token,
-                    &response.value.entries,
-                );
+                // The history of a trace is not part of the memory's state.
+                let count = if let Query::Trace { .. } = read.query { 1 } else { usize::MAX };
+                let entries = response.value.entries.iter().take(count).map(OwnedEntry::as_entry);
+                for entry in entries.clone() {
+                    let key = (entry.assistant().to_owned(), entry.id().to_owned());
+                    this.clients.served_tags.insert(key, entry.entity_tag());
+                }
+                let (sent, returned) = (&read.session.token, &response.context.token);
+                this.clients.sessions[session].record_answer(sent, returned, entries);
             }
         });
     }

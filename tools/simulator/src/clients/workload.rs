@@ -1,6 +1,6 @@
 //! Draws requests on a few assistants and ids, so that most writes conflict.
 
-use recallstore_model::{DateTime, Entry, VersionVector};
+use recallstore_model::{DateTime, EmbeddingKind, Entry, VersionVector};
 use recallstore_replica::{
     Durability, EmbeddingInput, ListCursor, ListOrder, ListRequest, MemoryChanges, MemoryInput,
     Operation, Precondition, QueryInput, Scope, SearchRequest, WriteAction,
@@ -8,6 +8,8 @@ use recallstore_replica::{
 
 use super::{Condition, Query, RetryStyle, WriteIndex, WriteInput};
 use crate::Simulation;
+use crate::model::Memory;
+use crate::model::fields::METADATA_KEYS;
 use crate::random::Draw;
 
 const ASSISTANTS: [&str; 4] = ["team/a", "team/ab", "user", "team/b"];
@@ -28,8 +30,13 @@ impl Simulation {
             3..8 => {
                 WriteAction::DeleteMatching(condition.insert(self.draw_condition()).to_filter())
             }
+            8..13 => {
+                let count = self.rng.usize(1..=4);
+                let draw_item = |_| (self.draw_id(&assistant), self.draw_memory());
+                WriteAction::Import((0..count).map(draw_item).collect())
+            }
             choice => {
-                let count = if choice < 30 { self.rng.usize(2..=6) } else { 1 };
+                let count = if choice < 33 { self.rng.usize(2..=6) } else { 1 };
                 WriteAction::Batch((0..count).map(|_| self.draw_operation(&assistant)).collect())
             }
         };
@@ -37,8 +44,9 @@ impl Simulation {
             if matches!(operations.last(), Some(Operation::Add { .. } | Operation::Put { .. })));
         let style = match self.rng.u32(..10) {
             0 if ends_with_text => RetryStyle::NoKey,
-            1 => RetryStyle::KeyOnly,
-            _ => RetryStyle::Windows,
+            1..3 => RetryStyle::OpaqueKey,
+            3 => RetryStyle::HostileTime,
+            _ => RetryStyle::TimestampedKey,
         };
         let is_regional = self.parameters.region_sizes.len() > 1 && self.rng.draw_percent(15);
         let durability = if is_regional { Durability::Region } else { Durability::Replica };
@@ -59,13 +67,17 @@ impl Simulation {
         match self.rng.u32(..10) {
             0..2 => Query::Get { assistant, id },
             2 => Query::Trace { assistant, id },
+            3 if self.rng.draw_percent(20) => Query::Conflicts {
+                assistant: self.rng.bool().then_some(assistant),
+                page_size: 1000,
+            },
             3 => Query::Assistants { prefix, after: self.rng.bool().then_some(assistant), limit },
             4..6 => {
                 let order = self.rng.draw_item(&[ListOrder::Id, ListOrder::Newest]);
                 let watermark = self.draw_watermark();
-                let record = self.model.find_current(&assistant, &id, &watermark);
+                let memory = self.model.find_memory(&assistant, &id, &watermark);
                 let updated_at =
-                    record.map_or(DateTime(1), |record| record.entry.as_entry().updated_at());
+                    memory.map_or(DateTime(1), |memory| memory.merge_fields().get_updated_at());
                 let cursor = self.rng.bool().then_some(ListCursor { assistant, id, updated_at });
                 Query::List(ListRequest { scope, filter, limit, order, cursor }, condition)
             }
@@ -84,27 +96,59 @@ impl Simulation {
     }
 
     fn draw_operation(&mut self, assistant: &str) -> Operation {
-        let (id, memory, watermark) =
+        let (id, mut memory, watermark) =
             (self.draw_id(assistant), self.draw_memory(), self.draw_watermark());
-        let live = self.model.find_live(assistant, &id, &watermark);
-        match self.rng.u32(..20) {
-            0..3 => Operation::Add { memory },
-            3..6 => Operation::Delete { id },
-            choice @ 6..14 if live.is_some() || choice == 6 => {
-                let tag =
-                    live.filter(|_| self.rng.bool()).map(|live| live.entry.as_entry().entity_tag());
-                let precondition =
-                    tag.map_or(Precondition::Exists, |tag| Precondition::Matches(vec![tag]));
-                let all = MemoryChanges::from(memory);
-                let changes = match self.rng.u32(..4) {
-                    0 => MemoryChanges { text: all.text, ..MemoryChanges::default() },
-                    1 => MemoryChanges { metadata: all.metadata, ..MemoryChanges::default() },
-                    _ => all,
-                };
-                Operation::Update { id, precondition, changes }
-            }
+        let live = self.model.find_live(assistant, &id, &watermark).as_ref().map(Memory::to_record);
+        let kind = live.as_ref().map(|live| live.fields.get_text_values().embedding_kind);
+        // A text without an embedding is refused for such a memory.
+        let needs_embedding = kind == Some(EmbeddingKind::Client) && self.rng.draw_percent(90);
+        if needs_embedding && matches!(memory.embedding, EmbeddingInput::BuiltIn) {
+            memory.embedding = EmbeddingInput::None;
+        }
+        let update_percent = live.as_ref().map_or(5, |_| self.parameters.workload.update_percent);
+        if self.rng.draw_percent(update_percent) {
+            let tag = match self.rng.u32(..6) {
+                0..2 => live.map(|live| live.entry.as_entry().entity_tag()),
+                2 => self.clients.served_tags.get(&(assistant.to_owned(), id.clone())).copied(),
+                _ => None,
+            };
+            let precondition =
+                tag.map_or(Precondition::Exists, |tag| Precondition::Matches(vec![tag]));
+            let changes = self.draw_changes(memory.into(), needs_embedding);
+            return Operation::Update { id, precondition, changes };
+        }
+        match self.rng.u32(..9) {
+            0..2 => Operation::Add { memory },
+            2..4 => Operation::Delete { id },
             _ => Operation::Put { id, memory },
         }
+    }
+
+    /// Selects some fields of `all`, or replaces its metadata by a patch.
+    fn draw_changes(&mut self, all: MemoryChanges, needs_embedding: bool) -> MemoryChanges {
+        let MemoryChanges { text, metadata, embedding, created_at, updated_at, .. } = all.clone();
+        let dates = MemoryChanges { created_at, updated_at, ..MemoryChanges::default() };
+        match self.rng.u32(..10) {
+            0 if !needs_embedding => MemoryChanges { text, ..dates },
+            0..2 => MemoryChanges { text, embedding, ..dates },
+            2 => MemoryChanges { embedding, ..dates },
+            3..5 => MemoryChanges { metadata, ..dates },
+            5..8 => MemoryChanges { metadata_patch: Some(self.draw_patch()), ..dates },
+            8 => MemoryChanges { metadata: None, metadata_patch: Some(self.draw_patch()), ..all },
+            _ => all,
+        }
+    }
+
+    fn draw_patch(&mut self) -> String {
+        let key_count = self.rng.draw_item(&[1, 1, 2]);
+        let members = self.rng.choose_multiple(METADATA_KEYS, key_count).into_iter().map(|key| {
+            match self.rng.u8(..5) {
+                4 => format!(r#""{key}":null"#),
+                level if key == "level" => format!(r#""{key}":{level}"#),
+                _ => format!(r#""{key}":{}"#, self.rng.u16(..)),
+            }
+        });
+        format!("{{{}}}", Vec::from_iter(members).join(","))
     }
 
     fn draw_memory(&mut self) -> MemoryInput {
@@ -120,7 +164,7 @@ impl Simulation {
                 .draw_percent(80)
                 .then(|| format!(r#"{{"level":{},"tag":{}}}"#, self.rng.u8(..4), self.rng.u16(..))),
             embedding,
-            created_at: None,
+            created_at: self.rng.draw_percent(10).then(|| DateTime(self.rng.i64(0..1000))),
             updated_at: self.rng.draw_percent(20).then(|| DateTime(self.rng.i64(0..3))),
         }
     }

@@ -1,17 +1,18 @@
-//! Sends a write's attempts under the shipped retry rule, and records their history.
+//! Sends a write's attempts under the documented retry rule, and records their history.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use recallstore_model::retry::{AttemptId, AttemptOutcome, TimeSample, WriteAttempts};
-use recallstore_model::{Entries, Incarnation, RequestKey, StoreError, Timestamp, VersionVector};
+use recallstore_model::{
+    Entries, ErrorCode, Incarnation, StoreError, Timestamp, Token, VersionVector,
+};
 use recallstore_replica::{
     Durability, PreparedWrite, Replica, WriteAction, WriteOptions, WriteRequest, WriteResponse,
 };
 
-use super::{Condition, Session};
+use super::{Condition, RetryStyle, Session, TimeSample};
 use crate::host::Output;
-use crate::model::{get_last_entry, holds_entry};
+use crate::model::get_last_entry;
 use crate::random::Draw;
 use crate::{Simulation, checkers};
 
@@ -24,15 +25,6 @@ pub struct WriteIndex(pub(crate) usize);
 pub struct AttemptIndex {
     pub(crate) write: usize,
     pub(crate) number: usize,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum RetryStyle {
-    /// One attempt without an `Idempotency-Key`.
-    NoKey,
-    /// A plain HTTP client, which sends no timestamp bounds.
-    KeyOnly,
-    Windows,
 }
 
 #[derive(Debug)]
@@ -52,21 +44,18 @@ pub struct Write {
     pub attempts: Vec<Attempt>,
     /// The frames that the attempts appended to any log.
     pub frames: Vec<Entries>,
-    /// The timestamp of the frame whose receipt the client reported.
-    pub final_timestamp: Option<Timestamp>,
-    session_index: usize,
-    key: Option<Vec<u8>>,
-    retry_rule: WriteAttempts<WriteResponse>,
+    /// The time in the current key. Every attempt with an earlier key was refused.
+    pub key_timestamp: Option<Timestamp>,
+    pub(super) key: Option<Vec<u8>>,
+    pub(super) session_index: usize,
     /// Whether the client has stopped sending attempts.
     is_finished: bool,
 }
 
 impl Write {
-    pub fn find_latest_frame(&self, watermark: &VersionVector) -> Option<&Entries> {
-        let held = self.frames.iter().filter(|frame| holds_entry(watermark, get_last_entry(frame)));
-        held.max_by_key(|frame| {
-            (get_last_entry(frame).timestamp(), get_last_entry(frame).incarnation())
-        })
+    /// Whether the client has sent an attempt that it does not know to be refused.
+    pub(super) fn is_in_doubt(&self) -> bool {
+        self.attempts.iter().any(|attempt| !attempt.is_known_refused)
     }
 
     /// Yields the attempts that the process `incarnation` took and has not refused.
@@ -84,20 +73,25 @@ impl Write {
 
 pub struct Attempt {
     pub request: Arc<WriteRequest>,
+    pub arrived_at: Duration,
     /// The watermark of the replica when the attempt arrived.
     pub watermark_at_arrival: VersionVector,
+    /// Whether the write's own session sent it, with a time from the documented rule or with none.
+    pub follows_session: bool,
     pub result: Option<Result<WriteResponse, StoreError>>,
+    node: usize,
     submitted_to: Option<Incarnation>,
-    id: AttemptId,
+    is_known_refused: bool,
+}
+
+impl Attempt {
+    pub(super) fn find_error(&self) -> Option<&StoreError> {
+        self.result.as_ref()?.as_ref().err()
+    }
 }
 
 impl Simulation {
     pub(crate) fn create_write(&mut self, session_index: usize, input: WriteInput) -> WriteIndex {
-        let index = WriteIndex(self.clients.writes.len());
-        let key = (input.style != RetryStyle::NoKey).then(|| index.0.to_string().into_bytes());
-        if let Some(key) = &key {
-            self.clients.writes_by_key.insert(RequestKey::new(&input.assistant, key).0, index);
-        }
         let session = &mut self.clients.sessions[session_index];
         session.unfinished_write_count += 1;
         self.clients.writes.push(Write {
@@ -105,81 +99,90 @@ impl Simulation {
             session: session.clone(),
             attempts: Vec::new(),
             frames: Vec::new(),
-            final_timestamp: None,
+            key_timestamp: None,
+            key: None,
             session_index,
-            key,
-            retry_rule: WriteAttempts::default(),
             is_finished: false,
         });
-        index
+        WriteIndex(self.clients.writes.len() - 1)
     }
 
     /// Gives the next attempt its headers. A session without a time sample asks `node` for one.
     pub fn create_attempt(&mut self, index: WriteIndex, node: usize) -> AttemptIndex {
-        let session = &self.clients.sessions[self.clients.writes[index.0].session_index];
-        let server_time = match session.time_sample {
-            Some(sample) => sample.estimate_server_time(self.now),
-            None if self.is_responsive(node) => self.get_replica(node).get_time(),
-            None => Timestamp(0),
-        };
+        let is_first_attempt = self.prepare_key(index, node);
+        let write = &self.clients.writes[index.0];
+        let (token, is_hostile) =
+            (write.session.token.clone(), write.input.style == RetryStyle::HostileTime);
+        let attempt = self.push_attempt(index, node, token, is_first_attempt);
+        self.get_attempt(attempt).follows_session = is_first_attempt || !is_hostile;
+        attempt
+    }
+
+    fn push_attempt(
+        &mut self,
+        index: WriteIndex,
+        node: usize,
+        token: Token,
+        is_first_attempt: bool,
+    ) -> AttemptIndex {
         let write = &mut self.clients.writes[index.0];
-        let headers = write.retry_rule.start_attempt(server_time);
-        let bounds = Some(headers).filter(|_| write.input.style == RetryStyle::Windows);
-        let options = WriteOptions {
-            token: write.session.token.clone(),
-            idempotency_key: write.key.clone(),
-            after: bounds.and_then(|bounds| bounds.after),
-            not_after: bounds.map(|bounds| bounds.not_after),
-            replay_after: bounds.and_then(|bounds| bounds.replay_after),
-            durability: write.input.durability,
-        };
+        let (idempotency_key, durability) = (write.key.clone(), write.input.durability);
+        let options = WriteOptions { token, idempotency_key, is_first_attempt, durability };
         let (assistant, action) = (write.input.assistant.clone(), write.input.action.clone());
         write.attempts.push(Attempt {
             request: Arc::new(WriteRequest { assistant, action, options }),
+            arrived_at: Duration::ZERO,
             watermark_at_arrival: VersionVector::default(),
+            follows_session: false,
             result: None,
+            node,
             submitted_to: None,
-            id: headers.id,
+            is_known_refused: false,
         });
         AttemptIndex { write: index.0, number: write.attempts.len() - 1 }
     }
 
     /// Gives the attempt's result to its client. Returns whether that acknowledges the write.
+    /// An attempt without a result counts as not sent.
     pub fn receive_reply(&mut self, index: AttemptIndex) -> bool {
         let write = &mut self.clients.writes[index.write];
-        let attempt = &write.attempts[index.number];
-        let outcome = match attempt.result.clone() {
-            Some(Ok(response)) => AttemptOutcome::Acknowledged(response),
-            Some(Err(error)) => AttemptOutcome::Failed(error.code),
-            None => AttemptOutcome::NotSent,
+        let attempt = &mut write.attempts[index.number];
+        let Some(Ok(response)) = &attempt.result else {
+            attempt.is_known_refused =
+                attempt.find_error().is_none_or(|error| error.code.is_refusal());
+            return false;
         };
-        write.retry_rule.record_outcome(attempt.id, outcome);
-        let Some(response) = write.retry_rule.take_final_receipt() else { return false };
-        let session = &mut self.clients.sessions[write.session_index];
-        session.update_token(&write.session.token, &response.token);
-        if let Some(receipt) = response.receipts.last() {
-            let frame = self.model.get_frame((receipt.origin.incarnation, receipt.sequence));
-            let timestamp = get_last_entry(frame).timestamp();
-            write.final_timestamp = Some(timestamp);
-            session.acknowledged.advance_to(receipt.origin, receipt.sequence);
-            session.max_timestamp = session.max_timestamp.max(timestamp);
+        if !write.is_finished {
+            let session = &mut self.clients.sessions[write.session_index];
+            let frame = (response.receipts.last()).map(|receipt| {
+                self.model.get_frame((receipt.origin.incarnation, receipt.sequence))
+            });
+            let entries = frame.into_iter().flat_map(Entries::iter);
+            session.record_answer(&write.session.token, &response.token, entries);
+            let last = frame.map(get_last_entry);
+            session.acknowledged.extend(last.map(|last| (last.origin(), last.sequence())));
+            self.finish_write(index.write, "acknowledged");
         }
-        checkers::check_attempt_order(write);
-        self.finish_write(index.write, "acknowledged");
         true
     }
 
     /// Sends an attempt to a random node, and hedges it if no reply ends the write in time.
     pub(super) fn send_next_attempt(&mut self, index: WriteIndex) {
         let write = &self.clients.writes[index.0];
-        let max_count = if write.key.is_some() { MAX_ATTEMPT_COUNT } else { 1 };
-        let last_result = write.attempts.last().and_then(|attempt| attempt.result.as_ref());
-        let is_permanent = matches!(last_result, Some(Err(error)) if !error.code.is_retryable());
+        let max_count = if write.input.style == RetryStyle::NoKey { 1 } else { MAX_ATTEMPT_COUNT };
+        let last = write.attempts.last();
+        let code = last.and_then(Attempt::find_error).map(|error| error.code);
+        let has_invalid_time = code == Some(ErrorCode::InvalidTimestamp);
+        let is_permanent = code.is_some_and(|code| !code.is_retryable()) && !has_invalid_time;
         if write.attempts.len() == max_count || is_permanent {
-            let outcome = if write.retry_rule.is_in_doubt() { "unknown" } else { "refused" };
+            let outcome = if write.is_in_doubt() { "unknown" } else { "refused" };
             return self.finish_write(index.0, outcome);
         }
-        let (node, workload) = (self.draw_node(), self.parameters.workload);
+        // A suggested time is valid on the replica that suggested it.
+        let same_node =
+            last.filter(|_| has_invalid_time && !write.is_in_doubt()).map(|last| last.node);
+        let (node, workload) =
+            (same_node.unwrap_or_else(|| self.draw_node()), self.parameters.workload);
         let attempt = self.create_attempt(index, node);
         if self.nodes[node].process.is_none() {
             self.receive_reply(attempt);
@@ -223,7 +226,9 @@ impl Simulation {
             this.clients.sessions[session].time_sample =
                 Some(TimeSample { server_time, received_at: this.now });
             this.receive_reply(index);
-            let backoff = this.rng.draw_millis(1, 200);
+            let is_restamped =
+                this.get_attempt(index).find_error().is_some_and(|error| error.timestamp.is_some());
+            let backoff = if is_restamped { Duration::ZERO } else { this.rng.draw_millis(1, 200) };
             this.schedule_retry(index, backoff);
         });
     }
@@ -246,10 +251,33 @@ impl Simulation {
         if !std::mem::replace(&mut write.is_finished, true) {
             tracing::debug!(index, "write: {outcome}");
             self.clients.sessions[write.session_index].unfinished_write_count -= 1;
+            if write.key.is_some() && write.is_in_doubt() {
+                self.schedule_late_repeat(WriteIndex(index));
+            }
         }
     }
 
+    /// Sometimes sends the key of a finished write again, as another process does: to any replica,
+    /// after other writes, and with the session's newer token or with none.
+    fn schedule_late_repeat(&mut self, index: WriteIndex) {
+        if !self.is_fault_phase || !self.rng.draw_percent(self.parameters.workload.repeat_percent) {
+            return;
+        }
+        let delay = self.rng.draw_millis(20, 6000);
+        self.schedule_fault_step(delay, move |this| {
+            tracing::debug!(?index, "write: repeated late");
+            let session = &this.clients.sessions[this.clients.writes[index.0].session_index];
+            let token =
+                if this.rng.draw_percent(30) { session.token.clone() } else { Token::default() };
+            let node = this.draw_node();
+            let attempt = this.push_attempt(index, node, token, false);
+            this.deliver_attempt(attempt, node);
+            this.schedule_late_repeat(index);
+        });
+    }
+
     fn prepare_attempt(&mut self, index: AttemptIndex, node: usize) {
+        self.get_attempt(index).arrived_at = self.now;
         self.get_attempt(index).watermark_at_arrival = self.get_process(node).watermark.clone();
         let request = self.get_attempt(index).request.clone();
         tracing::trace!(node, ?index, options = ?request.options, "an attempt arrived");

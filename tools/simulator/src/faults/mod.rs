@@ -10,7 +10,7 @@ pub use destructive::list_recoverable_frames;
 
 use crate::disk::{DiskFaults, Image};
 use crate::random::Draw;
-use crate::{Crash, MemberRequest, Simulation};
+use crate::{Crash, MemberRequest, Simulation, checkers};
 
 macro_rules! define_faults {
     ($($name:ident),*; $($change:ident),* $(,)?) => {
@@ -41,6 +41,7 @@ define_faults!(
     Pause,
     WorkerStarvation,
     ClockJump,
+    RegionRestartWithWrongClocks,
     SlowSync,
     FailedSync,
     FullDisk,
@@ -77,9 +78,31 @@ impl Simulation {
         self.start_process(node);
     }
 
-    pub(crate) fn set_clock_offset(&mut self, node: usize, nanoseconds: i64) {
+    pub fn set_clock_offset(&mut self, node: usize, nanoseconds: i64) {
         self.nodes[node].clock_offset_nanoseconds = nanoseconds;
+        self.nodes[node].has_had_wrong_clock |= nanoseconds != 0;
+        self.min_clock_offset_nanoseconds = self.min_clock_offset_nanoseconds.min(nanoseconds);
         self.max_clock_offset_nanoseconds = self.max_clock_offset_nanoseconds.max(nanoseconds);
+        if self.nodes[node].process.is_some() {
+            checkers::check_clock(self, node);
+        }
+    }
+
+    /// Cuts off the region of `node` for `duration`, and restarts it with all clocks off by
+    /// `offset_nanoseconds`. No peer can then correct them.
+    pub fn restart_region_with_clocks(
+        &mut self,
+        node: usize,
+        offset_nanoseconds: i64,
+        duration: Duration,
+    ) {
+        let region = self.list_region(node);
+        self.partition_nodes(&region, duration);
+        region.iter().for_each(|node| self.crash_process(*node, Crash::Kill));
+        for node in region {
+            self.set_clock_offset(node, offset_nanoseconds);
+            self.start_process(node);
+        }
     }
 
     /// Ends all faults. Clocks stay wrong, since progress must not depend on them.
@@ -183,6 +206,19 @@ impl Simulation {
                 let offset = self.rng.draw_millis(50, 1_200_000).as_nanos() as i64;
                 let sign = self.rng.i64(-1..=1);
                 self.set_clock_offset(node, sign * offset);
+            }
+            Fault::RegionRestartWithWrongClocks => {
+                let max_millis = self.rng.draw_item(&[5000, 200_000_000]);
+                let offset = self.rng.draw_millis(600, max_millis).as_nanos() as i64;
+                let sign = self.rng.draw_item(&[-1, 1, 1]);
+                self.restart_region_with_clocks(node, sign * offset, duration);
+                if self.rng.bool() {
+                    self.schedule_fault_step(duration, move |this| {
+                        for node in this.list_region(node) {
+                            this.set_clock_offset(node, 0);
+                        }
+                    });
+                }
             }
             Fault::SlowSync => disk.lock().faults.next_sync_delay = duration,
             Fault::FailedSync => disk.lock().faults.syncs_until_failure = Some(self.rng.u32(..10)),

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use recallstore_model::{ErrorCode, VersionVector};
 use recallstore_replica::{AssistantDigest, RequestError, RequestResult};
-use recallstore_simulator::Simulation;
+use recallstore_simulator::{Simulation, get_count};
 
 use crate::compaction::{delete_memory, start_without_history};
-use crate::{SECOND, UNTIL_HEALED};
+use crate::{SECOND, UNTIL_HEALED, build_patch, build_text_update, execute_operation};
 
 /// Digests all assistants in two slices, which meet at `boundary`.
 fn compute_digests(
@@ -26,7 +26,8 @@ fn compute_digests(
 
 fn run_random_step(cluster: &mut Simulation, node: usize, rng: &mut fastrand::Rng) {
     let id = format!("m{}", rng.usize(..4));
-    match rng.usize(..16) {
+    let is_live = cluster.get_text(node, &id).is_ok();
+    match rng.usize(..24) {
         0 => cluster.partition_nodes(&[0, 1], UNTIL_HEALED),
         1 => cluster.heal_faults(),
         2 | 3 => {
@@ -38,13 +39,15 @@ fn run_random_step(cluster: &mut Simulation, node: usize, rng: &mut fastrand::Rn
             cluster.complete_write(erase, node).unwrap();
         }
         5..8 => delete_memory(cluster, node, &id),
+        10..17 if is_live => execute_operation(cluster, node, build_patch(&id, r#"{"level":1}"#)),
+        17.. if is_live => execute_operation(cluster, node, build_text_update(&id, "likes milk")),
         _ => cluster.put_memory(node, &id, "likes tea").unwrap(),
     }
 }
 
 #[test]
 fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused() {
-    let (mut equal_count, mut refusal_count) = (0, 0);
+    let (mut equal_count, mut refusal_count, mut merge_count) = (0, 0, 0);
     for seed in 0..8 {
         let (mut cluster, mut rng) =
             (start_without_history(&[2, 2]), fastrand::Rng::with_seed(seed));
@@ -76,7 +79,8 @@ fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused(
                 }
             }
         }
+        merge_count += get_count("merging concurrent updates");
     }
     println!("{equal_count} digests were equal, and {refusal_count} were refused");
-    assert!(0 < refusal_count && refusal_count < equal_count);
+    assert!(0 < refusal_count && refusal_count < equal_count && merge_count > 0);
 }

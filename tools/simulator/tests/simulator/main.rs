@@ -1,10 +1,13 @@
 //! The fixed seeds, and scripted scenarios. Every checker also watches every scenario.
 
 mod backpressure;
+mod clocks;
 mod compaction;
+mod concurrent_updates;
 mod conflicts;
 mod damage;
 mod digests;
+mod imports;
 mod membership;
 mod merges;
 mod readiness;
@@ -17,8 +20,8 @@ mod tokens;
 use std::time::Duration;
 
 use recallstore_model::ErrorCode;
-use recallstore_replica::{MemoryChanges, Operation, Precondition};
-use recallstore_simulator::Simulation;
+use recallstore_replica::{MemoryChanges, Operation, Precondition, WriteResponse};
+use recallstore_simulator::{Simulation, WriteIndex};
 
 const SECOND: Duration = Duration::from_secs(1);
 const UNTIL_HEALED: Duration = Duration::from_secs(3600);
@@ -36,9 +39,35 @@ fn update_text_in_session(
     id: &str,
     text: &str,
 ) -> Result<(), ErrorCode> {
-    let changes = MemoryChanges { text: Some(text.to_owned()), ..MemoryChanges::default() };
-    let update =
-        Operation::Update { id: id.to_owned(), precondition: Precondition::Exists, changes };
-    let write = cluster.begin_write(session, update);
+    let write = cluster.begin_write(session, build_text_update(id, text));
     cluster.complete_write(write, node)
+}
+
+fn build_update(id: &str, changes: MemoryChanges) -> Operation {
+    Operation::Update { id: id.to_owned(), precondition: Precondition::Exists, changes }
+}
+
+fn build_text_update(id: &str, text: &str) -> Operation {
+    build_update(id, MemoryChanges { text: Some(text.to_owned()), ..MemoryChanges::default() })
+}
+
+fn build_patch(id: &str, json: &str) -> Operation {
+    let metadata_patch = Some(json.to_owned());
+    build_update(id, MemoryChanges { metadata_patch, ..MemoryChanges::default() })
+}
+
+/// Writes in a new session, and expects an acknowledgement.
+fn execute_operation(cluster: &mut Simulation, node: usize, operation: Operation) {
+    let write = cluster.begin_batch(vec![operation]);
+    cluster.complete_write(write, node).unwrap();
+}
+
+/// Executes an attempt whose reply never reaches its client, so that the next one has the same key.
+fn send_attempt(
+    cluster: &mut Simulation,
+    write: WriteIndex,
+    node: usize,
+) -> Result<WriteResponse, ErrorCode> {
+    let attempt = cluster.create_attempt(write, node);
+    cluster.execute_attempt(attempt, node)
 }

@@ -1,14 +1,22 @@
-//! T1 and T2: repeats are answered from the log, and abandoned attempts undo nothing.
+//! T1 to T3: repeats are answered from the log, and late attempts undo nothing.
 
-use recallstore_model::ErrorCode::{NotAfterExceeded, PreconditionFailed, ReplicationTimeout};
-use recallstore_replica::{Directory, MemoryChanges, Operation, Precondition};
-use recallstore_simulator::{Simulation, WriteIndex};
+use recallstore_model::ErrorCode::{NotFound, ReplicationTimeout};
+use recallstore_replica::{Directory, MemoryInput, Operation};
+use recallstore_simulator::{RetryStyle, Simulation, WriteIndex, get_count};
 
-use crate::{SECOND, UNTIL_HEALED, update_text_in_session};
+use crate::compaction::{delete_memory, start_without_history};
+use crate::{
+    SECOND, UNTIL_HEALED, build_patch, build_text_update, execute_operation, send_attempt,
+};
 
-fn update_text(cluster: &mut Simulation, node: usize, id: &str, text: &str) {
-    let session = cluster.create_session();
-    update_text_in_session(cluster, session, node, id, text).unwrap();
+fn build_memory(text: &str) -> MemoryInput {
+    MemoryInput { text: text.to_owned(), ..MemoryInput::default() }
+}
+
+fn begin_add(cluster: &mut Simulation, style: RetryStyle) -> WriteIndex {
+    let add = cluster.begin_batch(vec![Operation::Add { memory: build_memory("tea") }]);
+    cluster.set_retry_style(add, style);
+    add
 }
 
 #[test]
@@ -18,9 +26,8 @@ fn a_hedge_that_commits_after_the_first_acknowledgement_undoes_no_update() {
     let put = cluster.begin_put("drink", "tea");
     let (first, hedge) = (cluster.create_attempt(put, 0), cluster.create_attempt(put, 2));
     cluster.execute_attempt(first, 0).unwrap();
-    assert!(!cluster.receive_reply(first), "the hedge is in doubt");
-    cluster.complete_write(put, 0).unwrap();
-    update_text(&mut cluster, 0, "drink", "coffee");
+    assert!(cluster.receive_reply(first), "any receipt is final");
+    execute_operation(&mut cluster, 0, build_text_update("drink", "coffee"));
 
     assert!(!cluster.execute_attempt(hedge, 2).unwrap().is_replay);
     cluster.check_recovery();
@@ -28,64 +35,81 @@ fn a_hedge_that_commits_after_the_first_acknowledgement_undoes_no_update() {
 }
 
 #[test]
-fn a_third_attempt_does_not_replay_the_first_while_the_second_is_committed_elsewhere() {
+fn a_repeated_erase_hides_no_later_put() {
     let mut cluster = Simulation::start_cluster(&[2, 2]);
     cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
-    let put = cluster.begin_put("drink", "tea");
-    for node in [0, 2] {
-        let unanswered = cluster.create_attempt(put, node);
-        cluster.execute_attempt(unanswered, node).unwrap();
-    }
+    let erase = cluster.begin_erase();
+    send_attempt(&mut cluster, erase, 0).unwrap();
+    cluster.put_memory(2, "drink", "tea").unwrap();
 
-    let third = cluster.create_attempt(put, 1);
-    assert!(!cluster.execute_attempt(third, 1).unwrap().is_replay);
-    assert!(cluster.receive_reply(third));
-    update_text(&mut cluster, 1, "drink", "coffee");
+    assert!(!send_attempt(&mut cluster, erase, 2).unwrap().is_replay);
     cluster.check_recovery();
-    assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
-}
-
-/// Returns an update of the text with two attempts in doubt. Another session has updated the
-/// metadata of the version that the first one wrote, and was acknowledged.
-fn start_with_superseded_update(has_entity_tag: bool) -> (Simulation, WriteIndex) {
-    let mut cluster = Simulation::start_cluster(&[2]);
-    let execute_write = |cluster: &mut Simulation, write| {
-        let attempt = cluster.create_attempt(write, 0);
-        let response = cluster.execute_attempt(attempt, 0).unwrap();
-        Precondition::Matches(vec![response.receipts[0].entity_tag])
-    };
-    let begin_update = |cluster: &mut Simulation, precondition, changes| {
-        let session = cluster.create_session();
-        cluster
-            .begin_write(session, Operation::Update { id: "drink".into(), precondition, changes })
-    };
-    let put = cluster.begin_put("drink", "tea");
-    let matches_put = execute_write(&mut cluster, put);
-    let precondition = if has_entity_tag { matches_put } else { Precondition::Exists };
-    let changes = MemoryChanges { text: Some("coffee".into()), ..Default::default() };
-    let update = begin_update(&mut cluster, precondition, changes);
-    let matches_update = execute_write(&mut cluster, update);
-    let _lost = cluster.create_attempt(update, 1);
-    let changes = MemoryChanges { metadata: Some(r#"{"hot":true}"#.into()), ..Default::default() };
-    let other = begin_update(&mut cluster, matches_update, changes);
-    cluster.complete_write(other, 0).unwrap();
-    (cluster, update)
-}
-
-/// The third attempt wrote the first one's whole record again.
-#[test]
-fn a_third_attempt_of_an_update_keeps_the_fields_of_a_later_update() {
-    let (mut cluster, update) = start_with_superseded_update(false);
-    cluster.complete_write(update, 0).unwrap();
-    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
-    assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"hot":true}"#);
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
 }
 
 #[test]
-fn a_third_attempt_of_an_update_replaces_no_version_that_its_if_match_excludes() {
-    let (mut cluster, update) = start_with_superseded_update(true);
-    assert_eq!(cluster.complete_write(update, 0), Err(PreconditionFailed));
-    assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"hot":true}"#);
+fn a_repeated_update_keeps_the_keys_of_a_later_update() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let update = cluster.begin_batch(vec![build_patch("drink", r#"{"level":1,"tag":1}"#)]);
+    send_attempt(&mut cluster, update, 0).unwrap();
+    execute_operation(&mut cluster, 2, build_patch("drink", r#"{"tag":null}"#));
+
+    assert!(!send_attempt(&mut cluster, update, 2).unwrap().is_replay);
+    assert_eq!(cluster.get_metadata(2, "drink").unwrap(), r#"{"level":1}"#);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"level":1}"#);
+}
+
+/// The repeated update had the timestamp of its own batch's put, and was applied to that.
+#[test]
+fn a_batch_that_is_repeated_after_compaction_keeps_the_order_of_its_operations() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let put = Operation::Put { id: "drink".to_owned(), memory: build_memory("milk") };
+    let batch = cluster.begin_batch(vec![build_text_update("drink", "coffee"), put]);
+    send_attempt(&mut cluster, batch, 0).unwrap();
+    cluster.run_for(SECOND);
+    cluster.compact_nodes([0]);
+
+    assert!(!send_attempt(&mut cluster, batch, 0).unwrap().is_replay);
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "milk");
+}
+
+#[test]
+fn a_repeated_add_with_any_key_undoes_no_erase() {
+    for style in [RetryStyle::OpaqueKey, RetryStyle::TimestampedKey] {
+        let mut cluster = start_without_history(&[2, 2]);
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        let (add, erase) = (begin_add(&mut cluster, style), cluster.begin_erase());
+        send_attempt(&mut cluster, add, 0).unwrap();
+        cluster.complete_write(erase, 0).unwrap();
+        let id = send_attempt(&mut cluster, add, 2).unwrap().receipts.remove(0).id;
+        execute_operation(&mut cluster, 2, build_text_update(&id, "prefers coffee"));
+
+        cluster.check_recovery();
+        cluster.check_full_compaction();
+        assert_eq!(cluster.get_text(2, &id), Err(NotFound));
+        assert!(!cluster.is_stored(2, "prefers coffee"));
+    }
+}
+
+#[test]
+fn an_add_that_is_repeated_after_its_deletion_and_the_retention_is_readable() {
+    let mut cluster = start_without_history(&[2]);
+    let add = begin_add(&mut cluster, RetryStyle::OpaqueKey);
+    for _ in 0..3 {
+        let response = send_attempt(&mut cluster, add, 0).unwrap();
+        let id = &response.receipts[0].id;
+        assert!(!response.is_replay);
+        assert_eq!(cluster.get_text(0, id).unwrap(), "tea");
+        delete_memory(&mut cluster, 0, id);
+        cluster.run_for(SECOND);
+        cluster.compact_nodes([0]);
+    }
+    assert_eq!(get_count("compaction: removed an entry"), 3);
 }
 
 /// The stall check ran before the lookup of the key, so a stored write was reported as refused.
@@ -112,7 +136,6 @@ fn a_repeat_whose_stored_attempt_is_damaged_has_an_unknown_outcome() {
     assert_eq!(cluster.execute_attempt(repeat, 0).err(), Some(ReplicationTimeout));
 }
 
-/// The third attempt wrote the tombstones of the first one again, without evaluating the filter.
 #[test]
 fn a_third_attempt_of_a_delete_by_filter_keeps_a_memory_that_no_longer_matches() {
     let mut cluster = Simulation::start_cluster(&[2]);
@@ -136,7 +159,20 @@ fn a_third_attempt_of_a_delete_by_filter_waits_for_a_second_copy_of_the_first() 
     assert_eq!(cluster.complete_write(deletion, 0), Err(ReplicationTimeout));
 }
 
-/// An attempt without matches drew no timestamp, so the put was stamped before the abandoned one.
+#[test]
+fn a_delete_by_filter_without_matches_waits_for_a_second_copy_of_an_earlier_one() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    for _ in 0..2 {
+        let deletion = cluster.begin_delete_by_filter("tea");
+        assert_eq!(cluster.complete_write(deletion, 0), Err(ReplicationTimeout));
+    }
+    cluster.check_recovery();
+    let deletion = cluster.begin_delete_by_filter("tea");
+    assert_eq!(send_attempt(&mut cluster, deletion, 0).unwrap().receipts, []);
+}
+
 #[test]
 fn an_abandoned_delete_by_filter_undoes_no_put_after_a_retry_without_matches() {
     let mut cluster = Simulation::start_cluster(&[2]);
@@ -144,6 +180,6 @@ fn an_abandoned_delete_by_filter_undoes_no_put_after_a_retry_without_matches() {
     let abandoned = cluster.create_attempt(deletion, 0);
     cluster.complete_write(deletion, 0).unwrap();
     cluster.put_memory(0, "drink", "tea").unwrap();
-    assert_eq!(cluster.execute_attempt(abandoned, 0).err(), Some(NotAfterExceeded));
+    assert_eq!(cluster.execute_attempt(abandoned, 0).unwrap().receipts, []);
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
 }

@@ -1,0 +1,67 @@
+//! W6: an import writes only the ids that its replica never held, and reports what the others hold.
+//!
+//! W3 requires its entries to be adds, so S1 verifies that they lose to every other write.
+
+use recallstore_model::{ImportOutcome, VersionVector};
+use recallstore_replica::{MemoryInput, WriteAction, WriteResponse};
+
+use super::commit::{Change, Commit, ExecutionWindow};
+use crate::Simulation;
+use crate::model::{Memory, Record};
+
+pub fn check_change(commit: &Commit<'_>, change: &Change) {
+    if let WriteAction::Import(_) = commit.write.input.action {
+        let entry = change.record.entry.as_entry();
+        let held = commit.simulation.model.find_memory(entry.assistant(), entry.id(), commit.held);
+        require!(
+            "W6",
+            held.is_none() && !change.is_repeated_id,
+            "an import wrote {entry:?} over {held:?}"
+        );
+    }
+}
+
+/// Returns the stored memories of the import, for each watermark that gives the reported outcomes.
+pub fn check_outcomes<'a>(
+    simulation: &'a Simulation,
+    (assistant, memories): (&str, &[(String, MemoryInput)]),
+    window: &ExecutionWindow<'_>,
+    response: &WriteResponse,
+) -> Vec<Vec<Memory<'a>>> {
+    let (model, outcomes) = (&simulation.model, &response.import_outcomes);
+    let find_outcome = |index: usize, watermark: &VersionVector| {
+        let (id, input) = &memories[index];
+        let receipt = response.receipts.iter().find(|receipt| receipt.id == *id);
+        let stored = match (model.find_memory(assistant, id, watermark), receipt) {
+            (None, None) | (Some(_), Some(_)) => return None,
+            (None, _) if memories[..index].iter().all(|(earlier, _)| earlier != id) => {
+                return Some(ImportOutcome::Created);
+            }
+            (None, Some(receipt)) => {
+                model.find_record((receipt.origin.incarnation, receipt.sequence))?.clone()
+            }
+            (Some(Memory { hiding_erase: Some(_), .. }), _) => return Some(ImportOutcome::Erased),
+            (Some(memory), _) if !memory.is_live() => return Some(ImportOutcome::Deleted),
+            (Some(memory), _) => memory.to_record(),
+        };
+        let (entry, dimension) = (stored.entry.as_entry(), simulation.parameters.dimension);
+        let imported = Record::for_replacement(entry, &input.clone().into(), dimension);
+        let is_equal = stored.fields.has_same_content(&imported.fields);
+        Some(if is_equal { ImportOutcome::Unchanged } else { ImportOutcome::Different })
+    };
+    let list_outcomes =
+        |watermark| Vec::from_iter((0..memories.len()).map(|index| find_outcome(index, watermark)));
+    let reported = Vec::from_iter(outcomes.iter().copied().map(Some));
+    let matching = window.watermarks.iter().filter(|held| list_outcomes(held) == reported);
+    let snapshots = Vec::from_iter(matching.map(|watermark| {
+        memories.iter().filter_map(|(id, _)| model.find_memory(assistant, id, watermark)).collect()
+    }));
+    require!(
+        "W6",
+        !snapshots.is_empty(),
+        "an import of {memories:?} reports {outcomes:?}, not {:?}",
+        list_outcomes(window.watermarks[0])
+    );
+    outcomes.iter().for_each(|outcome| tracing::debug!("import: {outcome:?}"));
+    snapshots
+}

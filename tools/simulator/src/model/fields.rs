@@ -1,0 +1,195 @@
+//! The values of a memory's fields, derived from the clients' requests.
+
+use std::ops::Range;
+use std::rc::Rc;
+
+use recallstore_model::{DateTime, EmbeddingKind, Entry, Timestamp, WriterId};
+use recallstore_replica::{EmbeddingInput, MemoryChanges};
+
+/// The only metadata keys that clients patch, in ascending order. Their values are integers.
+pub const METADATA_KEYS: [&str; 3] = ["color", "level", "tag"];
+
+/// The index of the text with its embedding.
+pub const TEXT: usize = 0;
+/// The index of the metadata as it was last replaced.
+pub const METADATA: usize = 1;
+pub const CREATED_AT: usize = 2;
+pub const UPDATED_AT: usize = 3;
+/// The indexes of `METADATA_KEYS`.
+pub const KEY_FIELDS: Range<usize> = 4..FIELD_COUNT;
+pub const FIELD_COUNT: usize = 4 + METADATA_KEYS.len();
+
+/// Orders the updates of one generation. It is zero for the put or add that started it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct UpdateOrder {
+    pub timestamp: Timestamp,
+    /// The contract leaves the order of equal timestamps open, so this is the product's.
+    pub tie_breaker: WriterId,
+}
+
+/// The update that a value depends on, and the one that wrote it. They differ only for an embedding
+/// that was written later than its text.
+pub type FieldRank = (UpdateOrder, UpdateOrder);
+
+/// The values in one operation.
+#[derive(Debug)]
+pub struct Values {
+    pub text: String,
+    pub embedding_kind: EmbeddingKind,
+    pub embedding_bytes: Vec<u8>,
+    /// The whole metadata, or a patch.
+    metadata: String,
+    created_at: DateTime,
+    updated_at: DateTime,
+}
+
+impl Values {
+    /// Takes the default dates from `entry`, where C6 checks them.
+    pub fn new(
+        changes: &MemoryChanges,
+        base: Option<&Self>,
+        entry: Entry<'_>,
+        dimension: usize,
+    ) -> Self {
+        let text = changes.text.as_deref().or(base.map(|base| &*base.text)).unwrap_or_default();
+        let encode_vector =
+            |vector: &[f32]| Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes()));
+        let base_kind = base.map(|base| base.embedding_kind).unwrap_or_default();
+        let (embedding_kind, embedding_bytes) = match (&changes.embedding, base_kind) {
+            (Some(EmbeddingInput::Client(vector)), _) => {
+                (EmbeddingKind::Client, encode_vector(vector))
+            }
+            (Some(EmbeddingInput::BuiltIn), _) | (None, EmbeddingKind::BuiltIn) => {
+                let vector = recallstore_vector::embed_text(text, dimension);
+                (EmbeddingKind::BuiltIn, encode_vector(&vector))
+            }
+            _ => (EmbeddingKind::None, Vec::new()),
+        };
+        let metadata = changes.metadata.as_deref().or(changes.metadata_patch.as_deref());
+        Self {
+            text: text.to_owned(),
+            embedding_kind,
+            embedding_bytes,
+            metadata: metadata.unwrap_or("{}").to_owned(),
+            created_at: changes.created_at.unwrap_or(entry.created_at()),
+            updated_at: changes.updated_at.unwrap_or(entry.updated_at()),
+        }
+    }
+}
+
+/// For each field, the operation that wrote it last.
+#[derive(Clone)]
+pub struct Fields([(FieldRank, Rc<Values>); FIELD_COUNT]);
+
+impl Fields {
+    pub fn new(values: Values) -> Self {
+        let values = Rc::new(values);
+        Self(std::array::from_fn(|_| (FieldRank::default(), values.clone())))
+    }
+
+    /// Takes each field from the state at its index.
+    pub fn from_sources(sources: [&Self; FIELD_COUNT]) -> Self {
+        Self(std::array::from_fn(|field| sources[field].0[field].clone()))
+    }
+
+    /// Writes the fields that `changes` names, except for those that a later update has written.
+    pub fn apply_update(&mut self, changes: &MemoryChanges, values: Values, order: UpdateOrder) {
+        let values = Rc::new(values);
+        for (field, (rank, source)) in self.0.iter_mut().enumerate() {
+            let is_named = match field {
+                TEXT => changes.text.is_some() || changes.embedding.is_some(),
+                METADATA => changes.metadata.is_some(),
+                CREATED_AT => changes.created_at.is_some(),
+                UPDATED_AT => true,
+                _ => changes.metadata.is_some() || find_member(&values.metadata, field).is_some(),
+            };
+            let is_embedding_only = field == TEXT && changes.text.is_none();
+            let new_rank = (if is_embedding_only { rank.0 } else { order }, order);
+            if is_named && new_rank > *rank {
+                (*rank, *source) = (new_rank, values.clone());
+            }
+        }
+    }
+
+    pub fn get_rank(&self, field: usize) -> FieldRank {
+        self.0[field].0
+    }
+
+    /// Returns the values that have the current text and embedding.
+    pub fn get_text_values(&self) -> &Values {
+        &self.0[TEXT].1
+    }
+
+    pub fn get_updated_at(&self) -> DateTime {
+        self.0[UPDATED_AT].1.updated_at
+    }
+
+    pub fn find_metadata_value(&self, key: &str) -> Option<u32> {
+        let field = KEY_FIELDS.into_iter().find(|field| get_key_name(*field) == key)?;
+        self.find_present_member(field)?.split_once(':')?.1.parse().ok()
+    }
+
+    /// Whether a patch has named the key of `field` since the metadata was last replaced.
+    pub fn is_patched(&self, field: usize) -> bool {
+        self.get_rank(field) != self.get_rank(METADATA)
+    }
+
+    /// Returns `"KEY":VALUE` for the key of `field`, unless that key is absent.
+    pub fn find_present_member(&self, field: usize) -> Option<&str> {
+        find_member(&self.0[field].1.metadata, field).filter(|member| !member.ends_with("null"))
+    }
+
+    pub fn has_same_ranks(&self, other: &Self) -> bool {
+        (0..FIELD_COUNT).all(|field| self.get_rank(field) == other.get_rank(field))
+    }
+
+    /// Whether both states have the same text, embedding and metadata.
+    pub fn has_same_content(&self, other: &Self) -> bool {
+        let [left, right] = [self, other].map(Self::get_text_values);
+        (&left.text, left.embedding_kind, &left.embedding_bytes)
+            == (&right.text, right.embedding_kind, &right.embedding_bytes)
+            && self.iter_members().eq(other.iter_members())
+    }
+
+    pub fn matches_entry(&self, entry: Entry<'_>) -> bool {
+        // Only patched metadata has an unspecified key order.
+        let is_metadata_equal = if KEY_FIELDS.into_iter().any(|field| self.is_patched(field)) {
+            let mut members = Vec::from_iter(split_members(entry.metadata()));
+            members.sort_unstable();
+            self.iter_members().eq(members)
+        } else {
+            entry.metadata() == self.0[METADATA].1.metadata
+        };
+        let Values { text, embedding_kind, embedding_bytes, .. } = self.get_text_values();
+        is_metadata_equal
+            && (entry.text(), entry.embedding_kind()) == (text, *embedding_kind)
+            && entry.embedding_bytes() == embedding_bytes
+            && entry.created_at() == self.0[CREATED_AT].1.created_at
+            && entry.updated_at() == self.get_updated_at()
+    }
+
+    fn iter_members(&self) -> impl Iterator<Item = &str> {
+        KEY_FIELDS.filter_map(|field| self.find_present_member(field))
+    }
+}
+
+impl std::fmt::Debug for Fields {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Values { text, embedding_kind, .. } = self.get_text_values();
+        let members = Vec::from_iter(self.iter_members()).join(",");
+        write!(formatter, "{text:?} {embedding_kind:?} {{{members}}}")
+    }
+}
+
+pub fn get_key_name(field: usize) -> &'static str {
+    METADATA_KEYS[field - KEY_FIELDS.start]
+}
+
+/// `json` must be an object without spaces or nested values.
+fn split_members(json: &str) -> impl Iterator<Item = &str> {
+    json[1..json.len() - 1].split_terminator(',')
+}
+
+fn find_member(json: &str, field: usize) -> Option<&str> {
+    split_members(json).find(|member| member.split('"').nth(1) == Some(get_key_name(field)))
+}

@@ -1,0 +1,94 @@
+//! One entry, with the rank and the fields that the documented rules give it.
+
+use std::cmp::Reverse;
+
+use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Timestamp, WriterId};
+use recallstore_replica::MemoryChanges;
+
+use super::fields::{Fields, UpdateOrder, Values};
+use super::{EntryId, get_entry_id};
+
+/// Of the stored conflict fields, the model reads only the timestamp.
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub entry: OwnedEntry,
+    pub generation: Timestamp,
+    pub revision: Timestamp,
+    /// The timestamp of the put or of the earliest add that this version descends from.
+    pub creation: Timestamp,
+    /// The timestamp of the request. That of a late update's entry is greater.
+    pub request_timestamp: Timestamp,
+    pub fields: Fields,
+    pub(super) order: UpdateOrder,
+}
+
+impl Record {
+    /// Builds the record of an entry whose content the model ignores.
+    pub fn from_header(entry: Entry<'_>) -> Self {
+        Self::for_replacement(entry, &MemoryChanges::default(), 0)
+    }
+
+    /// Builds the record of an operation that keeps nothing of an earlier version.
+    pub fn for_replacement(entry: Entry<'_>, changes: &MemoryChanges, dimension: usize) -> Self {
+        let timestamp = entry.timestamp();
+        let revision =
+            if entry.operation() == OperationKind::Add { Timestamp(0) } else { timestamp };
+        Self {
+            entry: entry.to_owned_entry(),
+            generation: revision,
+            revision,
+            creation: timestamp,
+            request_timestamp: timestamp,
+            fields: Fields::new(Values::new(changes, None, entry, dimension)),
+            order: UpdateOrder::default(),
+        }
+    }
+
+    /// Returns the record of the update at `batch_index`, which read this state.
+    pub fn apply_update(
+        &self,
+        (batch_index, entry): (usize, Entry<'_>),
+        changes: &MemoryChanges,
+        key_timestamp: Option<Timestamp>,
+        dimension: usize,
+    ) -> Self {
+        let timestamp = key_timestamp.unwrap_or(entry.timestamp());
+        let tie_breaker = match entry.request() {
+            Some(request) => WriterId::new(&request.to_seed(), batch_index),
+            None => entry.field_revisions().get_revision(FieldId::UPDATED_AT).writer,
+        };
+        let (order, mut fields) = (UpdateOrder { timestamp, tie_breaker }, self.fields.clone());
+        let follows_own_put = entry.timestamp() == self.generation;
+        // A late attempt changes nothing of a later put.
+        if follows_own_put || timestamp > self.generation {
+            let values = Values::new(changes, Some(fields.get_text_values()), entry, dimension);
+            fields.apply_update(changes, values, order);
+        }
+        Self {
+            entry: entry.to_owned_entry(),
+            revision: entry.timestamp(),
+            request_timestamp: timestamp,
+            fields,
+            order,
+            ..*self
+        }
+    }
+
+    pub fn get_id(&self) -> EntryId {
+        get_entry_id(self.entry.as_entry())
+    }
+
+    pub fn get_operation(&self) -> OperationKind {
+        self.entry.as_entry().operation()
+    }
+
+    /// The timestamp only orders adds, of which the earliest is the greatest.
+    pub fn get_rank(&self) -> impl Ord + use<> {
+        (self.generation, self.revision, Reverse(self.entry.as_entry().timestamp()), self.get_id())
+    }
+
+    /// Whether the value of `field` is from this operation, and not from the state that it read.
+    pub fn has_written(&self, field: usize) -> bool {
+        self.fields.get_rank(field).1 == self.order
+    }
+}

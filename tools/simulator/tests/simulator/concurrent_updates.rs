@@ -1,0 +1,99 @@
+//! C4 and C5: concurrent updates merge, and the writes that lose are reported.
+
+use recallstore_model::Token;
+use recallstore_replica::{EmbeddingInput, MemoryChanges, ReadMode, Worker};
+use recallstore_simulator::{Crash, Simulation, get_count};
+
+use crate::compaction::{delete_memory, start_without_history};
+use crate::{
+    SECOND, UNTIL_HEALED, build_patch, build_text_update, build_update, execute_operation,
+    put_memories, send_attempt,
+};
+
+/// Puts "drink" on all four nodes, and then separates the two regions.
+fn partition_after_put(cluster: &mut Simulation) {
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+}
+
+#[test]
+fn updates_of_different_fields_survive_compaction_and_a_restart() {
+    let mut cluster = start_without_history(&[2, 2]);
+    partition_after_put(&mut cluster);
+    execute_operation(&mut cluster, 2, build_text_update("drink", "prefers milk"));
+    execute_operation(&mut cluster, 0, build_text_update("drink", "prefers coffee"));
+    execute_operation(&mut cluster, 2, build_patch("drink", r#"{"level":1}"#));
+    cluster.check_recovery();
+    cluster.compact_nodes(0..4);
+    cluster.crash_process(3, Crash::PowerLoss);
+    cluster.wipe_disk(3);
+    cluster.check_recovery();
+    for node in 0..4 {
+        assert_eq!(cluster.get_text(node, "drink").unwrap(), "prefers coffee");
+        assert_eq!(cluster.get_metadata(node, "drink").unwrap(), r#"{"level":1}"#);
+    }
+
+    // The patch's entry carries the replaced text until the next update supersedes it.
+    execute_operation(&mut cluster, 3, build_patch("drink", r#"{"level":2}"#));
+    cluster.wait_for_convergence();
+    cluster.check_full_compaction();
+    assert!(!cluster.is_stored(2, "prefers milk"));
+}
+
+/// The two attempts had one ETag, although only one of them had an embedding.
+#[test]
+fn attempts_of_a_text_update_that_inherit_different_embedding_kinds_have_different_tags() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    partition_after_put(&mut cluster);
+    let changes = MemoryChanges { embedding: Some(EmbeddingInput::None), ..Default::default() };
+    execute_operation(&mut cluster, 0, build_update("drink", changes));
+    let update = cluster.begin_batch(vec![build_text_update("drink", "coffee")]);
+    let [first, second] = [0, 2].map(|node| send_attempt(&mut cluster, update, node).unwrap());
+    assert_ne!(first.receipts[0].entity_tag, second.receipts[0].entity_tag);
+    cluster.check_recovery();
+}
+
+#[test]
+fn every_replica_lists_and_counts_each_conflict_once() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(1, "food", "rice").unwrap();
+    partition_after_put(&mut cluster);
+    for (node, text) in [(0, "coffee"), (2, "milk")] {
+        execute_operation(&mut cluster, node, build_text_update("drink", text));
+    }
+    execute_operation(&mut cluster, 0, build_patch("drink", r#"{"level":1}"#));
+    delete_memory(&mut cluster, 0, "food");
+    execute_operation(&mut cluster, 2, build_text_update("food", "bread"));
+    cluster.heal_faults();
+    for node in 0..4 {
+        cluster.wait_for_convergence();
+        cluster.put_memory(node, "drink", "water").unwrap();
+    }
+    cluster.run_for(5 * SECOND);
+    for node in 0..4 {
+        let replica = cluster.get_replica(node);
+        let page = replica.list_conflicts(None, None, 100, &Token::default()).unwrap().value;
+        assert_eq!((page.conflicts.len(), replica.get_conflict_count()), (2, 2), "node {node}");
+    }
+}
+
+/// The third put names only the second as its parent, so the first looked concurrent with it.
+#[test]
+fn sequential_writes_are_no_conflict_after_one_between_them_is_removed() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    // The first segment has too little garbage for a rewrite, so the first version stays.
+    put_memories(&mut cluster, 0, 40);
+    (0..100).for_each(|_| cluster.put_memory(1, "drink", "coffee").unwrap());
+    cluster.heal_faults();
+    cluster.run_for(5 * SECOND);
+    assert!(get_count("compaction: removed an entry") > 0);
+
+    let replica = cluster.get_replica(0);
+    let response = replica.trace_memory("user", "drink", &Token::default(), ReadMode::Blocking);
+    let trace = response.unwrap().value.unwrap();
+    assert_eq!(trace.history.last().map(|entry| entry.as_entry().text()), Some("tea"));
+    assert_eq!(trace.conflicts, []);
+}

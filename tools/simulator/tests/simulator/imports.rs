@@ -1,0 +1,46 @@
+//! W6: an import never replaces or revives a memory.
+
+use recallstore_model::ErrorCode::{NotFound, ReplicationTimeout};
+use recallstore_model::ImportOutcome::{Created, Deleted, Different, Erased, Unchanged};
+use recallstore_simulator::Simulation;
+
+use crate::compaction::delete_memory;
+use crate::{UNTIL_HEALED, build_text_update, execute_operation, send_attempt};
+
+#[test]
+fn a_repeated_import_undoes_nothing_even_in_a_cut_off_region() {
+    for (outcome, expected_text) in
+        [(Different, Ok("coffee".to_owned())), (Deleted, Err(NotFound)), (Erased, Err(NotFound))]
+    {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        let import = cluster.begin_import("drink", "tea");
+        for expected in [Created, Unchanged] {
+            assert_eq!(send_attempt(&mut cluster, import, 0).unwrap().import_outcomes, [expected]);
+        }
+        match outcome {
+            Different => execute_operation(&mut cluster, 0, build_text_update("drink", "coffee")),
+            Deleted => delete_memory(&mut cluster, 0, "drink"),
+            _ => {
+                let erase = cluster.begin_erase();
+                cluster.complete_write(erase, 0).unwrap();
+            }
+        }
+        for (node, expected) in [(0, outcome), (2, Created)] {
+            let response = send_attempt(&mut cluster, import, node).unwrap();
+            assert_eq!(response.import_outcomes, [expected]);
+        }
+        cluster.check_recovery();
+        assert_eq!(cluster.get_text(2, "drink"), expected_text);
+    }
+}
+
+#[test]
+fn an_unchanged_import_waits_for_a_second_copy_of_the_stored_memory() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    let import = cluster.begin_import("drink", "tea");
+    for _ in 0..2 {
+        assert_eq!(send_attempt(&mut cluster, import, 0).err(), Some(ReplicationTimeout));
+    }
+}
