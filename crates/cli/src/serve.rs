@@ -48,8 +48,7 @@ pub fn run_serve(arguments: &ServeArguments) -> Result<()> {
 }
 
 fn run_replica(arguments: &ServeArguments) -> Result<()> {
-    // A panic aborts, and its core dump would hold keys and memories that no erasure reaches.
-    setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })?;
+    disable_core_dumps()?;
     let config = ServerConfig::load(&arguments.config)?;
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {
@@ -58,4 +57,12 @@ fn run_replica(arguments: &ServeArguments) -> Result<()> {
         });
     }
     run_server(config)
+}
+
+/// A panic aborts, and its core dump would hold keys and memories that no purge reaches.
+fn disable_core_dumps() -> rustix::io::Result<()> {
+    // Linux ignores the size limit if `core_pattern` pipes the dump to a program; see core(5).
+    #[cfg(target_os = "linux")]
+    rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
+    setrlimit(Resource::Core, Rlimit { current: Some(0), ..getrlimit(Resource::Core) })
 }

@@ -112,13 +112,6 @@ impl EventLoops {
     }
 }
 
-/// Spreads the streams of an HTTP/2 connection over the active loops.
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for &'static EventLoops {
-    fn execute(&self, task: F) {
-        self.spawn_task(task);
-    }
-}
-
 /// A socket that registers itself with whichever loop polls it, so that its events do not have
 /// to cross threads after its task has moved.
 pub(crate) struct MovableStream {
@@ -187,6 +180,7 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     use super::*;
+    use crate::tenant::Tenant;
 
     #[test]
     fn a_saturated_loop_refuses_late_tasks_and_then_recovers() {
@@ -197,7 +191,8 @@ mod tests {
                 loops.spawn_task(async move {
                     // The delay must follow a wake-up, and not only the spawn.
                     tokio::task::yield_now().await;
-                    let is_admitted = crate::queue_delay::check_queue_delay().is_ok();
+                    let is_admitted =
+                        crate::queue_delay::check_queue_delay(Tenant::ANONYMOUS).is_ok();
                     if is_admitted {
                         // Stands for the work of a request.
                         std::thread::sleep(Duration::from_millis(10));

@@ -4,9 +4,11 @@
 mod authority;
 mod cluster_audit;
 mod config;
+mod connection_table;
 #[cfg(target_os = "linux")]
 mod disk_ring;
 mod event_loops;
+mod fair_semaphore;
 mod host;
 mod http;
 mod init;
@@ -18,6 +20,7 @@ mod queue_delay;
 mod random;
 mod resources;
 mod server;
+mod tenant;
 mod throttle;
 mod tls;
 mod x509;

@@ -2,13 +2,13 @@
 
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::connection_table::{ConnectionSlot, ConnectionTable};
 
 const ACCEPT_QUEUE_LENGTH: u32 = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -19,26 +19,26 @@ pub(crate) fn resolve_address(address: &str) -> Result<SocketAddr> {
     addresses.min_by_key(SocketAddr::is_ipv6).with_context(describe_failure)
 }
 
-/// The bound keeps file descriptors free for the storage, where a failed open is fatal.
+/// The bound limits memory, and keeps file descriptors free for the storage, where a failed open is fatal.
 pub(crate) struct Listener {
     socket: TcpListener,
-    permits: Arc<Semaphore>,
+    connections: ConnectionTable,
 }
 
 impl Listener {
     pub fn bind(address: SocketAddr, max_connections: usize, runtime: &Handle) -> Result<Self> {
         let _context = runtime.enter();
         let socket = bind_socket(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { socket, permits: Semaphore::new(max_connections).into() })
+        Ok(Self { socket, connections: ConnectionTable::new(max_connections) })
     }
 
-    /// The connection counts against `max_connections` until the permit is dropped.
-    pub async fn accept_connection(&self) -> (TcpStream, SocketAddr, OwnedSemaphorePermit) {
-        let permit = self.permits.clone().acquire_owned().await.expect("never closed");
+    /// The connection counts against `max_connections` until the slot is dropped. Its owner must
+    /// drop the slot soon after an eviction, because the next connection waits for that.
+    pub async fn accept_connection(&self) -> (TcpStream, SocketAddr, ConnectionSlot) {
         loop {
             match self.socket.accept().await {
                 Ok((stream, address)) if stream.set_nodelay(true).is_ok() => {
-                    return (stream, address, permit);
+                    return (stream, address, self.connections.acquire_slot().await);
                 }
                 Err(error) if error.kind() != io::ErrorKind::ConnectionAborted => {
                     tracing::warn!("cannot accept a connection: {error}");

@@ -1,15 +1,19 @@
 //! Measures how long tasks wait for their event loop, and refuses requests while that stays long.
 //!
 //! A burst drains by itself. A queue that persists adds only latency, and makes clients hedge and
-//! move to replicas with cold caches (journal/overload.md).
+//! move to replicas with cold caches (journal/overload.md). Only the tenants that send the most
+//! requests are refused.
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use recallstore_model::{ErrorCode, StoreError};
+
+use crate::tenant::Tenant;
 
 const MAX_DELAY: Duration = Duration::from_millis(50);
 /// How long every request must have exceeded `MAX_DELAY` before the first refusal.
@@ -28,21 +32,51 @@ struct QueueState {
     burst_start: Option<Instant>,
     overload_end: Option<Instant>,
     was_refused: bool,
+    late_requests: LateRequests,
+}
+
+/// Counts each tenant's recent requests that waited longer than `MAX_DELAY`.
+#[derive(Default)]
+struct LateRequests {
+    counts: HashMap<u16, usize>,
+    total_count: usize,
+    next_decay_at: Option<Instant>,
+}
+
+impl LateRequests {
+    /// Returns whether `tenant` now has at least the mean count, rounded down.
+    fn record_request(&mut self, tenant: Tenant, now: Instant) -> bool {
+        while let Some(decay_at) = self.next_decay_at.filter(|decay_at| now >= *decay_at) {
+            self.counts.values_mut().for_each(|count| *count /= 2);
+            self.counts.retain(|_, count| *count > 0);
+            self.total_count = self.counts.values().sum();
+            self.next_decay_at = (self.total_count > 0).then(|| decay_at + OVERLOAD_DURATION);
+        }
+        self.next_decay_at.get_or_insert(now + OVERLOAD_DURATION);
+        self.total_count += 1;
+        let count = self.counts.entry(tenant.scope_bucket()).or_default();
+        *count += 1;
+        *count >= self.total_count / self.counts.len()
+    }
 }
 
 impl QueueState {
-    fn admit_request(&mut self, get_time: impl FnOnce() -> Instant) -> bool {
+    fn admit_request(&mut self, tenant: Tenant, get_time: impl FnOnce() -> Instant) -> bool {
         if self.delay <= MAX_DELAY {
             (self.burst_start, self.was_refused) = (None, false);
             return true;
         }
         let now = get_time();
+        let is_heavy_sender = self.late_requests.record_request(tenant, now);
         let is_burst = now < *self.burst_start.get_or_insert(now) + MAX_BURST_DURATION
             && Some(now) >= self.overload_end;
         if is_burst {
             return true;
         }
         self.overload_end = Some(now + OVERLOAD_DURATION);
+        if !is_heavy_sender {
+            return true;
+        }
         // Refusals take CPU time too, so refusing every late request could leave none for answers.
         self.was_refused = !self.was_refused;
         !self.was_refused
@@ -50,9 +84,9 @@ impl QueueState {
 }
 
 /// Call it in the poll in which a request starts.
-pub(crate) fn check_queue_delay() -> Result<(), StoreError> {
+pub(crate) fn check_queue_delay(tenant: Tenant) -> Result<(), StoreError> {
     QUEUE.with_borrow_mut(|queue| {
-        if queue.admit_request(Instant::now) {
+        if queue.admit_request(tenant, Instant::now) {
             return Ok(());
         }
         let message = format!("the request waited {:.0?} for a CPU", queue.delay);
@@ -113,8 +147,22 @@ mod tests {
             (1600, 60, true),
         ] {
             queue.delay = Duration::from_millis(delay_ms);
-            let is_admitted = queue.admit_request(|| start + Duration::from_millis(time_ms));
+            let is_admitted =
+                queue.admit_request(Tenant::ANONYMOUS, || start + Duration::from_millis(time_ms));
             assert_eq!(is_admitted, expected, "at {time_ms} ms");
         }
+    }
+
+    #[test]
+    fn only_the_tenant_that_causes_the_queue_is_refused() {
+        let mut queue = QueueState { delay: 2 * MAX_DELAY, ..QueueState::default() };
+        let (start, mut refusal_counts) = (Instant::now(), [0, 0]);
+        for time_ms in 0..3200 {
+            let bucket = u16::from(time_ms % 10 == 9);
+            let get_time = || start + Duration::from_millis(time_ms);
+            let is_admitted = queue.admit_request(Tenant::from_bucket(bucket), get_time);
+            refusal_counts[usize::from(bucket)] += u32::from(!is_admitted);
+        }
+        assert_eq!(refusal_counts, [1350, 0]);
     }
 }

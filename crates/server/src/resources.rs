@@ -13,17 +13,22 @@ use crate::config::parse_member_url;
 /// Used where the size of the memory cannot be read.
 const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
 
-/// Code, stacks, connection buffers and the allocator's free memory.
+/// Code, stacks and the allocator's free memory.
 const FIXED_MEMORY_BYTES: u64 = 96 << 20;
 const MIN_BUDGET_BYTES: u64 = 16 << 20;
 /// Partly used huge pages cost about 40 MiB, which is too large a share of a smaller budget.
 #[cfg(target_os = "linux")]
 const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 256 << 20;
 
+/// The most that a connection holds: its TLS state, its buffers and the prepaid part of a request.
+const CONNECTION_BYTES: u64 = 128 << 10;
+/// Connections that even the smallest budget allows.
+const BASE_CONNECTION_COUNT: u64 = 512;
+
 pub(crate) struct Resources {
     pub memory_budget_bytes: u64,
     pub core_count: usize,
-    pub open_file_limit: u64,
+    open_file_limit: u64,
 }
 
 impl Resources {
@@ -48,6 +53,13 @@ impl Resources {
             None => std::thread::available_parallelism()?.get().div_ceil(local_member_count),
         };
         Ok(Self { memory_budget_bytes, core_count, open_file_limit: reserve_file_descriptors() })
+    }
+
+    /// Returns the number of client connections that the memory and the descriptors allow.
+    pub fn compute_connection_limit(&self) -> usize {
+        let affordable_count =
+            BASE_CONNECTION_COUNT + self.memory_budget_bytes / 4 / CONNECTION_BYTES;
+        affordable_count.min(self.open_file_limit / 2) as usize
     }
 
     pub fn build_settings(&self, config: &ServerConfig) -> Settings {
@@ -108,27 +120,54 @@ fn raise_open_file_limit() -> u64 {
 /// Returns the least of the physical memory and the limits of all enclosing cgroups.
 #[cfg(target_os = "linux")]
 fn read_memory_limit() -> Option<u64> {
-    use std::fs::read_to_string;
-    use std::path::Path;
-
-    let memory_info = read_to_string("/proc/meminfo").ok()?;
+    let memory_info = std::fs::read_to_string("/proc/meminfo").ok()?;
     let total_kilobytes = memory_info.strip_prefix("MemTotal:")?.split_whitespace().next()?;
-    let mut limit = total_kilobytes.parse::<u64>().ok()? << 10;
-    for line in read_to_string("/proc/self/cgroup").unwrap_or_default().lines() {
-        let (mount, file_name, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
-            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+    let total_bytes = total_kilobytes.parse::<u64>().ok()? << 10;
+    let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    Some(total_bytes.min(read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)))
+}
+
+/// Returns the least limit under `root` of the cgroups in `memberships` and their ancestors.
+/// `memory.high` counts, because the kernel throttles a process that exceeds it.
+#[cfg(target_os = "linux")]
+fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> u64 {
+    let mut limit = u64::MAX;
+    for line in memberships.lines() {
+        let (mount, file_names, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("", &["memory.max", "memory.high"][..], group),
+            [_, "memory", group] => ("memory", &["memory.limit_in_bytes"][..], group),
             _ => continue,
         };
-        for ancestor in Path::new(group.trim_start_matches('/')).ancestors() {
-            let text = read_to_string(Path::new(mount).join(ancestor).join(file_name));
-            limit = limit.min(text.unwrap_or_default().trim().parse().unwrap_or(u64::MAX));
+        for ancestor in std::path::Path::new(group.trim_start_matches('/')).ancestors() {
+            for file_name in file_names {
+                let text = std::fs::read_to_string(root.join(mount).join(ancestor).join(file_name));
+                limit = limit.min(text.unwrap_or_default().trim().parse().unwrap_or(u64::MAX));
+            }
         }
     }
-    Some(limit)
+    limit
 }
 
 #[cfg(not(target_os = "linux"))]
 fn read_memory_limit() -> Option<u64> {
     None
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_hard_or_throttling_limit_of_any_enclosing_cgroup_counts() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(root.path().join("slice/service")).unwrap();
+        for (path, content, expected) in [
+            ("slice/service/memory.high", "max\n", u64::MAX),
+            ("slice/service/memory.max", "3000\n", 3000),
+            ("slice/memory.high", "2000\n", 2000),
+        ] {
+            std::fs::write(root.path().join(path), content).unwrap();
+            assert_eq!(read_cgroup_limit(root.path(), "0::/slice/service\n"), expected);
+        }
+    }
 }

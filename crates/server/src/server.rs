@@ -57,7 +57,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         .thread_name("peer")
         .enable_all()
         .build()?;
-    let max_connections = (resources.open_file_limit / 2).min(1 << 20) as usize;
+    let max_connections = resources.compute_connection_limit();
     let client_listener = Listener::bind(client_address, max_connections, client_runtime)?;
     let peer_listener =
         Listener::bind(peer_address, MAX_CONCURRENT_HANDSHAKES, peer_runtime.handle())?;

@@ -6,6 +6,7 @@ mod cluster_audit;
 mod erasure;
 mod errors;
 mod faults;
+mod isolation;
 mod keys;
 mod maintenance;
 mod monitoring;

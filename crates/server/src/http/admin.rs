@@ -8,8 +8,8 @@ use recallstore_api::{
 use recallstore_model::{Origin, Sequence};
 use recallstore_replica::{Host, PeerStatus, Progress, ReplicaState, Status};
 
-use super::execution::Workload;
-use super::response::{estimate_bytes, render_json, render_small_json};
+use super::execution::{RequestExecutor, Workload};
+use super::response::{charge_response, estimate_bytes, render_json, render_small_json};
 use super::route::Parameters;
 use super::{Api, ApiResult, Response};
 use crate::metrics::{MetricsSample, Operation, ProcessUsage};
@@ -19,21 +19,26 @@ impl Api {
         &'static self,
         origin: Origin,
         parameters: &Parameters,
+        executor: &mut RequestExecutor,
     ) -> ApiResult {
         let from = Sequence(parameters.from.unwrap_or(1).max(1));
         let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
-        let read_log = move |_| self.replica.read_log(origin, from, limit);
-        let page = self.call_replica(Workload::LogRead, read_log).await?;
-        let byte_count = estimate_bytes(&page.entries, false);
+        let read_log = move |_| {
+            let page = self.replica.read_log(origin, from, limit)?;
+            let byte_count = estimate_bytes(&page.entries, false);
+            charge_response(byte_count)?;
+            Ok((page, byte_count))
+        };
+        let (page, byte_count) = executor.call_replica(Workload::Blocking, read_log).await?;
         let render_page = move || {
             let entries = page.entries.iter().map(|entry| entry.as_entry().into()).collect();
             render_json(&LogResponse { entries, next_sequence: page.next_sequence }, byte_count)
         };
-        self.process_bytes(byte_count, render_page).await
+        executor.process_bytes(byte_count, render_page).await
     }
 
-    pub(super) async fn handle_audit(&'static self) -> ApiResult {
-        let report = self.call_replica(Workload::Audit, |_| self.replica.run_audit()).await?;
+    pub(super) async fn handle_audit(&'static self, executor: &mut RequestExecutor) -> ApiResult {
+        let report = executor.call_replica(Workload::Audit, |_| self.replica.run_audit()).await?;
         Ok(render_small_json(&AuditResponse {
             ok: report.violations.is_empty(),
             row_count: report.row_count,

@@ -85,10 +85,11 @@ impl Api {
         body: &mut RequestBody,
     ) -> ApiResult {
         match route {
-            BackupRoute::Open => self.open_backup(body.parse_json().await?).await,
+            BackupRoute::Open => self.open_backup(body).await,
             BackupRoute::ReadPage { id, index } => {
                 let (page, generation) = self.backups.get_page(id, index)?;
-                let result = self.request_pool.run_job(move || page.read_unverified()).await?;
+                body.executor.reserve_memory(page.byte_count).await?;
+                let result = body.executor.run_job(move || page.read_unverified()).await?;
                 // After the read, during which an erasure may have been confirmed.
                 if self.replica.is_generation_erased(generation) {
                     self.backups.close_backup(id);
@@ -113,11 +114,12 @@ impl Api {
         }
     }
 
-    async fn open_backup(&'static self, request: OpenBackupRequest) -> ApiResult {
+    async fn open_backup(&'static self, body: &mut RequestBody) -> ApiResult {
+        let request: OpenBackupRequest = body.parse_json().await?;
         let pin_log =
             move || self.replica.pin_log(&VersionVector::from(&request.since), request.allow_stale);
         let PinnedLog { generation, watermark, active_key_ids, pages } =
-            self.request_pool.run_job(pin_log).await??;
+            body.executor.run_job(pin_log).await??;
         let config = self.replica.config();
         Ok(render_small_json(&OpenBackupResponse {
             page_count: pages.len(),

@@ -4,36 +4,55 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use http::Version;
 use http_body_util::BodyExt;
 use hyper::body::{Body, Incoming};
 use recallstore_api::parse_object;
-use recallstore_model::limits::MAX_BODY_BYTES;
+use recallstore_model::limits::{MAX_BODY_BYTES, MAX_FILTER_BYTES, check_range};
 use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::ApiKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::SemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::authentication::check_not_revoked;
-use super::execution::MAX_INLINE_BYTES;
+use super::execution::RequestExecutor;
+use super::request_memory::{MIN_TRANSFER_BYTES, STALL_INTERVAL};
 use super::{Api, ApiResult};
+use crate::tenant::Tenant;
 
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(30);
+/// A body is reserved this many times. It is first held beside its decoded form, which can be
+/// twice as large. A write then holds that form, its frame and the commit's copy of the frame.
+const BODY_COPY_COUNT: usize = 3;
+/// No valid body has a longer string, since a filter is the largest field that may contain one.
+const MAX_STRING_BYTES: usize = MAX_FILTER_BYTES;
+/// The limit on routes without a body, some of which need no key.
+const MAX_EMPTY_BODY_BYTES: usize = 8 << 10;
 
 pub(super) struct RequestBody {
     /// Checked again after the body, which a client could withhold until after a revocation.
     pub key: Option<Arc<ApiKey>>,
+    /// Holds the memory of the body, and runs the work that follows from it.
+    pub executor: RequestExecutor,
     api: &'static Api,
     stream: Incoming,
+    max_bytes: usize,
+    is_http2: bool,
     is_complete: bool,
-    /// Held until the response, because the parsed request is about as large as its body.
-    memory_permit: Option<SemaphorePermit<'static>>,
 }
 
 impl RequestBody {
-    pub fn new(api: &'static Api, stream: Incoming) -> Self {
-        Self { key: None, api, is_complete: stream.is_end_stream(), stream, memory_permit: None }
+    pub fn new(api: &'static Api, tenant: Tenant, version: Version, stream: Incoming) -> Self {
+        Self {
+            key: None,
+            executor: RequestExecutor::new(api, tenant),
+            api,
+            max_bytes: MAX_BODY_BYTES,
+            is_http2: version == Version::HTTP_2,
+            is_complete: stream.is_end_stream(),
+            stream,
+        }
     }
 
     /// Parses the body as JSON, whatever its Content-Type. An empty body counts as `{}`.
@@ -46,12 +65,14 @@ impl RequestBody {
         &mut self,
         convert: impl FnOnce(T) -> ApiResult<U> + Send + 'static,
     ) -> ApiResult<U> {
-        let limit = self.api.connection_timeout;
-        let bytes = timeout(limit, self.receive_bytes()).await.map_err(|_| {
-            StoreError::invalid_request(format!("body did not arrive within {limit:?}"))
-        })??;
+        let bytes = self.receive_bytes().await?;
         self.key.as_deref().map_or(Ok(()), check_not_revoked)?;
-        self.api.process_bytes(bytes.len(), move || convert(parse_object("body", &bytes)?)).await?
+        let byte_count = bytes.len();
+        let parse_body = move || {
+            check_string_lengths(&bytes)?;
+            convert(parse_object("body", &bytes)?)
+        };
+        self.executor.process_bytes(byte_count, parse_body).await?
     }
 
     /// Refuses any field. An erase that ignored a `filter` would remove every memory.
@@ -60,28 +81,39 @@ impl RequestBody {
         #[serde(deny_unknown_fields)]
         struct NoFields {}
 
+        self.max_bytes = MAX_EMPTY_BODY_BYTES;
         if self.is_complete { Ok(()) } else { self.parse_json::<NoFields>().await.map(drop) }
     }
 
     async fn receive_bytes(&mut self) -> ApiResult<Bytes> {
-        check_size(self.stream.size_hint().lower() as usize)?;
+        // Reserving the declared size at once keeps uploads from each holding a part and waiting.
+        let mut reserved_bytes = self.stream.size_hint().lower() as usize;
+        check_size(reserved_bytes, self.max_bytes)?;
+        self.reserve_memory(reserved_bytes).await?;
+        let mut progress = UploadProgress::start(self.api.connection_timeout);
         // A body that arrives as one chunk, as most do, is not copied.
         let (mut first_chunk, mut joined) = (Bytes::new(), Vec::new());
-        while !self.stream.is_end_stream()
-            && let Some(frame) = self.stream.frame().await
-        {
+        while !self.stream.is_end_stream() {
+            let Ok(frame) = timeout_at(progress.next_check_at, self.stream.frame()).await else {
+                progress.check_progress(self.executor.memory().is_contended())?;
+                continue;
+            };
+            let Some(frame) = frame else { break };
             let frame = frame.map_err(|error| {
                 StoreError::invalid_request(format!("body is incomplete: {error}"))
             })?;
             let Ok(chunk) = frame.into_data() else { continue };
+            progress.recent_bytes += chunk.len();
             let byte_count = first_chunk.len() + joined.len() + chunk.len();
-            check_size(byte_count)?;
-            if byte_count > MAX_INLINE_BYTES {
-                self.reserve_memory(chunk.len())?;
+            if byte_count > reserved_bytes {
+                check_size(byte_count, self.max_bytes)?;
+                self.reserve_memory(byte_count - reserved_bytes).await?;
+                reserved_bytes = byte_count;
             }
             if byte_count == chunk.len() {
                 first_chunk = chunk;
             } else {
+                joined.reserve(reserved_bytes - joined.len());
                 joined.extend_from_slice(&std::mem::take(&mut first_chunk));
                 joined.extend_from_slice(&chunk);
             }
@@ -90,33 +122,111 @@ impl RequestBody {
         Ok(if joined.is_empty() { first_chunk } else { joined.into() })
     }
 
-    fn reserve_memory(&mut self, byte_count: usize) -> ApiResult<()> {
-        let permit = self.api.body_permits.try_acquire_many(byte_count as u32).map_err(|_| {
-            StoreError::new(ErrorCode::Overloaded, "too many large request bodies are in memory")
-        })?;
-        match &mut self.memory_permit {
-            Some(held) => held.merge(permit),
-            None => self.memory_permit = Some(permit),
+    async fn reserve_memory(&mut self, body_bytes: usize) -> ApiResult<()> {
+        // The unread data of a waiting stream would fill the window of its whole connection.
+        if self.is_http2 {
+            self.executor.try_reserve_memory(BODY_COPY_COUNT * body_bytes)
+        } else {
+            self.executor.reserve_memory(BODY_COPY_COUNT * body_bytes).await
         }
-        Ok(())
     }
 
     /// Reads the rest of a refused request's body in the background. Closing a socket with unread
     /// data resets it, and a client that is still sending would lose the response.
     pub fn discard_remainder(self) {
-        if !self.is_complete {
+        if self.is_complete {
+            return;
+        }
+        // An open HTTP/2 stream needs a permit. Without one it is reset after its response.
+        let (streams, tenant) = (&self.api.pools.http2_streams, self.executor.tenant());
+        let stream_permit = if self.is_http2 { streams.try_acquire(tenant, 1) } else { None };
+        if !self.is_http2 || stream_permit.is_some() {
             let mut stream = self.stream;
-            let read_frames = async move { while let Some(Ok(_)) = stream.frame().await {} };
+            let read_frames = async move {
+                let _permit = stream_permit;
+                while let Some(Ok(_)) = stream.frame().await {}
+            };
             tokio::spawn(timeout(DISCARD_TIMEOUT, read_frames));
         }
     }
 }
 
-fn check_size(byte_count: usize) -> ApiResult<()> {
-    if byte_count <= MAX_BODY_BYTES {
+/// Ends an upload after its timeout, or once it stalls while other requests wait for its memory.
+struct UploadProgress {
+    started_at: Instant,
+    timeout: Duration,
+    next_check_at: Instant,
+    /// The bytes that have arrived since the last check.
+    recent_bytes: usize,
+}
+
+impl UploadProgress {
+    fn start(timeout: Duration) -> Self {
+        let now = Instant::now();
+        Self { started_at: now, timeout, next_check_at: now + STALL_INTERVAL, recent_bytes: 0 }
+    }
+
+    fn check_progress(&mut self, is_memory_contended: bool) -> ApiResult<()> {
+        let (now, recent_bytes) = (Instant::now(), std::mem::take(&mut self.recent_bytes));
+        self.next_check_at = now + STALL_INTERVAL;
+        if now >= self.started_at + self.timeout {
+            let message = format!("body did not arrive within {:?}", self.timeout);
+            return Err(StoreError::invalid_request(message));
+        }
+        if recent_bytes < MIN_TRANSFER_BYTES && is_memory_contended {
+            let message = format!(
+                "only {recent_bytes} bytes of the body arrived in {STALL_INTERVAL:?}, and other \
+                 requests are waiting for its memory"
+            );
+            return Err(StoreError::new(ErrorCode::Overloaded, message));
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a string of more than `MAX_STRING_BYTES` before it is parsed. The parser's error would
+/// hold several copies of it, each up to six times as long.
+fn check_string_lengths(json: &[u8]) -> ApiResult<()> {
+    if json.len() <= MAX_STRING_BYTES {
         return Ok(());
     }
-    let message =
-        format!("body has at least {byte_count} bytes, but the limit is {MAX_BODY_BYTES}");
+    let (mut string_start, mut escaped_offset) = (None, None);
+    for offset in memchr::memchr2_iter(b'"', b'\\', json) {
+        if escaped_offset == Some(offset) {
+            continue;
+        }
+        if json[offset] == b'\\' {
+            escaped_offset = Some(offset + 1);
+        } else if let Some(start) = string_start.take() {
+            check_range(
+                "the length in bytes of a string in the body",
+                offset - start,
+                0,
+                MAX_STRING_BYTES,
+            )?;
+        } else {
+            string_start = Some(offset + 1);
+        }
+    }
+    Ok(())
+}
+
+fn check_size(byte_count: usize, max_bytes: usize) -> ApiResult<()> {
+    if byte_count <= max_bytes {
+        return Ok(());
+    }
+    let message = format!("body has at least {byte_count} bytes, but the limit is {max_bytes}");
     Err(StoreError::new(ErrorCode::BodyTooLarge, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn escapes_neither_end_nor_extend_a_string() {
+        let (quotes, spaces) = (r#"\""#.repeat(MAX_STRING_BYTES), " ".repeat(2 * MAX_STRING_BYTES));
+        assert!(check_string_lengths(format!(r#"{{"k": "{quotes}"}}"#).as_bytes()).is_err());
+        assert!(check_string_lengths(format!(r#"{{"k\\":{spaces}"v"}}"#).as_bytes()).is_ok());
+    }
 }

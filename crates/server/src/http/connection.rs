@@ -1,30 +1,41 @@
 //! Accepts client connections, and runs HTTP/1.1 or HTTP/2 on each.
 
-use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures_util::FutureExt;
+use http::{Request, Version};
+use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Api;
+use super::response_body::{CHUNK_BYTES, ResponseBody};
 use crate::Tuning;
+use crate::connection_table::ConnectionState;
 use crate::event_loops::{EventLoops, MovableStream};
 use crate::listener::Listener;
+use crate::tenant::Tenant;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const MAX_CONCURRENT_STREAMS: u32 = 1024;
+/// The size of a connection's buffers for HTTP/1.1 and for TLS output, and so of a request's head.
+const BUFFER_BYTES: usize = 32 << 10;
+const MAX_CONCURRENT_STREAMS: u32 = 128;
+/// The bytes of bodies that an HTTP/2 client may send before their requests have taken them.
+const RECEIVE_WINDOW_BYTES: u32 = 256 << 10;
 /// Exceeds the idle timeouts of common clients and load balancers, so that they close first. A
 /// write that races with a close by the server has an unknown outcome.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 /// How often a connection's activity is sampled within the timeout. Requests touch no timer.
 const SAMPLES_PER_TIMEOUT: u32 = 4;
+/// An evicted connection can finish its requests until this long after its last activity.
+const EVICTION_GRACE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) fn get_timeout(tuning: &Tuning) -> Duration {
     let seconds = tuning.connection_timeout_seconds;
@@ -41,18 +52,32 @@ pub(crate) async fn serve_clients(
     shutdown: &watch::Sender<()>,
 ) {
     loop {
-        let (stream, _, permit) = listener.accept_connection().await;
+        let (stream, _, slot) = listener.accept_connection().await;
+        limit_unsent_bytes(&stream);
         let acceptor = uses_tls.then(|| api.tls.borrow().client_acceptor.clone());
         let shutdown = shutdown.subscribe();
         loops.spawn_task(async move {
-            let (stream, _permit) = (MovableStream::new(stream), permit);
+            let stream = MovableStream::new(stream);
             let Some(acceptor) = acceptor else {
-                return serve_connection(api, loops, stream, shutdown).await;
+                return serve_connection(api, loops, stream, slot.state(), shutdown).await;
             };
-            if let Ok(Ok(stream)) = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await {
-                serve_connection(api, loops, stream, shutdown).await;
+            let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream));
+            if let Some(Ok(Ok(mut stream))) = slot.run_until_evicted(handshake).await {
+                stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));
+                serve_connection(api, loops, stream, slot.state(), shutdown).await;
             }
         });
+    }
+}
+
+/// Without this limit, the kernel holds up to 4 MiB of each response that its client does not
+/// read. Bytes in flight do not count, so the throughput of a long link is unchanged.
+fn limit_unsent_bytes(stream: &tokio::net::TcpStream) {
+    #[cfg(target_os = "linux")]
+    {
+        const MAX_UNSENT_BYTES: u32 = 128 << 10;
+        // Some sandboxes lack the option, and the connection works without it.
+        _ = socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
     }
 }
 
@@ -60,71 +85,92 @@ async fn serve_connection(
     api: &'static Api,
     loops: &'static EventLoops,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    state: &Arc<ConnectionState>,
     mut shutdown: watch::Receiver<()>,
 ) {
-    let activity = Activity::default();
-    let service = service_fn(|request| {
-        let guard = activity.start_request();
+    let spawner = StreamSpawner { loops, is_next_refused: Arc::default() };
+    let service = service_fn(|request: Request<Incoming>| {
+        let caller = api.authenticate_caller(request.headers());
+        let tenant = caller
+            .as_ref()
+            .map_or(Tenant::ANONYMOUS, |caller| Tenant::from_key_scope(caller.scope()));
+        // The connection's slot covers its first request, so a probe is never refused here.
+        let stream_permit = if request.version() == Version::HTTP_2 && state.was_used() {
+            let permit = api.pools.http2_streams.try_acquire(tenant, 1);
+            spawner.is_next_refused.store(permit.is_none(), Ordering::Relaxed);
+            permit.map(Some).ok_or(h2::Reason::REFUSED_STREAM)
+        } else {
+            Ok(None)
+        };
+        let open_request = state.start_request(tenant);
         async move {
-            let _guard = guard;
-            Ok::<_, Infallible>(api.handle_request(request).await)
+            let stream_permit = stream_permit?;
+            let (response, memory) = api.handle_request(request, caller, tenant).await;
+            Ok::<_, h2::Error>(response.map(|content| {
+                ResponseBody::new(content, memory, stream_permit, open_request.connection())
+            }))
         }
     });
-    let mut builder = Builder::new(loops);
-    builder.http2().max_concurrent_streams(MAX_CONCURRENT_STREAMS);
+    let mut builder = Builder::new(spawner.clone());
+    builder.http1().max_buf_size(BUFFER_BYTES);
+    (builder.http2().max_concurrent_streams(MAX_CONCURRENT_STREAMS))
+        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
+        .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+        .max_send_buf_size(CHUNK_BYTES);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let interval = api.connection_timeout / SAMPLES_PER_TIMEOUT;
-    let wait_until_idle = || activity.wait_until_idle(interval);
     // A connection error concerns only its client, so it is not logged.
     tokio::select! {
         biased;
         _ = connection.as_mut() => return,
         _ = shutdown.changed() => {}
-        () = wait_until_idle() => {}
+        () = state.wait_for_eviction() => {}
+        () = wait_until_idle(state, api.connection_timeout) => {}
     }
     connection.as_mut().graceful_shutdown();
     // A client that does not finish its headers or read its response would prevent the shutdown.
     tokio::select! {
         biased;
         _ = connection => {}
-        () = wait_until_idle() => {}
+        () = wait_for_eviction_deadline(state) => {}
+        () = wait_until_idle(state, api.connection_timeout) => {}
     }
 }
 
-/// Counts requests and not bytes, so a trickle of bytes does not keep a connection open.
-#[derive(Default)]
-struct Activity {
-    was_used: AtomicBool,
-    /// Whether a request ended since the last sample. Each one in progress holds a reference.
-    has_finished_request: Arc<AtomicBool>,
-}
-
-impl Activity {
-    fn start_request(&self) -> RequestGuard {
-        self.was_used.store(true, Ordering::Relaxed);
-        RequestGuard(self.has_finished_request.clone())
-    }
-
-    /// A connection that never had a request is idle after a single `interval`.
-    async fn wait_until_idle(&self, interval: Duration) {
-        let mut idle_sample_count = 0;
-        while idle_sample_count < SAMPLES_PER_TIMEOUT {
-            sleep(interval).await;
-            if !self.was_used.load(Ordering::Relaxed) {
-                return;
-            }
-            let has_open_request = Arc::strong_count(&self.has_finished_request) > 1;
-            let is_active = self.has_finished_request.swap(false, Ordering::Relaxed);
-            idle_sample_count =
-                if has_open_request || is_active { 0 } else { idle_sample_count + 1 };
+/// Returns once the connection has been inactive for `idle_timeout`, counted from this call at the
+/// earliest. A connection that never had a request is idle at the first sample.
+async fn wait_until_idle(state: &ConnectionState, idle_timeout: Duration) {
+    let start = Instant::now();
+    loop {
+        sleep(idle_timeout / SAMPLES_PER_TIMEOUT).await;
+        let idle_duration = state.last_active_at().max(start).elapsed();
+        if !state.was_used() || !state.has_open_request() && idle_duration >= idle_timeout {
+            return;
         }
     }
 }
 
-struct RequestGuard(Arc<AtomicBool>);
+async fn wait_for_eviction_deadline(state: &ConnectionState) {
+    state.wait_for_eviction().await;
+    if !state.is_anonymous() {
+        sleep_until(state.last_active_at() + EVICTION_GRACE_PERIOD).await;
+    }
+}
 
-impl Drop for RequestGuard {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
+/// Spreads the streams of an HTTP/2 connection over the active event loops.
+#[derive(Clone)]
+struct StreamSpawner {
+    loops: &'static EventLoops,
+    /// Set by the service, which hyper calls directly before it spawns the stream's task.
+    is_next_refused: Arc<AtomicBool>,
+}
+
+impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamSpawner {
+    fn execute(&self, task: F) {
+        if self.is_next_refused.swap(false, Ordering::Relaxed) {
+            // The first poll resets the stream. Queued tasks would be memory without a permit.
+            task.now_or_never();
+        } else {
+            self.loops.spawn_task(task);
+        }
     }
 }

@@ -1,95 +1,154 @@
-//! Decides on which thread the work of a request runs.
+//! Runs the work of one request: chooses its thread, and takes its tenant's share of the pools.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use recallstore_model::ErrorCode;
-use recallstore_replica::{ReadMode, RequestError, RequestResult, collect_deferred_reads};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use parking_lot::Mutex;
+use recallstore_model::filter::Filter;
+use recallstore_model::limits::MAX_FILTER_BYTES;
+use recallstore_model::{ErrorCode, StoreError};
+use recallstore_replica::{
+    PreparedWrite, ReadMode, RequestError, RequestResult, WriteResponse, collect_deferred_reads,
+};
+use recallstore_storage::{MemoryUsage, meter_memory};
+use serde_json::value::RawValue;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
-use super::blocking_pool::Share;
+use super::request_memory::Reservation;
 use super::{Api, ApiResult};
+use crate::fair_semaphore::FairPermit;
+use crate::tenant::Tenant;
 
 /// JSON of this size takes well under a millisecond to parse or render.
 pub(super) const MAX_INLINE_BYTES: usize = 128 << 10;
+/// An event loop runs one call at a time, which may read this much before it has a reservation.
+const MAX_INLINE_READ_BYTES: usize = 4 << 20;
+/// A decoded filter takes up to this multiple of the size of its JSON.
+const FILTER_EXPANSION: usize = 25;
+/// Writes up to this size cannot fill a commit queue, even with one from every connection.
+const MAX_UNCOUNTED_WRITE_BYTES: usize = 3 << 10;
 /// Each round repeats the work before it, so a request that needs more goes to a thread.
 #[cfg(target_os = "linux")]
 const MAX_READ_ROUND_COUNT: u32 = 6;
 /// How long a request waits for the watermark to cover its token.
 const TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// A request holds one of these through all its rounds of reads. Others then wait here, where a
-/// cancellation wastes nothing, and not in the device's queue, where they would delay commits.
-#[cfg(target_os = "linux")]
-static DISK_PERMITS: Semaphore = Semaphore::const_new(12);
-/// A longer wait means that the disk is overloaded, so clients must send less (journal/overload.md).
-#[cfg(target_os = "linux")]
-const DISK_PERMIT_TIMEOUT: Duration = Duration::from_millis(100);
-
-#[cfg(target_os = "linux")]
-async fn acquire_disk_permit() -> ApiResult<SemaphorePermit<'static>> {
-    let permit = tokio::time::timeout(DISK_PERMIT_TIMEOUT, DISK_PERMITS.acquire()).await;
-    permit.map(|permit| permit.expect("never closed")).map_err(|_| {
-        let message = format!("the request waited {DISK_PERMIT_TIMEOUT:?} for the disk");
-        recallstore_model::StoreError::new(ErrorCode::Overloaded, message)
-    })
-}
-
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Workload {
-    /// Tried on the event loop first.
+    /// A read that is tried on the event loop first.
     Interactive,
-    /// Like `Interactive`, for work that grows with the size of an assistant.
-    AssistantScan(Share),
-    /// Like `Interactive`, but never refused before its key is looked up, since it may be a repeat.
+    /// Like `Interactive`, for the preparation of a write.
+    Write,
+    /// Like `Write`, but it waits for a thread however long the queue is, since it may be a repeat.
     KeyedWrite,
-    LogRead,
+    /// Always runs on a thread.
+    Blocking,
     WideScan,
     Audit,
 }
 
-impl Api {
+impl Workload {
+    /// Returns the memory that a request needs if its call holds `metered_bytes` of log entries.
+    fn estimate_memory(self, metered_bytes: usize) -> usize {
+        match self {
+            // An update copies what it has read into its frame, and the commit copies the frame.
+            Self::Write | Self::KeyedWrite => 3 * metered_bytes,
+            // One audit runs at a time, and it keeps little of what it reads.
+            Self::Audit => 0,
+            Self::Interactive | Self::Blocking | Self::WideScan => metered_bytes,
+        }
+    }
+}
+
+pub(super) struct RequestExecutor {
+    api: &'static Api,
+    tenant: Tenant,
+    /// Covers all that the request has received, decoded and read so far.
+    memory: Reservation,
+    has_submitted_write: bool,
+}
+
+impl RequestExecutor {
+    pub fn new(api: &'static Api, tenant: Tenant) -> Self {
+        let memory = Reservation::new(&api.pools.memory);
+        Self { api, tenant, memory, has_submitted_write: false }
+    }
+
+    pub fn tenant(&self) -> Tenant {
+        self.tenant
+    }
+
+    /// Charges the rest of the request to the assistant or prefix `name`.
+    pub fn set_assistant(&mut self, name: &str) {
+        self.tenant = self.tenant.with_assistant(name);
+    }
+
+    pub fn memory(&self) -> &Reservation {
+        &self.memory
+    }
+
+    /// Reserves `byte_count` more bytes until the response is built.
+    pub async fn reserve_memory(&mut self, byte_count: usize) -> ApiResult<()> {
+        self.memory.resize(self.tenant, self.memory.byte_count() + byte_count).await
+    }
+
+    /// Like `reserve_memory`, but fails instead of waiting.
+    pub fn try_reserve_memory(&mut self, byte_count: usize) -> ApiResult<()> {
+        self.memory.resize_or_refuse(self.tenant, self.memory.byte_count() + byte_count)
+    }
+
+    /// Ends the request, and returns the reservation for a response that holds `byte_count` bytes.
+    pub fn finish_request(&mut self, byte_count: usize) -> ApiResult<Reservation> {
+        let mut memory = self.memory.take();
+        match memory.resize_or_refuse(self.tenant, byte_count) {
+            // A refusal would claim that nothing was written.
+            Err(error) if !self.has_submitted_write => Err(error),
+            _ => Ok(memory),
+        }
+    }
+
     /// Runs `call`, which must write nothing, and repeats it as needed: after its disk reads, on a
-    /// blocking thread if it is long, and after each advance of a watermark that is behind its token.
-    pub(super) async fn call_replica<T: Send + 'static>(
-        &'static self,
+    /// blocking thread if it is long, after a wait for memory, and after each advance of a
+    /// watermark that is behind its token. The memory of its result stays reserved.
+    pub async fn call_replica<T: Send + 'static>(
+        &mut self,
         workload: Workload,
         mut call: impl Fn(ReadMode) -> RequestResult<T> + Send + 'static,
     ) -> ApiResult<T> {
-        let (pool, mut is_inline) = match workload {
-            Workload::Interactive | Workload::AssistantScan(_) | Workload::KeyedWrite => {
-                (&self.request_pool, true)
-            }
-            Workload::LogRead => (&self.request_pool, false),
-            Workload::WideScan => (&self.scan_pool, false),
-            Workload::Audit => (&self.audit_pool, false),
-        };
+        let (api, tenant, base_bytes) = (self.api, self.tenant, self.memory.byte_count());
+        let mut is_inline =
+            matches!(workload, Workload::Interactive | Workload::Write | Workload::KeyedWrite);
         let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
-        let mut disk_permit: Option<SemaphorePermit<'_>> = None;
+        let mut disk_permit: Option<FairPermit> = None;
         loop {
-            disk_permit.take_if(|_| !is_inline);
             // Created before the call, so that an advance during the call is not missed.
-            let advanced = self.host.watermark_advanced.notified();
-            let result;
-            (result, call) = match workload {
-                _ if is_inline => {
-                    let result;
-                    (result, reads) = collect_deferred_reads(reads, || call(ReadMode::NonBlocking));
-                    (result, call)
-                }
-                Workload::KeyedWrite => {
-                    pool.run_job_when_possible(move || (call(ReadMode::Blocking), call)).await?
-                }
-                Workload::AssistantScan(share) => {
-                    let permit = share.acquire_permit().await?;
-                    let call_with_permit = move || {
-                        let _permit = permit;
-                        (call(ReadMode::Blocking), call)
-                    };
-                    pool.run_job(call_with_permit).await?
-                }
-                _ => pool.run_job(move || (call(ReadMode::Blocking), call)).await?,
-            };
+            let advanced = api.host.watermark_advanced.notified();
+            let (result, usage);
+            if is_inline {
+                // The closure captures nothing, so its box does not allocate.
+                let allowance = Box::new(|byte_count| byte_count <= MAX_INLINE_READ_BYTES);
+                let run_call = || meter_memory(allowance, || call(ReadMode::NonBlocking));
+                ((result, usage), reads) = collect_deferred_reads(reads, run_call);
+            } else {
+                disk_permit = None;
+                let run_call = move || (call(ReadMode::Blocking), call);
+                ((result, call), usage) =
+                    Box::pin(self.run_on_thread(workload, base_bytes, run_call)).await?;
+            }
+            let required_bytes = base_bytes + workload.estimate_memory(usage.byte_count);
+            if usage.is_exceeded
+                || result.is_ok() && !self.memory.try_resize(tenant, required_bytes)
+            {
+                // The request waits with no result, thread or disk permit. A call that was stopped
+                // needs more than it has asked for so far, and doubling bounds the repetitions.
+                drop(result);
+                (reads, disk_permit, is_inline) = (Vec::new(), None, false);
+                self.memory.try_resize(tenant, base_bytes);
+                let margin_bytes = if usage.is_exceeded { required_bytes - base_bytes } else { 0 };
+                self.memory.resize(tenant, required_bytes + margin_bytes).await?;
+                continue;
+            }
             match result {
                 Ok(value) => return Ok(value),
                 #[cfg(target_os = "linux")]
@@ -97,17 +156,16 @@ impl Api {
                     if !reads.is_empty() && read_round_count < MAX_READ_ROUND_COUNT =>
                 {
                     read_round_count += 1;
-                    // A write makes few reads, and would miss its `Recall-Not-After` in the queue.
-                    if disk_permit.is_none() && !matches!(workload, Workload::KeyedWrite) {
-                        let _admitted = pool.admit_job()?;
-                        disk_permit = Some(acquire_disk_permit().await?);
+                    // A write makes few reads, and a repeat must get its receipt under overload.
+                    if disk_permit.is_none() && workload != Workload::KeyedWrite {
+                        disk_permit = Some(api.pools.disk_reads.acquire(tenant, 1).await?);
                     }
                     reads = crate::disk_ring::perform_reads(reads).await.unwrap_or_default();
                     is_inline = !reads.is_empty();
                 }
-                Err(RequestError::WouldBlock) => is_inline = false,
+                Err(RequestError::WouldBlock) => (reads, is_inline) = (Vec::new(), false),
                 Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {
-                    (reads, disk_permit) = Default::default();
+                    (reads, disk_permit) = (Vec::new(), None);
                     let now = Instant::now();
                     let deadline = *deadline.get_or_insert(now + TOKEN_TIMEOUT);
                     if now >= deadline || timeout_at(deadline, advanced).await.is_err() {
@@ -120,15 +178,110 @@ impl Api {
     }
 
     /// Runs `job`, which parses or renders about `byte_count` bytes, inline if it is short.
-    pub(super) async fn process_bytes<T: Send + 'static>(
-        &'static self,
+    /// Its memory must be reserved already.
+    pub async fn process_bytes<T: Send + 'static>(
+        &mut self,
         byte_count: usize,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> ApiResult<T> {
-        if byte_count <= MAX_INLINE_BYTES {
-            Ok(job())
-        } else {
-            self.request_pool.run_job(job).await
+        if byte_count <= MAX_INLINE_BYTES { Ok(job()) } else { Box::pin(self.run_job(job)).await }
+    }
+
+    /// Runs `job` once on a blocking thread. Its memory must be reserved already.
+    pub async fn run_job<T: Send + 'static>(
+        &mut self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        self.run_with_reservation(Workload::Blocking, |_| job()).await
+    }
+
+    /// Decodes a filter of which the request will hold `copy_count` copies.
+    pub async fn parse_filter(
+        &mut self,
+        json: Box<RawValue>,
+        copy_count: usize,
+    ) -> ApiResult<Filter> {
+        let byte_count = json.get().len();
+        // A larger filter is refused before it is decoded.
+        if byte_count <= MAX_FILTER_BYTES {
+            self.reserve_memory(copy_count * FILTER_EXPANSION * byte_count).await?;
         }
+        self.process_bytes(byte_count, move || Filter::parse(json.get())).await?
+    }
+
+    /// Submits `write` within the tenant's share of the commit queue, and waits for its result.
+    pub async fn commit_write(&mut self, write: PreparedWrite) -> ApiResult<WriteResponse> {
+        let queue_permit = match write.byte_count() {
+            ..=MAX_UNCOUNTED_WRITE_BYTES => None,
+            byte_count => Some(self.acquire_commit_queue(byte_count).await?),
+        };
+        self.has_submitted_write = true;
+        // The callback owns both, because the write stays queued if its client disconnects.
+        let memory = self.memory.take();
+        let (sender, receiver) = oneshot::channel();
+        let send_result = move |result| {
+            drop(queue_permit);
+            _ = sender.send((result, memory));
+        };
+        self.api.replica.submit_write(write, Box::new(send_result));
+        let result;
+        (result, self.memory) = receiver.await.map_err(|_| {
+            StoreError::new(ErrorCode::ReplicationTimeout, "the result of the write was lost")
+        })?;
+        result
+    }
+
+    async fn acquire_commit_queue(&self, byte_count: usize) -> ApiResult<FairPermit> {
+        let pools = &self.api.pools;
+        let is_small = byte_count <= self.api.replica.config().settings.small_write_bytes;
+        let queue = if is_small { &pools.small_writes } else { &pools.large_writes };
+        // A write that exceeds a tenant's share takes all of that share.
+        queue.acquire(self.tenant, byte_count.min(queue.capacity() / 2)).await
+    }
+
+    /// Runs `job` on a thread, where its reads enlarge the reservation beyond `base_bytes` as long
+    /// as that needs no wait.
+    async fn run_on_thread<T: Send + 'static>(
+        &mut self,
+        workload: Workload,
+        base_bytes: usize,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> ApiResult<(T, MemoryUsage)> {
+        let tenant = self.tenant;
+        let run_metered_job = move |memory: &Arc<Mutex<Reservation>>| {
+            let memory = memory.clone();
+            let try_grow = move |metered_bytes| {
+                let required_bytes = base_bytes + workload.estimate_memory(metered_bytes);
+                let mut memory = memory.lock();
+                required_bytes <= memory.byte_count() || memory.try_resize(tenant, required_bytes)
+            };
+            meter_memory(Box::new(try_grow), job)
+        };
+        self.run_with_reservation(workload, run_metered_job).await
+    }
+
+    /// Shares the reservation with `job`, which continues if the client disconnects.
+    async fn run_with_reservation<T: Send + 'static>(
+        &mut self,
+        workload: Workload,
+        job: impl FnOnce(&Arc<Mutex<Reservation>>) -> T + Send + 'static,
+    ) -> ApiResult<T> {
+        let pools = &self.api.pools;
+        let pool = match workload {
+            Workload::WideScan => &pools.scan_threads,
+            Workload::Audit => &pools.audit_thread,
+            _ => &pools.request_threads,
+        };
+        let thread_permit = match workload {
+            Workload::KeyedWrite => {
+                pool.threads().acquire_without_queue_limit(self.tenant, 1).await?
+            }
+            _ => pool.threads().acquire(self.tenant, 1).await?,
+        };
+        let memory = Arc::new(Mutex::new(self.memory.take()));
+        let job_memory = memory.clone();
+        let result = pool.run_job(thread_permit, move || job(&job_memory)).await;
+        self.memory = memory.lock().take();
+        result
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use super::authentication::{Caller, parse_bearer_key};
 use super::body::RequestBody;
 use super::cursor::CursorKind;
-use super::execution::Workload;
+use super::execution::{RequestExecutor, Workload};
 use super::response::{render_json, render_small_json};
 use super::route::{KeyRoute, Parameters, check_target};
 use super::{Api, ApiResult, headers};
@@ -41,12 +41,15 @@ impl Api {
         body: &mut RequestBody,
     ) -> ApiResult {
         match route {
-            KeyRoute::Create => self.create_key(&caller, headers, body.parse_json().await?).await,
-            KeyRoute::List => self.list_keys(caller, headers, parameters).await,
+            KeyRoute::Create => {
+                self.create_key(&caller, headers, body.parse_json().await?, &mut body.executor)
+                    .await
+            }
+            KeyRoute::List => self.list_keys(caller, headers, parameters, &mut body.executor).await,
             KeyRoute::Revoke { id } => {
                 let request: RevokeKeyRequest = body.parse_json().await?;
                 check_target("id", &request.id.parse()?, &id)?;
-                self.revoke_key(&caller, headers, id).await
+                self.revoke_key(&caller, headers, id, &mut body.executor).await
             }
         }
     }
@@ -56,6 +59,7 @@ impl Api {
         caller: &Caller,
         headers: &HeaderMap,
         request: CreateKeyRequest,
+        executor: &mut RequestExecutor,
     ) -> ApiResult {
         let mut record = convert_request(request, caller.key_id())?;
         caller.check_key_scope(&record.scope)?;
@@ -66,7 +70,7 @@ impl Api {
         let nonce = nonce.unwrap_or_else(|| generate_random_bytes::<32>().into());
         let (id, key) = self.derive_key(&[&nonce, record.encode().as_bytes()].concat());
         record.hash = blake3::hash(key.as_bytes()).into();
-        let receipt = self.write_key(caller, id, Some(record), options).await?;
+        let receipt = self.write_key(caller, id, Some(record), options, executor).await?;
         Ok(render_small_json(&CreateKeyResponse { key, receipt }))
     }
 
@@ -75,6 +79,7 @@ impl Api {
         caller: &Caller,
         headers: &HeaderMap,
         id: KeyId,
+        executor: &mut RequestExecutor,
     ) -> ApiResult {
         let is_revocable = match self.replica.find_key(id)?.key {
             Some(key) => caller.scope().contains_scope(&key.record.scope),
@@ -88,7 +93,7 @@ impl Api {
             ));
         }
         let options = self.parse_key_write_options(headers)?;
-        Ok(render_small_json(&self.write_key(caller, id, None, options).await?))
+        Ok(render_small_json(&self.write_key(caller, id, None, options, executor).await?))
     }
 
     /// Mixes the caller's key into the idempotency key. Callers then cannot collide, and nobody
@@ -114,12 +119,13 @@ impl Api {
         id: KeyId,
         record: Option<KeyRecord>,
         options: WriteOptions,
+        executor: &mut RequestExecutor,
     ) -> ApiResult<KeyReceipt> {
         let action = if record.is_some() { "created" } else { "revoked" };
         let prepare_write =
             move |mode| self.replica.prepare_key_write(id, record.as_ref(), &options, mode);
-        let write = self.call_replica(Workload::KeyedWrite, prepare_write).await?;
-        let response = self.commit_write(write).await?;
+        let write = executor.call_replica(Workload::KeyedWrite, prepare_write).await?;
+        let response = executor.commit_write(write).await?;
         let caller_id = caller.key_id().map_or("root".to_owned(), |id| id.to_string());
         tracing::info!("key {id} was {action} by {caller_id}");
         let pending_replicas = self.wait_for_peers(&response.receipts[0]).await;
@@ -145,17 +151,20 @@ impl Api {
         caller: Caller,
         headers: &HeaderMap,
         parameters: &Parameters,
+        executor: &mut RequestExecutor,
     ) -> ApiResult {
         let (kind, limit) = (CursorKind::Keys, parameters.limit.unwrap_or(DEFAULT_LIMIT));
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
         let token = headers::parse_token(headers, self)?;
         let after =
             parameters.cursor.as_ref().map(|cursor| kind.decode_cursor(cursor)).transpose()?;
+        // The page is held as states, as descriptions and as JSON.
+        executor.reserve_memory(3 * limit * DESCRIPTION_BYTES).await?;
         let get_page = move |_| {
             let is_visible = |record: &KeyRecord| caller.scope().contains_scope(&record.scope);
             self.replica.list_keys(after, limit + 1, is_visible, &token)
         };
-        let page = self.call_replica(Workload::WideScan, get_page).await?;
+        let page = executor.call_replica(Workload::WideScan, get_page).await?;
         let read = self.build_read_fields(&page.context, parameters.full_watermark);
         let byte_count = (page.value.len() + 1) * DESCRIPTION_BYTES;
         let render_page = move || {
@@ -164,7 +173,7 @@ impl Api {
             let next_cursor = last.map(|key| kind.encode_cursor(&key.id));
             render_json(&KeysResponse { keys, next_cursor, read }, byte_count)
         };
-        self.process_bytes(byte_count, render_page).await
+        executor.process_bytes(byte_count, render_page).await
     }
 }
 

@@ -45,7 +45,7 @@ impl Api {
                 (name, self.prepare_removal(name, request.mode).await?)
             }
         };
-        let response = self.commit_write(write).await.map_err(|error| {
+        let response = body.executor.commit_write(write).await.map_err(|error| {
             // Only the repeat was refused, and the removal itself is in force.
             let is_removed = self.replica.list_removed_members().contains(&name);
             if is_removed { build_unconfirmed_error(name) } else { error }

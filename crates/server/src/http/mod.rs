@@ -16,9 +16,12 @@ mod keys;
 mod members;
 mod observation;
 mod openapi;
+mod pools;
 mod read;
 mod request_id;
+mod request_memory;
 mod response;
+mod response_body;
 mod route;
 mod write;
 
@@ -27,22 +30,21 @@ use std::time::Duration;
 
 use http::Request;
 use http::request::Parts;
-use hyper::body::Incoming;
+use hyper::body::{Body, Incoming};
 use recallstore_api::OkResponse;
-use recallstore_model::limits::MAX_BODY_BYTES;
 use recallstore_model::{StoreError, TokenKey};
 use recallstore_replica::Replica;
-use tokio::sync::Semaphore;
 
 pub(crate) use connection::serve_clients;
 
 use self::authentication::Caller;
 use self::authorization::Access;
 use self::backup::OpenBackups;
-use self::blocking_pool::{AssistantShares, BlockingPool};
 use self::body::RequestBody;
 use self::cluster::OverviewCache;
 use self::observation::Observation;
+use self::pools::Pools;
+use self::request_memory::Reservation;
 use self::response::{Response, render_error, render_small_json};
 use self::route::{Parameters, Route};
 use crate::ServerConfig;
@@ -50,9 +52,8 @@ use crate::cluster_audit::ClusterAuditor;
 use crate::host::ProcessHost;
 use crate::metrics::RequestMetrics;
 use crate::resources::Resources;
+use crate::tenant::Tenant;
 use crate::tls::CurrentTls;
-
-const REQUEST_QUEUE_LENGTH: usize = 1024;
 
 type ApiResult<T = Response> = Result<T, StoreError>;
 
@@ -69,14 +70,7 @@ pub(crate) struct Api {
     backups: OpenBackups,
     tls: CurrentTls,
     connection_timeout: Duration,
-    /// Disk reads, long searches, and the parsing and rendering of large bodies.
-    request_pool: BlockingPool,
-    assistant_shares: AssistantShares,
-    /// Scans of an unbounded number of assistants.
-    scan_pool: BlockingPool,
-    audit_pool: BlockingPool,
-    /// One permit for each byte of a large request body that may be in memory.
-    body_permits: Semaphore,
+    pools: Pools,
     openapi_response: Response,
 }
 
@@ -89,10 +83,7 @@ impl Api {
         host: Arc<ProcessHost>,
         tls: CurrentTls,
     ) -> anyhow::Result<&'static Self> {
-        let body_bytes = (resources.memory_budget_bytes as usize / 8).max(4 * MAX_BODY_BYTES);
-        let affordable_thread_count = (resources.memory_budget_bytes / (8 << 20)) as usize;
-        // More threads than cores, because most of them wait for the disk.
-        let thread_count = (4 * resources.core_count).min(affordable_thread_count).clamp(8, 128);
+        let pools = Pools::new(resources, &replica.config().settings)?;
         Ok(Box::leak(Box::new(Self {
             metrics: RequestMetrics::default(),
             memory_budget_bytes: resources.memory_budget_bytes,
@@ -106,22 +97,31 @@ impl Api {
             backups: OpenBackups::default(),
             tls,
             connection_timeout: connection::get_timeout(&config.tuning),
-            request_pool: BlockingPool::new("requests", thread_count, REQUEST_QUEUE_LENGTH)?,
-            assistant_shares: AssistantShares::new(thread_count, REQUEST_QUEUE_LENGTH),
-            scan_pool: BlockingPool::new("wide scans", (resources.core_count / 4).clamp(1, 8), 64)?,
-            audit_pool: BlockingPool::new("audits", 1, 8)?,
-            body_permits: Semaphore::new(body_bytes),
+            pools,
             openapi_response: openapi::render_document(config.dimension),
         })))
     }
 
-    async fn handle_request(&'static self, request: Request<Incoming>) -> Response {
+    /// Returns the response, and the reservation that must live until the response is sent.
+    async fn handle_request(
+        &'static self,
+        request: Request<Incoming>,
+        caller: ApiResult<Caller>,
+        tenant: Tenant,
+    ) -> (Response, Option<Reservation>) {
         let (head, body) = request.into_parts();
-        let mut body = RequestBody::new(self, body);
+        let mut body = RequestBody::new(self, tenant, head.version, body);
         let path = head.uri.path();
         let is_versioned = path.starts_with("/v1/") || path == "/v1";
         let mut observation = Observation::start(&self.metrics, &head.headers);
-        let result = self.dispatch_request(&mut observation, &head, &mut body, is_versioned).await;
+        let result =
+            self.dispatch_request(&mut observation, &head, caller, &mut body, is_versioned).await;
+        let mut memory = None;
+        let result = result.and_then(|response| {
+            let byte_count = response.body().size_hint().lower() as usize;
+            memory = Some(body.executor.finish_request(byte_count)?);
+            Ok(response)
+        });
         let error_code = result.as_ref().err().map(|error| error.code);
         let mut response = result.unwrap_or_else(|error| render_error(error, None));
         if response.status() == http::StatusCode::METHOD_NOT_ALLOWED {
@@ -132,18 +132,19 @@ impl Api {
         }
         body.discard_remainder();
         observation.finish(error_code, &mut response);
-        response
+        (response, memory)
     }
 
     async fn dispatch_request(
         &'static self,
         observation: &mut Observation<'_>,
         head: &Parts,
+        caller: ApiResult<Caller>,
         body: &mut RequestBody,
         is_versioned: bool,
     ) -> ApiResult {
         let headers = &head.headers;
-        let caller = match self.authenticate_caller(headers) {
+        let caller = match caller {
             Err(error) if is_versioned => return Err(error),
             result => result,
         };
@@ -153,6 +154,9 @@ impl Api {
         match route.get_required_access() {
             Access::Public => {}
             access => caller.as_ref().map_err(Clone::clone)?.check_access(&access)?,
+        }
+        if let Access::Assistant(_, name) = route.get_required_access() {
+            body.executor.set_assistant(name);
         }
         if let Ok(Caller::Key(key)) = &caller {
             body.key = Some(key.clone());
@@ -171,9 +175,9 @@ impl Api {
             Route::Keys(route) => {
                 Box::pin(self.handle_keys(route, caller?, headers, &parameters, body)).await
             }
-            Route::Log(origin) => self.handle_log(origin, &parameters).await,
+            Route::Log(origin) => self.handle_log(origin, &parameters, &mut body.executor).await,
             Route::Status => Ok(self.handle_status()),
-            Route::Audit => self.handle_audit().await,
+            Route::Audit => self.handle_audit(&mut body.executor).await,
             Route::Rebuild => {
                 self.replica.start_rebuild();
                 Ok(render_ok())

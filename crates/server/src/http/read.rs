@@ -8,8 +8,8 @@ use recallstore_api::{
 use recallstore_model::filter::Filter;
 use recallstore_model::{DateTime, ErrorCode, StoreError, Token};
 use recallstore_replica::{
-    ListCursor, ListOrder, ListRequest, QueryInput, ReadMode, ReadResponse, RequestResult, Scope,
-    SearchRequest,
+    AssistantPage, ListCursor, ListOrder, ListPage, ListRequest, QueryInput, ReadMode,
+    ReadResponse, RequestResult, Scope, SearchRequest, SearchResults, Trace,
 };
 use serde_json::value::RawValue;
 
@@ -18,7 +18,7 @@ use super::body::RequestBody;
 use super::cursor::CursorKind;
 use super::execution::Workload;
 use super::response::{
-    add_entity_tag, build_json_response, estimate_bytes, render_error, render_json,
+    add_entity_tag, build_json_response, charge_response, estimate_bytes, render_error, render_json,
 };
 use super::route::{Parameters, ReadRoute};
 use super::{Api, ApiResult, Response, headers};
@@ -33,12 +33,12 @@ impl Api {
         parameters: Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
-        check_queue_delay()?;
+        check_queue_delay(body.executor.tenant())?;
         let token = headers::parse_token(headers, self)?;
-        let reader = Reader { api: self, caller, token, parameters };
+        let mut reader = Reader { api: self, caller, token, parameters, body };
         match route {
-            ReadRoute::Search { assistant } => reader.search_memories(assistant, body).await,
-            ReadRoute::List { assistant } => reader.list_memories(assistant, body).await,
+            ReadRoute::Search { assistant } => reader.search_memories(assistant).await,
+            ReadRoute::List { assistant } => reader.list_memories(assistant).await,
             ReadRoute::Get { assistant, id } => reader.get_memory(assistant, id).await,
             ReadRoute::Trace { assistant, id } => reader.trace_memory(assistant, id).await,
             ReadRoute::Assistants => reader.list_assistants().await,
@@ -46,101 +46,140 @@ impl Api {
     }
 }
 
-/// What all reads take from the headers and the query.
-struct Reader {
+/// What all reads take from the request.
+struct Reader<'a> {
     api: &'static Api,
     caller: Caller,
     token: Token,
     parameters: Parameters,
+    body: &'a mut RequestBody,
 }
 
-impl Reader {
+impl Reader<'_> {
+    /// Also returns the result of `estimate_response`, for which it has reserved memory.
     async fn read_snapshot<T: Send + 'static>(
-        &self,
+        &mut self,
         workload: Workload,
         read: impl Fn(&Token, ReadMode) -> RequestResult<ReadResponse<T>> + Send + 'static,
-    ) -> ApiResult<(T, ReadFields)> {
+        estimate_response: impl Fn(&T) -> usize + Send + 'static,
+    ) -> ApiResult<(T, usize, ReadFields)> {
         let token = self.token.clone();
-        let ReadResponse { value, context } =
-            self.api.call_replica(workload, move |mode| read(&token, mode)).await?;
-        Ok((value, self.api.build_read_fields(&context, self.parameters.full_watermark)))
+        let read_and_estimate = move |mode| {
+            let response = read(&token, mode)?;
+            let byte_count = estimate_response(&response.value);
+            charge_response(byte_count)?;
+            Ok((response, byte_count))
+        };
+        let (ReadResponse { value, context }, byte_count) =
+            self.body.executor.call_replica(workload, read_and_estimate).await?;
+        Ok((
+            value,
+            byte_count,
+            self.api.build_read_fields(&context, self.parameters.full_watermark),
+        ))
     }
 
-    async fn search_memories(
-        &self,
-        assistant: Option<String>,
-        body: &mut RequestBody,
-    ) -> ApiResult {
-        let convert_body = |body: api::SearchRequest| {
-            Ok((body.include_embedding, convert_search(assistant, body)?))
+    /// Authorizes `scope`, charges the rest of the request to it, and returns its workload.
+    fn enter_scope(&mut self, scope: &Scope) -> ApiResult<Workload> {
+        self.caller.check_read_scope(scope)?;
+        let (name, workload) = match scope {
+            Scope::Named(names) => (names.first().map_or("", |name| name), Workload::Interactive),
+            Scope::Prefix(prefix) => (prefix.as_str(), Workload::WideScan),
         };
-        let (include_embedding, request) = body.parse_and_convert(convert_body).await?;
-        self.caller.check_read_scope(&request.scope)?;
-        let (replica, workload) = (&self.api.replica, classify_scope(self.api, &request.scope));
-        let (results, read) = self
-            .read_snapshot(workload, move |token, mode| {
-                replica.search_memories(&request, token, mode)
-            })
+        self.body.executor.set_assistant(name);
+        Ok(workload)
+    }
+
+    async fn parse_filter(&mut self, json: Option<Box<RawValue>>) -> ApiResult<Option<Filter>> {
+        let Some(json) = json else { return Ok(None) };
+        self.body.executor.parse_filter(json, 1).await.map(Some)
+    }
+
+    async fn search_memories(&mut self, assistant: Option<String>) -> ApiResult {
+        let convert_body = |mut body: api::SearchRequest| {
+            Ok((body.include_embedding, body.filter.take(), convert_search(assistant, body)?))
+        };
+        let (include_embedding, filter, mut request) =
+            self.body.parse_and_convert(convert_body).await?;
+        let (replica, workload) = (&self.api.replica, self.enter_scope(&request.scope)?);
+        request.filter = self.parse_filter(filter).await?;
+        let estimate_response = move |results: &SearchResults| {
+            estimate_bytes(results.hits.iter().map(|hit| &hit.entry), include_embedding)
+        };
+        let (results, byte_count, read) = self
+            .read_snapshot(
+                workload,
+                move |token, mode| replica.search_memories(&request, token, mode),
+                estimate_response,
+            )
             .await?;
-        let byte_count =
-            estimate_bytes(results.hits.iter().map(|hit| &hit.entry), include_embedding);
         let render_results = move || {
             let hits = results.hits.iter().map(|hit| (hit.entry.as_entry(), hit.score));
             let renderer = MemoryRenderer::new(byte_count, include_embedding);
             build_json_response(renderer.render_search(hits, results.skipped_count, &read))
         };
-        self.api.process_bytes(byte_count, render_results).await
+        self.body.executor.process_bytes(byte_count, render_results).await
     }
 
-    async fn list_memories(&self, assistant: Option<String>, body: &mut RequestBody) -> ApiResult {
-        let convert_body = |body: api::ListRequest| {
+    async fn list_memories(&mut self, assistant: Option<String>) -> ApiResult {
+        let convert_body = |mut body: api::ListRequest| {
             Ok((
                 body.include_embedding,
                 body.include_client_embedding,
+                body.filter.take(),
                 convert_list(assistant, body)?,
             ))
         };
-        let (include_embedding, include_client_embedding, (request, cursor_kind)) =
-            body.parse_and_convert(convert_body).await?;
-        self.caller.check_read_scope(&request.scope)?;
-        let (replica, workload) = (&self.api.replica, classify_scope(self.api, &request.scope));
-        let (page, read) = self
-            .read_snapshot(workload, move |token, mode| {
-                replica.list_memories(&request, token, mode)
-            })
+        let (include_embedding, include_client_embedding, filter, (mut request, cursor_kind)) =
+            self.body.parse_and_convert(convert_body).await?;
+        let (replica, workload) = (&self.api.replica, self.enter_scope(&request.scope)?);
+        request.filter = self.parse_filter(filter).await?;
+        let estimate_response = move |page: &ListPage| {
+            estimate_bytes(&page.entries, include_embedding || include_client_embedding)
+        };
+        let (page, byte_count, read) = self
+            .read_snapshot(
+                workload,
+                move |token, mode| replica.list_memories(&request, token, mode),
+                estimate_response,
+            )
             .await?;
         let next_cursor = page.next_cursor.map(|ListCursor { assistant, id, updated_at }| {
             cursor_kind.encode_cursor(&(assistant, id, updated_at.0))
         });
-        let byte_count =
-            estimate_bytes(&page.entries, include_embedding || include_client_embedding);
         let render_page = move || {
             let entries = page.entries.iter().map(|entry| entry.as_entry());
             let renderer = MemoryRenderer::new(byte_count, include_embedding)
                 .with_client_embedding(include_client_embedding);
             build_json_response(renderer.render_list(entries, next_cursor.as_deref(), &read))
         };
-        self.api.process_bytes(byte_count, render_page).await
+        self.body.executor.process_bytes(byte_count, render_page).await
     }
 
-    async fn get_memory(&self, assistant: String, id: String) -> ApiResult {
+    async fn get_memory(&mut self, assistant: String, id: String) -> ApiResult {
         let (replica, key) = (&self.api.replica, (assistant.clone(), id.clone()));
         let get_entry = move |token: &_, mode| replica.get_memory(&key.0, &key.1, token, mode);
-        let (entry, read) = self.read_snapshot(Workload::Interactive, get_entry).await?;
-        let Some(entry) = entry else { return Ok(render_not_found(&assistant, &id, read)) };
         let include_embedding = self.parameters.include_embedding;
-        let byte_count = estimate_bytes([&entry], include_embedding);
+        let estimate_response = move |entry: &Option<_>| estimate_bytes(entry, include_embedding);
+        let (entry, byte_count, read) =
+            self.read_snapshot(Workload::Interactive, get_entry, estimate_response).await?;
+        let Some(entry) = entry else { return Ok(render_not_found(&assistant, &id, read)) };
         let body =
             MemoryRenderer::new(byte_count, include_embedding).render_get(entry.as_entry(), &read);
         Ok(add_entity_tag(build_json_response(body), entry.as_entry().entity_tag()))
     }
 
-    async fn trace_memory(&self, assistant: String, id: String) -> ApiResult {
+    async fn trace_memory(&mut self, assistant: String, id: String) -> ApiResult {
         let (replica, key) = (&self.api.replica, (assistant.clone(), id.clone()));
         let get_trace = move |token: &_, mode| replica.trace_memory(&key.0, &key.1, token, mode);
-        let (trace, read) = self.read_snapshot(Workload::LogRead, get_trace).await?;
+        let estimate_response = |trace: &Option<Trace>| {
+            let entries =
+                trace.iter().flat_map(|trace| trace.history.iter().chain([&trace.current]));
+            estimate_bytes(entries, false)
+        };
+        let (trace, byte_count, read) =
+            self.read_snapshot(Workload::Blocking, get_trace, estimate_response).await?;
         let Some(trace) = trace else { return Ok(render_not_found(&assistant, &id, read)) };
-        let byte_count = estimate_bytes(trace.history.iter().chain([&trace.current]), false);
         let render_trace = move || {
             let body = TraceResponse {
                 current: trace.current.as_entry().into(),
@@ -151,10 +190,10 @@ impl Reader {
             };
             render_json(&body, byte_count)
         };
-        self.api.process_bytes(byte_count, render_trace).await
+        self.body.executor.process_bytes(byte_count, render_trace).await
     }
 
-    async fn list_assistants(&self) -> ApiResult {
+    async fn list_assistants(&mut self) -> ApiResult {
         let (replica, kind) = (&self.api.replica, CursorKind::Assistants);
         let Parameters { prefix, cursor, limit, .. } = &self.parameters;
         let (scope, limit) = (self.caller.narrow_prefix(prefix)?, limit.unwrap_or(DEFAULT_LIMIT));
@@ -163,12 +202,15 @@ impl Reader {
         let get_page = move |token: &_, mode| {
             replica.list_assistants(&scope, after.as_deref(), limit, token, mode)
         };
-        let (page, read) = self.read_snapshot(Workload::WideScan, get_page).await?;
+        // The names are held beside their JSON.
+        let estimate_response =
+            |page: &AssistantPage| page.assistants.iter().map(|name| 2 * name.len()).sum();
+        let (page, byte_count, read) =
+            self.read_snapshot(Workload::WideScan, get_page, estimate_response).await?;
         let last_name = page.assistants.last().filter(|_| page.has_more);
         let next_cursor = last_name.map(|name| kind.encode_cursor(name));
-        let byte_count = page.assistants.iter().map(String::len).sum();
         let body = AssistantsResponse { assistants: page.assistants, next_cursor, read };
-        self.api.process_bytes(byte_count, move || render_json(&body, byte_count)).await
+        self.body.executor.process_bytes(byte_count, move || render_json(&body, byte_count)).await
     }
 }
 
@@ -177,6 +219,7 @@ fn render_not_found(assistant: &str, id: &str, read: ReadFields) -> Response {
     render_error(StoreError::new(ErrorCode::NotFound, message), Some(read))
 }
 
+/// Leaves out the filter, which needs a reservation before it is decoded.
 fn convert_search(assistant: Option<String>, body: api::SearchRequest) -> ApiResult<SearchRequest> {
     let query = match (body.text, body.embedding) {
         (Some(text), None) => QueryInput::Text(text),
@@ -191,11 +234,12 @@ fn convert_search(assistant: Option<String>, body: api::SearchRequest) -> ApiRes
         scope: build_scope(assistant, body.assistants, body.assistant_prefix)?,
         query,
         k: body.k.unwrap_or(DEFAULT_K),
-        filter: parse_filter(body.filter)?,
+        filter: None,
         min_score: body.min_score,
     })
 }
 
+/// Leaves out the filter, as `convert_search` does.
 fn convert_list(
     assistant: Option<String>,
     body: api::ListRequest,
@@ -207,7 +251,7 @@ fn convert_list(
     let sort_key = body.cursor.map(|cursor| cursor_kind.decode_cursor(&cursor)).transpose()?;
     let request = ListRequest {
         scope: build_scope(assistant, body.assistants, body.assistant_prefix)?,
-        filter: parse_filter(body.filter)?,
+        filter: None,
         limit: body.limit.unwrap_or(DEFAULT_LIMIT),
         order,
         cursor: sort_key.map(|(assistant, id, microseconds)| ListCursor {
@@ -217,10 +261,6 @@ fn convert_list(
         }),
     };
     Ok((request, cursor_kind))
-}
-
-fn parse_filter(json: Option<Box<RawValue>>) -> ApiResult<Option<Filter>> {
-    json.map(|json| Filter::parse(json.get())).transpose()
 }
 
 fn build_scope(
@@ -238,13 +278,4 @@ fn build_scope(
         (Some(_), ..) => "assistants and assistant_prefix are only for /v1/search and /v1/list",
     };
     Err(StoreError::invalid_request(message))
-}
-
-fn classify_scope(api: &'static Api, scope: &Scope) -> Workload {
-    match scope {
-        Scope::Named(names) => Workload::AssistantScan(
-            api.assistant_shares.get_share(names.first().map_or("", |name| name)),
-        ),
-        Scope::Prefix(_) => Workload::WideScan,
-    }
 }

@@ -6,12 +6,15 @@ use http::{HeaderValue, StatusCode};
 use http_body_util::Full;
 use recallstore_api::{ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
-use recallstore_replica::ReadContext;
+use recallstore_replica::{ReadContext, RequestError, RequestResult};
+use recallstore_storage::charge_memory;
 use serde::Serialize;
 
 use super::Api;
+use super::execution::MAX_INLINE_BYTES;
 
-pub(super) type Response = http::Response<Full<Bytes>>;
+pub(super) type Content = Full<Bytes>;
+pub(super) type Response = http::Response<Content>;
 
 /// Enough for a receipt, or for the read fields of a cluster of 12.
 const ENVELOPE_BYTES: usize = 768;
@@ -38,9 +41,9 @@ pub(super) fn render_small_json(value: &impl Serialize) -> Response {
     render_json(value, ENVELOPE_BYTES)
 }
 
-/// Estimates the size of a response, so that its buffer is allocated once.
+/// Estimates the size of a response, so that its buffer is reserved and allocated once.
 pub(super) fn estimate_bytes<'a>(
-    entries: impl IntoIterator<Item = &'a OwnedEntry>,
+    entries: impl IntoIterator<Item = &'a OwnedEntry, IntoIter: Clone>,
     include_embedding: bool,
 ) -> usize {
     let estimate_entry = |entry: &OwnedEntry| {
@@ -48,7 +51,31 @@ pub(super) fn estimate_bytes<'a>(
         let array_bytes = if include_embedding { 4 * embedding_bytes } else { 0 };
         entry.as_entry().byte_count() - embedding_bytes + array_bytes + ENTRY_OVERHEAD_BYTES
     };
-    ENVELOPE_BYTES + entries.into_iter().map(estimate_entry).sum::<usize>()
+    let entries = entries.into_iter();
+    let byte_count = ENVELOPE_BYTES + entries.clone().map(estimate_entry).sum::<usize>();
+    // A small response is rendered at once, and is then counted with its true size.
+    if byte_count <= MAX_INLINE_BYTES {
+        return byte_count;
+    }
+    let strings = entries
+        .map(OwnedEntry::as_entry)
+        .flat_map(|entry| [entry.assistant(), entry.id(), entry.text()]);
+    byte_count + strings.map(count_escape_bytes).sum::<usize>()
+}
+
+/// Returns the number of bytes that JSON's escapes add to `text`.
+fn count_escape_bytes(text: &str) -> usize {
+    let count_added_bytes = |byte| match byte {
+        b'"' | b'\\' | b'\x08'..=b'\n' | b'\x0c' | b'\r' => 1_u32,
+        ..b' ' => 5,
+        _ => 0,
+    };
+    text.bytes().map(count_added_bytes).sum::<u32>() as usize
+}
+
+/// Adds a response of `byte_count` bytes to the memory of the current `call_replica`.
+pub(super) fn charge_response(byte_count: usize) -> RequestResult<()> {
+    charge_memory(byte_count).map_err(|_| RequestError::WouldBlock)
 }
 
 pub(super) fn add_entity_tag(mut response: Response, tag: EntityTag) -> Response {

@@ -8,14 +8,12 @@ use recallstore_api::{
     DeleteMatchingRequest, DeleteMatchingResponse, Embedding, EraseRequest, MemoryBody,
     MemoryPatch,
 };
-use recallstore_model::filter::Filter;
 use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
-    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, PreparedWrite,
-    ReadContext, WriteAction, WriteRequest, WriteResponse,
+    EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, ReadContext, WriteAction,
+    WriteRequest, WriteResponse,
 };
 use serde_json::value::RawValue;
-use tokio::sync::oneshot;
 
 use super::body::RequestBody;
 use super::execution::Workload;
@@ -23,6 +21,11 @@ use super::response::{add_entity_tag, render_small_json};
 use super::route::{Parameters, WriteRoute, check_target};
 use super::{Api, ApiResult, Response, headers};
 use crate::queue_delay::check_queue_delay;
+
+/// The decoded form of one operation, its entry's header and its receipt.
+const OPERATION_BYTES: usize = 1024;
+/// A delete by filter holds its filter in the request, in a list request and in that of one page.
+const DELETE_FILTER_COPY_COUNT: usize = 3;
 
 impl Api {
     pub(super) async fn handle_write(
@@ -33,18 +36,22 @@ impl Api {
         parameters: &Parameters,
         body: &mut RequestBody,
     ) -> ApiResult {
-        let admission = check_queue_delay();
+        let admission = check_queue_delay(body.executor.tenant());
         let is_batch = matches!(route, WriteRoute::Batch);
         let options = headers::parse_write_options(headers, self)?;
         let action = parse_action(&assistant, route, headers, body).await?;
-        let workload = if options.idempotency_key.is_some() {
-            Workload::KeyedWrite
-        } else {
-            Workload::Interactive
-        };
+        if let WriteAction::Batch(operations) = &action {
+            // The size of the body does not cover built-in embeddings.
+            let embedding_bytes = size_of::<f32>() * self.replica.config().dimension;
+            body.executor
+                .reserve_memory(operations.len() * (OPERATION_BYTES + embedding_bytes))
+                .await?;
+        }
+        let workload =
+            if options.idempotency_key.is_some() { Workload::KeyedWrite } else { Workload::Write };
         let request = Arc::new(WriteRequest { assistant, action, options });
         let prepare_write = move |mode| self.replica.prepare_write(&request, mode);
-        let write = self.call_replica(workload, prepare_write).await?;
+        let write = body.executor.call_replica(workload, prepare_write).await?;
         // A repeat gets its receipt. A refusal still saves the commit on every replica.
         if !write.is_replay() {
             admission?;
@@ -52,16 +59,8 @@ impl Api {
 
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.
-        let response = self.commit_write(write).await?;
+        let response = body.executor.commit_write(write).await?;
         Ok(self.render_write(response, is_batch, parameters.full_watermark))
-    }
-
-    pub(super) async fn commit_write(&self, write: PreparedWrite) -> ApiResult<WriteResponse> {
-        let (sender, receiver) = oneshot::channel();
-        self.replica.submit_write(write, Box::new(|result| _ = sender.send(result)));
-        receiver.await.map_err(|_| {
-            StoreError::new(ErrorCode::ReplicationTimeout, "the result of the write was lost")
-        })?
     }
 
     fn render_write(
@@ -70,7 +69,7 @@ impl Api {
         is_batch: bool,
         full_watermark: bool,
     ) -> Response {
-        let WriteResponse { receipts, token, is_replay: replayed, has_more, read_context } =
+        let WriteResponse { receipts, token, is_replay: replayed, has_more, read_context, .. } =
             response;
         if let Some(context) = read_context {
             let read = self.build_read_fields(&ReadContext { token, ..context }, full_watermark);
@@ -130,8 +129,10 @@ async fn parse_action(
         (WriteRoute::Delete { id }, _) => Operation::Delete { id },
         (WriteRoute::Batch, _) => return body.parse_and_convert(convert_batch).await,
         (WriteRoute::DeleteMatching, _) => {
-            let parse_filter = |body: DeleteMatchingRequest| Filter::parse(body.filter.get());
-            return body.parse_and_convert(parse_filter).await.map(WriteAction::DeleteMatching);
+            let request: DeleteMatchingRequest = body.parse_json().await?;
+            let filter =
+                body.executor.parse_filter(request.filter, DELETE_FILTER_COPY_COUNT).await?;
+            return Ok(WriteAction::DeleteMatching(filter));
         }
         (WriteRoute::Erase, _) => {
             let request: EraseRequest = body.parse_json().await?;

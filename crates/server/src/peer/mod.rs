@@ -57,11 +57,12 @@ impl Transport {
         let own_name = self.replica.config().origin.replica;
         tokio::spawn(self.clone().dial_members());
         loop {
-            let (stream, address, permit) = listener.accept_connection().await;
+            let (stream, address, slot) = listener.accept_connection().await;
             let transport = self.clone();
             tokio::spawn(async move {
-                let result = transport.handshaker.accept_channel(stream).await;
-                drop(permit);
+                let handshake = transport.handshaker.accept_channel(stream);
+                let Some(result) = slot.run_until_evicted(handshake).await else { return };
+                drop(slot);
                 match result {
                     Ok(connection) if connection.peer > own_name => {}
                     Ok(connection) => transport.pair_connection(connection).await,

@@ -1,0 +1,87 @@
+//! Everything for which requests compete, with its capacity and the share of one tenant.
+//! docs/security.md has the same table.
+
+use std::time::Duration;
+
+use recallstore_replica::Settings;
+
+use super::blocking_pool::BlockingPool;
+use super::request_memory::MemoryBudget;
+use crate::fair_semaphore::{FairLimits, FairSemaphore, Shares};
+use crate::resources::Resources;
+
+const REQUEST_QUEUE_LENGTH: usize = 1024;
+
+pub(super) struct Pools {
+    pub memory: MemoryBudget,
+    /// Disk reads, long searches, and the parsing and rendering of large bodies.
+    pub request_threads: BlockingPool,
+    /// Scans of an unbounded number of assistants.
+    pub scan_threads: BlockingPool,
+    pub audit_thread: BlockingPool,
+    /// A request holds one of these through all its rounds of reads. Others then wait here, where a
+    /// cancellation wastes nothing, and not in the device's queue, where they would delay commits.
+    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+    pub disk_reads: FairSemaphore,
+    /// Bytes in the replica's queue of small writes, and in that of large ones.
+    pub small_writes: FairSemaphore,
+    pub large_writes: FairSemaphore,
+    pub http2_streams: FairSemaphore,
+}
+
+impl Pools {
+    pub fn new(resources: &Resources, settings: &Settings) -> std::io::Result<Self> {
+        let budget_bytes = resources.memory_budget_bytes as usize;
+        let affordable_thread_count = budget_bytes / (8 << 20);
+        let write_limits = FairLimits {
+            resource_name: "a commit",
+            capacity: settings.write_queue_bytes,
+            shares: Shares::HALF,
+            queue_length: 128,
+            timeout: Some(Duration::from_secs(1)),
+        };
+        Ok(Self {
+            memory: MemoryBudget::new(budget_bytes),
+            request_threads: BlockingPool::new(FairLimits {
+                resource_name: "a thread",
+                // More threads than cores, because most of them wait for the disk.
+                capacity: (4 * resources.core_count).min(affordable_thread_count).clamp(8, 128),
+                // The requests of one assistant may all wait for one load of its view.
+                shares: Shares { tenant_divisor: 2, assistant_divisor: 4 },
+                queue_length: REQUEST_QUEUE_LENGTH,
+                timeout: None,
+            })?,
+            scan_threads: BlockingPool::new(FairLimits {
+                resource_name: "a scan thread",
+                capacity: resources.core_count.clamp(4, 32),
+                shares: Shares::QUARTER,
+                queue_length: 256,
+                timeout: None,
+            })?,
+            audit_thread: BlockingPool::new(FairLimits {
+                resource_name: "the audit thread",
+                capacity: 1,
+                shares: Shares::WHOLE,
+                queue_length: 32,
+                timeout: None,
+            })?,
+            disk_reads: FairSemaphore::new(FairLimits {
+                resource_name: "the disk",
+                capacity: 12,
+                shares: Shares::WHOLE,
+                queue_length: REQUEST_QUEUE_LENGTH,
+                // A longer wait means that clients must send less (journal/overload.md).
+                timeout: Some(Duration::from_millis(100)),
+            }),
+            small_writes: FairSemaphore::new(write_limits),
+            large_writes: FairSemaphore::new(write_limits),
+            http2_streams: FairSemaphore::new(FairLimits {
+                resource_name: "an HTTP/2 stream",
+                capacity: resources.compute_connection_limit(),
+                shares: Shares::HALF,
+                queue_length: 0,
+                timeout: None,
+            }),
+        })
+    }
+}
