@@ -21,6 +21,8 @@ const REPLAY_EXTENSION: Duration = Duration::from_millis(300);
 pub(crate) struct Inbound {
     /// The last sequence that is committed or waiting for a commit.
     accepted: Sequence,
+    /// The last accepted sequence that came from a peer, and not from a salvage file.
+    received: Sequence,
     queued_bytes: u64,
     window_bytes: u64,
     subscription: Option<Subscription>,
@@ -52,6 +54,10 @@ impl Inbound {
         &self.stall
     }
 
+    pub fn get_received_sequence(&self) -> Sequence {
+        self.received
+    }
+
     pub fn has_queued_frames(&self) -> bool {
         self.queued_bytes > 0
     }
@@ -73,6 +79,9 @@ impl Replicator {
         let is_next = span.first() == inbound.accepted.next();
         if is_next {
             inbound.accepted = span.last();
+            if stream.is_some() {
+                inbound.received = span.last();
+            }
             inbound.queued_bytes += span.byte_count();
             inbound.stall = StallTimer::default();
         } else {
@@ -255,6 +264,7 @@ impl Replicator {
     fn get_inbound(&mut self, origin: Origin) -> &mut Inbound {
         self.inbound.entry(origin).or_insert_with(|| Inbound {
             accepted: self.durable.get(origin.incarnation),
+            received: Sequence(0),
             queued_bytes: 0,
             window_bytes: self.settings.stream_window_bytes,
             subscription: None,

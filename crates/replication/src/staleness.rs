@@ -4,19 +4,26 @@
 //! stale if that exceeds the duration of a ready peer by `stale_timeout`. So the replica that
 //! stopped last always serves, and a fault that stops all at once takes none out of service.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use recallstore_model::{Incarnation, Sequence};
+use recallstore_model::{Incarnation, Origin, Sequence};
 
+use crate::receiver::Inbound;
 use crate::{ReplicaState, Replicator};
 
 #[derive(Default)]
 pub(crate) struct Staleness {
-    /// Since when received frames have waited without a commit that counts as progress.
-    commit_blocked_since: Option<Duration>,
-    /// Since when no source has delivered frames that other replicas of the region have received.
-    reception_blocked_since: Option<Duration>,
+    waits: BTreeMap<Origin, Wait>,
     state: State,
+}
+
+/// An origin whose next entries are not being committed, or cannot be received.
+#[derive(Clone, Copy)]
+struct Wait {
+    since: Duration,
+    /// The origin's last committed sequence at that time.
+    durable: Sequence,
 }
 
 #[derive(Default)]
@@ -41,26 +48,22 @@ impl Staleness {
 }
 
 impl Replicator {
-    /// Call after a commit of received frames from which no origin was excluded.
+    /// Call after a commit of received frames from which no origin was excluded. The origins that
+    /// it had no room for only wait for their turn.
     pub fn record_apply_progress(&mut self) {
-        self.staleness.commit_blocked_since = None;
+        let has_queued_frames =
+            |origin: &Origin| self.inbound.get(origin).is_some_and(Inbound::has_queued_frames);
+        self.staleness.waits.retain(|origin, _| !has_queued_frames(origin));
     }
 
     /// For how long this replica has had entries to apply without making progress.
     pub(crate) fn get_blocked_duration(&self, now: Duration) -> Duration {
-        let Staleness { commit_blocked_since, reception_blocked_since, .. } = self.staleness;
-        let since = commit_blocked_since.into_iter().chain(reception_blocked_since).min();
+        let since = self.staleness.waits.values().map(|wait| wait.since).min();
         since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
     }
 
     pub(crate) fn update_staleness(&mut self, now: Duration) {
-        let has_queued_frames = self.inbound.values().any(|inbound| inbound.has_queued_frames());
-        let since = &mut self.staleness.commit_blocked_since;
-        *since = has_queued_frames.then(|| since.unwrap_or(now));
-        let has_reception_failure = self.has_reception_failure();
-        let since = &mut self.staleness.reception_blocked_since;
-        *since = has_reception_failure.then(|| since.unwrap_or(now));
-
+        self.update_waits(now);
         let (duration, timeout) = (self.get_blocked_duration(now), self.settings.stale_timeout);
         let is_behind_peer = self.peers.iter().filter_map(|peer| peer.report()).any(|report| {
             report.state == ReplicaState::Ready
@@ -93,6 +96,25 @@ impl Replicator {
             _ => return,
         };
         self.is_view_stale = true;
+    }
+
+    fn update_waits(&mut self, now: Duration) {
+        let waits = self.inbound.iter().filter_map(|(&origin, inbound)| {
+            let durable = self.durable.get(origin.incarnation);
+            let is_waiting = inbound.get_received_sequence() > durable
+                || inbound.get_stall_timer().is_failing() && self.is_available_in_region(origin);
+            let previous = self.staleness.waits.get(&origin).filter(|wait| wait.durable == durable);
+            is_waiting.then(|| (origin, previous.copied().unwrap_or(Wait { since: now, durable })))
+        });
+        self.staleness.waits = waits.collect();
+    }
+
+    /// Whether two peers hold the next entries, one of them a ready peer of this region. A failure
+    /// to receive them is then this replica's. Otherwise it may be that of the only holder, or of
+    /// the link between the regions, which is a partition in effect.
+    fn is_available_in_region(&self, origin: Origin) -> bool {
+        self.iter_holders(origin).count() >= 2
+            && self.iter_holders(origin).any(|peer| peer.is_same_region && peer.is_ready())
     }
 
     /// Lists the last sequence of each active origin that a connected peer holds.

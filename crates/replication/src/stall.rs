@@ -104,15 +104,4 @@ impl Replicator {
             .is_some_and(|connection| now >= connection.last_received_at + stall_timeout);
         !is_expensive || has_silent_relay || now >= since + LARGE_BACKLOG_TIMEOUT
     }
-
-    /// Whether no source delivers entries that two peers hold, one of them a ready peer of this
-    /// region. The fault is then this replica's. Otherwise it may be that of the only holder, or of
-    /// the link between the regions, which is a partition in effect.
-    pub(crate) fn has_reception_failure(&self) -> bool {
-        self.inbound.iter().any(|(origin, inbound)| {
-            inbound.get_stall_timer().is_failing()
-                && self.iter_holders(*origin).count() >= 2
-                && self.iter_holders(*origin).any(|peer| peer.is_same_region && peer.is_ready())
-        })
-    }
 }

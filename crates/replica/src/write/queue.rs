@@ -228,7 +228,9 @@ impl CommitQueue {
             has_excluded_origin |= !is_urgent && excludes_others;
             let budget = if is_urgent { &mut urgent_bytes } else { &mut other_bytes };
             while *budget > 0 && !queue.is_empty() {
-                let Some(item) = queue.pop_front_if(|(span, _)| space.try_admit_span(span)) else {
+                let Some(item) = queue.pop_front_if(|(span, _)| {
+                    space.try_admit_span(span) || replicator.may_catch_up_in_reserve()
+                }) else {
                     has_excluded_origin = true;
                     break;
                 };

@@ -230,8 +230,13 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
     let now = simulation.now;
     let process = simulation.get_process_mut(node);
-    process.apply_delays.record_commit(&process.watermark, &status.watermark, now);
     process.watermarks.record_value(now, status.watermark.clone());
+    process.apply_delays.record_commit(
+        process.incarnation,
+        &process.watermark,
+        &status.watermark,
+        now,
+    );
     process.watermark = status.watermark;
     let is_serving = status.state == ReplicaState::Ready;
     if is_serving {
@@ -326,7 +331,8 @@ pub fn observe_audit(simulation: &mut Simulation, node: usize, report: &AuditRep
 /// Checks what holds only in a converged cluster without faults.
 pub fn check_steady_state(simulation: &mut Simulation) {
     traffic::check_region_crossings(simulation);
-    if simulation.rng.bool() {
+    // On the slowest disks, the flushes would be the bottleneck instead of the link.
+    if simulation.parameters.disk.max_latency_micros < 10_000 {
         simulation.check_slow_heal(1, 20);
     }
     w4_availability::check_partitioned_writes(simulation);

@@ -24,7 +24,7 @@ pub struct ApplyDelays {
     received: VersionVector,
     /// For each origin with an unapplied offer: since when its watermark has not moved.
     waiting_since: BTreeMap<Incarnation, Duration>,
-    /// Since when received entries have waited while no origin's watermark moved.
+    /// Since when received entries have waited while no foreign origin's watermark moved.
     blocked_since: Option<Duration>,
     has_waited_since_serving: bool,
 }
@@ -39,6 +39,7 @@ impl ApplyDelays {
             }
             Message::Frames { payload, .. } => {
                 for entry in scan_entries(payload) {
+                    self.record_offer(entry.origin(), entry.sequence(), watermark, now);
                     let origin = entry.incarnation();
                     if entry.first_sequence()
                         != self.received.get(origin).max(watermark.get(origin)).next()
@@ -46,7 +47,6 @@ impl ApplyDelays {
                         break;
                     }
                     self.received.advance_to(entry.origin(), entry.sequence());
-                    self.record_offer(entry.origin(), entry.sequence(), watermark, now);
                 }
             }
             _ => {}
@@ -55,14 +55,22 @@ impl ApplyDelays {
 
     pub fn record_commit(
         &mut self,
+        own: Incarnation,
         previous: &VersionVector,
         watermark: &VersionVector,
         now: Duration,
     ) {
+        if watermark
+            .list_changes_since(previous)
+            .iter()
+            .any(|(origin, _)| origin.incarnation != own)
+        {
+            self.blocked_since = None;
+        }
         self.waiting_since.retain(|&origin, since| {
             self.has_waited_since_serving |= now - *since >= MIN_BLOCKED_DURATION;
             if watermark.get(origin) > previous.get(origin) {
-                (*since, self.blocked_since) = (now, None);
+                *since = now;
             }
             self.offered.get(origin) > watermark.get(origin)
         });

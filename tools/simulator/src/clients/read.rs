@@ -127,7 +127,13 @@ impl Simulation {
         let delay = self.rng.draw_millis(1, LOSS_CHECK_DURATION.as_millis() as u64);
         self.schedule_on_process(node, delay, move |this| {
             let result = this.call_replica(node, |replica| replica.poll_loss_check(check, &token));
-            if let Poll::Ready(Some(loss)) = result {
+            let known = this.get_replica(node).list_members();
+            // A member whose addition all others have lost may hold the last copy.
+            let knows_all_members =
+                this.list_nodes().all(|other| known.contains(&this.nodes[other].member));
+            if let Poll::Ready(Some(loss)) = result
+                && knows_all_members
+            {
                 panic!("violation S3: node {node} reports {:?}", loss.lost_writes);
             }
         });

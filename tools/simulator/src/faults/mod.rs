@@ -110,6 +110,8 @@ impl Simulation {
         tracing::trace!("healing all faults");
         self.is_fault_phase = false;
         self.heal_network();
+        // Replicas measure their free space periodically, so the cluster is not idle yet.
+        self.network.last_activity_at = self.now;
         for node in self.list_nodes() {
             self.set_disk_faults(node, DiskFaults::default());
             self.start_process(node);

@@ -1,6 +1,6 @@
 //! R5 and W5: a replica that applies nothing stops serving, and removals use the disk reserve.
 
-use recallstore_model::ErrorCode::{CatchingUp, DiskFull, NotFound};
+use recallstore_model::ErrorCode::{CatchingUp, DiskFull, NotFound, ReplicationTimeout};
 use recallstore_replica::{Operation, Worker};
 use recallstore_simulator::{DiskFaults, Parameters, Simulation, get_count};
 
@@ -114,4 +114,20 @@ fn deletes_and_erases_use_the_reserve_of_both_copies() {
         assert_eq!(cluster.get_text(1, "m1"), Err(NotFound));
         cluster.check_recovery();
     }
+}
+
+#[test]
+fn a_write_in_flight_when_all_disks_fill_blocks_no_later_erase() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.reserved_disk_bytes = 1 << 20;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.fill_disk(1, 1 << 16);
+    assert_eq!(cluster.put_memory(0, "drink", "tea"), Err(ReplicationTimeout));
+    cluster.fill_disk(0, 1 << 16);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, 0).unwrap();
+    cluster.check_recovery();
 }
