@@ -44,8 +44,7 @@ struct LateRequests {
 }
 
 impl LateRequests {
-    /// Returns whether `tenant` now has at least the mean count, rounded down.
-    fn record_request(&mut self, tenant: Tenant, now: Instant) -> bool {
+    fn record_request(&mut self, tenant: Tenant, now: Instant) {
         while let Some(decay_at) = self.next_decay_at.filter(|decay_at| now >= *decay_at) {
             self.counts.values_mut().for_each(|count| *count /= 2);
             self.counts.retain(|_, count| *count > 0);
@@ -54,33 +53,52 @@ impl LateRequests {
         }
         self.next_decay_at.get_or_insert(now + OVERLOAD_DURATION);
         self.total_count += 1;
-        let count = self.counts.entry(tenant.scope_bucket()).or_default();
-        *count += 1;
-        *count >= self.total_count / self.counts.len()
+        *self.counts.entry(tenant.scope_bucket()).or_default() += 1;
+    }
+
+    /// Whether `tenant` has at least the mean count, rounded down.
+    fn is_heavy_sender(&self, tenant: Tenant) -> bool {
+        let count = self.counts.get(&tenant.scope_bucket()).copied().unwrap_or(0);
+        count >= self.total_count / self.counts.len().max(1)
     }
 }
 
 impl QueueState {
+    fn record_arrival(&mut self, tenant: Tenant, get_time: impl FnOnce() -> Instant) {
+        if self.delay > MAX_DELAY && !tenant.is_unscoped() {
+            self.late_requests.record_request(tenant, get_time());
+        }
+    }
+
     fn admit_request(&mut self, tenant: Tenant, get_time: impl FnOnce() -> Instant) -> bool {
         if self.delay <= MAX_DELAY {
             (self.burst_start, self.was_refused) = (None, false);
             return true;
         }
         let now = get_time();
-        let is_heavy_sender = self.late_requests.record_request(tenant, now);
+        if tenant.is_unscoped() {
+            // The request's assistant was not known at its arrival.
+            self.late_requests.record_request(tenant, now);
+        }
         let is_burst = now < *self.burst_start.get_or_insert(now) + MAX_BURST_DURATION
             && Some(now) >= self.overload_end;
         if is_burst {
             return true;
         }
         self.overload_end = Some(now + OVERLOAD_DURATION);
-        if !is_heavy_sender {
+        if !self.late_requests.is_heavy_sender(tenant) {
             return true;
         }
         // Refusals take CPU time too, so refusing every late request could leave none for answers.
         self.was_refused = !self.was_refused;
         !self.was_refused
     }
+}
+
+/// Counts a request of any kind, so that a flood of probes or invalid requests is attributed to
+/// its sender.
+pub(crate) fn record_arrival(tenant: Tenant) {
+    QUEUE.with_borrow_mut(|queue| queue.record_arrival(tenant, Instant::now));
 }
 
 /// Call it in the poll in which a request starts.
@@ -160,6 +178,7 @@ mod tests {
         for time_ms in 0..3200 {
             let bucket = u16::from(time_ms % 10 == 9);
             let get_time = || start + Duration::from_millis(time_ms);
+            queue.record_arrival(Tenant::from_bucket(bucket), get_time);
             let is_admitted = queue.admit_request(Tenant::from_bucket(bucket), get_time);
             refusal_counts[usize::from(bucket)] += u32::from(!is_admitted);
         }

@@ -16,6 +16,7 @@ static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 pub(crate) struct Tenant {
     scope_bucket: u16,
     assistant_bucket: u16,
+    is_unscoped: bool,
 }
 
 impl Tenant {
@@ -23,11 +24,11 @@ impl Tenant {
     /// All clients without a valid key.
     pub const ANONYMOUS: Self = Self::from_bucket(0);
     /// Requests of an unscoped key that name no assistant.
-    const UNSCOPED: Self = Self::from_bucket(1);
+    const UNSCOPED: Self = Self { is_unscoped: true, ..Self::from_bucket(1) };
     const RESERVED_BUCKET_COUNT: u64 = 2;
 
     pub const fn from_bucket(bucket: u16) -> Self {
-        Self { scope_bucket: bucket, assistant_bucket: bucket }
+        Self { scope_bucket: bucket, assistant_bucket: bucket, is_unscoped: false }
     }
 
     pub fn from_key_scope(scope: &KeyScope) -> Self {
@@ -43,11 +44,13 @@ impl Tenant {
     /// each name is a tenant of its own.
     pub fn with_assistant(self, name: &str) -> Self {
         let assistant_bucket = Self::compute_bucket(name);
-        if self == Self::UNSCOPED {
-            Self::from_bucket(assistant_bucket)
-        } else {
-            Self { assistant_bucket, ..self }
-        }
+        let scope_bucket = if self.is_unscoped { assistant_bucket } else { self.scope_bucket };
+        Self { scope_bucket, assistant_bucket, ..self }
+    }
+
+    /// Whether the key is for all assistants, so that the key alone does not name the tenant.
+    pub fn is_unscoped(self) -> bool {
+        self.is_unscoped
     }
 
     pub fn scope_bucket(self) -> u16 {

@@ -21,6 +21,7 @@ use crate::Tuning;
 use crate::connection_table::ConnectionState;
 use crate::event_loops::{EventLoops, MovableStream};
 use crate::listener::Listener;
+use crate::queue_delay::record_arrival;
 use crate::tenant::Tenant;
 
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -94,6 +95,7 @@ async fn serve_connection(
         let tenant = caller
             .as_ref()
             .map_or(Tenant::ANONYMOUS, |caller| Tenant::from_key_scope(caller.scope()));
+        record_arrival(tenant);
         // The connection's slot covers its first request, so a probe is never refused here.
         let stream_permit = if request.version() == Version::HTTP_2 && state.was_used() {
             let permit = api.pools.http2_streams.try_acquire(tenant, 1);
