@@ -56,7 +56,11 @@ fn git_ignores_the_secrets_and_the_data() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_replica_disables_core_dumps() {
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    use std::os::unix::process::ExitStatusExt;
+
+    use rustix::process::{
+        Pid, Resource, Rlimit, Signal, getrlimit, kill_process, prlimit, setrlimit,
+    };
 
     let maximum = getrlimit(Resource::Core).maximum;
     setrlimit(Resource::Core, Rlimit { current: maximum, maximum }).unwrap();
@@ -65,4 +69,11 @@ fn a_replica_disables_core_dumps() {
     let limits = std::fs::read_to_string(format!("/proc/{process_id}/limits")).unwrap();
     let (_, values) = limits.split_once("Max core file size").unwrap();
     assert_eq!(values.split_whitespace().next(), Some("0"));
+
+    // Raising the limit stands for a `core_pattern` with a pipe, for which the kernel ignores it.
+    let process_id = Pid::from_raw(process_id as i32).unwrap();
+    prlimit(Some(process_id), Resource::Core, Rlimit { current: maximum, maximum }).unwrap();
+    kill_process(process_id, Signal::ABORT).unwrap();
+    let status = cluster["r1-1"].wait_for_exit();
+    assert_eq!((status.signal(), status.core_dumped()), (Some(Signal::ABORT.as_raw()), false));
 }

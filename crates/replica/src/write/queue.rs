@@ -103,14 +103,16 @@ impl CommitQueue {
         !self.large.writes.is_empty()
     }
 
-    /// One write may exceed `max_bytes`, so that every valid request can be admitted.
+    /// One write may exceed `max_bytes`, so that every valid request can be admitted. The others
+    /// still get half of `max_bytes` beside it, so that one batch cannot fill the queue.
     pub(super) fn check_capacity(
         &mut self,
         write: &PreparedWrite,
         max_bytes: usize,
     ) -> Result<(), StoreError> {
-        let byte_count = self.select_queue(write).byte_count;
-        if byte_count < max_bytes {
+        let WriteQueue { writes, byte_count } = &*self.select_queue(write);
+        let find_largest = || writes.iter().map(|local| local.write.byte_count()).max();
+        if *byte_count < max_bytes || byte_count - find_largest().unwrap_or(0) < max_bytes / 2 {
             return Ok(());
         }
         let message = format!("{byte_count} bytes of writes are waiting for a commit");
