@@ -46,7 +46,10 @@ impl Simulation {
             ..MemoryInput::default()
         };
         let session = self.create_session();
-        self.begin_action(session, WriteAction::Import(vec![(id.to_owned(), memory)]), None)
+        let write =
+            self.begin_action(session, WriteAction::Import(vec![(id.to_owned(), memory)]), None);
+        self.set_retry_style(write, RetryStyle::OpaqueKey);
+        write
     }
 
     pub fn begin_batch(&mut self, operations: Vec<Operation>) -> WriteIndex {

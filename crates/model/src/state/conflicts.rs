@@ -65,10 +65,10 @@ impl From<Entry<'_>> for WriteSummary {
 }
 
 impl WriteSummary {
-    /// Whether `other` replaces or hides this whole entry.
-    fn is_replaced_by(&self, other: &Self) -> bool {
+    /// Whether `other` replaces or hides this whole entry, whose memory dates from `creation`.
+    fn is_replaced_by(&self, other: &Self, creation: Timestamp) -> bool {
         match other.operation {
-            OperationKind::Erase => is_erased(self.creation, other.version.revision),
+            OperationKind::Erase => is_erased(creation, other.version.revision),
             _ if self.version.is_update() => other.version.generation > self.version.generation,
             _ => other.version > self.version,
         }
@@ -97,7 +97,9 @@ impl WriteSummary {
 /// `history` has the entries of one memory and the erases of its assistant, in ascending version
 /// order. A write is not reported while `watermark` lacks an entry that could show it as seen.
 pub fn find_conflicts(history: &[WriteSummary], watermark: &VersionVector) -> Vec<(usize, usize)> {
-    let history = History { writes: history, watermark };
+    let adds = history.iter().take_while(|write| write.version.generation == Timestamp(0));
+    let add_creation = adds.map(|write| write.creation).min().unwrap_or_default();
+    let history = History { writes: history, watermark, add_creation };
     (0..history.writes.len())
         .filter_map(|index| Some((index, history.find_winner(index)?)))
         .collect()
@@ -106,23 +108,32 @@ pub fn find_conflicts(history: &[WriteSummary], watermark: &VersionVector) -> Ve
 struct History<'a> {
     writes: &'a [WriteSummary],
     watermark: &'a VersionVector,
+    /// The timestamp of the earliest add, which counts for all its attempts and their updates.
+    add_creation: Timestamp,
 }
 
 impl History<'_> {
     /// Returns the concurrent write that beat the one at `index`.
     fn find_winner(&self, index: usize) -> Option<usize> {
         let write = &self.writes[index];
+        let is_empty_update = write.version.is_update() && write.fields.is_empty();
         // The greatest attempt stands for the whole request.
         if write.operation == OperationKind::Erase
+            || is_empty_update
             || self.iter_attempts(index).last() != Some(index)
         {
             return None;
         }
         let mut settled_fields = Vec::new();
+        let is_settled = |settled: &[FieldId], field: FieldId| {
+            settled.iter().any(|other| *other == field || Some(*other) == field.get_container())
+        };
+        let is_add_generation = write.version.generation == Timestamp(0);
+        let creation = if is_add_generation { self.add_creation } else { write.creation };
         // A text edit also beats an embedding with a greater version.
         let start = index.saturating_sub(NEIGHBOR_COUNT);
         for (other_index, other) in self.writes.iter().enumerate().skip(start) {
-            if write.is_replaced_by(other) {
+            if write.is_replaced_by(other, creation) {
                 let is_own_update = other.version.is_update()
                     && other.version.generation == write.version.generation;
                 let is_loss = write.operation.has_content() || other.operation.has_content();
@@ -131,7 +142,7 @@ impl History<'_> {
             }
             let settled_count = settled_fields.len();
             for field in write.iter_overridden_fields(other) {
-                if !settled_fields.contains(&field) {
+                if !is_settled(&settled_fields, field) {
                     settled_fields.push(field);
                 }
             }
@@ -139,7 +150,7 @@ impl History<'_> {
                 if self.is_concurrent(index, other_index) {
                     return Some(other_index);
                 }
-                if write.fields.iter().all(|(field, _)| settled_fields.contains(field)) {
+                if write.fields.iter().all(|(field, _)| is_settled(&settled_fields, *field)) {
                     break;
                 }
             }

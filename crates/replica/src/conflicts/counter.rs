@@ -96,7 +96,7 @@ impl ScanState {
             let history = MemoryHistory(rows);
             let versions = history.0.iter().filter(|row| row.key == key).map(|row| row.version);
             if let Some(least) = versions.min()
-                && history.has_several_origins()
+                && history.may_have_conflicts()
                 && history.0.iter().any(is_new)
             {
                 // A stable entry can be the link between two others.
@@ -105,7 +105,9 @@ impl ScanState {
                 rows.retain(|row| row.version >= least);
                 rows.extend(history.0.iter().filter(|row| row.key != key));
                 pause += PAUSE_PER_ENTRY * rows.len() as u32;
-                let conflicts = MemoryHistory(rows).find_conflicts(snapshot)?.into_iter();
+                // A conflict also counts if a partition has hidden it for longer than the retention.
+                let conflicts =
+                    MemoryHistory(rows).find_conflicts(snapshot, Timestamp(0))?.into_iter();
                 conflict_count +=
                     conflicts.filter(|rows| is_new(&rows.lost) || is_new(&rows.winner)).count();
             }

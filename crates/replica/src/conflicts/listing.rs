@@ -87,9 +87,9 @@ fn read_page(
             continue;
         }
         work += history.0.len();
-        if history.has_several_origins() && history.0.iter().any(is_recent) {
+        if history.may_have_conflicts() && history.0.iter().any(is_recent) {
             work += history.0.len() * ENTRY_WORK;
-            for rows in history.find_conflicts(snapshot)? {
+            for rows in history.find_conflicts(snapshot, retention_start)? {
                 if is_recent(&rows.lost) || is_recent(&rows.winner) {
                     let conflict = rows.read_conflict(snapshot)?;
                     let [lost, winner] =

@@ -10,7 +10,7 @@ pub(crate) use counter::ConflictCounter;
 use itertools::Itertools;
 pub use listing::{ConflictCursor, ConflictPage};
 use recallstore_model::{
-    Conflict, KEY_ASSISTANT, OperationKind, WriteSummary, find_conflicts, is_erased,
+    Conflict, KEY_ASSISTANT, OperationKind, Timestamp, WriteSummary, find_conflicts, is_erased,
 };
 use recallstore_storage::{ReadMode, Row, StorageResult, reduce_memory_charge};
 
@@ -43,9 +43,16 @@ impl MemoryHistory {
         Self(rows)
     }
 
-    /// Reads the entries, unless one origin wrote them all. It blocks, and retains no entry.
-    pub fn find_conflicts(self, snapshot: &Snapshot) -> StorageResult<Vec<ConflictRows>> {
-        if !self.has_several_origins() {
+    /// Reads the entries, unless one origin wrote them in order. It blocks, and retains no entry.
+    ///
+    /// It omits a write if that and a greater version are from before `retention_start`, because
+    /// compaction may have removed the entries that show it as seen.
+    pub fn find_conflicts(
+        self,
+        snapshot: &Snapshot,
+        retention_start: Timestamp,
+    ) -> StorageResult<Vec<ConflictRows>> {
+        if !self.may_have_conflicts() {
             return Ok(Vec::new());
         }
         let (mut writes, mut assistant) = (Vec::new(), None);
@@ -61,13 +68,21 @@ impl MemoryHistory {
         writes.sort_by_key(|(row, _)| row.version);
         let (rows, summaries): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
         let conflicts = find_conflicts(&summaries, &snapshot.watermark).into_iter();
+        let is_expired = |row: &Row| row.timestamp() <= retention_start;
+        let last_expired = rows.iter().rposition(is_expired);
         Ok(conflicts
+            .filter(|(lost, _)| !is_expired(&rows[*lost]) || Some(*lost) == last_expired)
             .map(|(lost, winner)| ConflictRows { lost: rows[lost], winner: rows[winner] })
             .collect())
     }
 
-    fn has_several_origins(&self) -> bool {
-        !self.0.iter().map(|row| row.version.incarnation).all_equal()
+    /// Even on one origin, a retry can be dated before a write that had not seen it.
+    fn may_have_conflicts(&self) -> bool {
+        let versions = self.0.iter().map(|row| row.version);
+        self.0.len() > 1
+            && versions.sorted().tuple_windows().any(|(lesser, greater)| {
+                lesser.incarnation != greater.incarnation || lesser.sequence > greater.sequence
+            })
     }
 }
 

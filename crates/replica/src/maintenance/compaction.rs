@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use recallstore_model::{LogPosition, Timestamp, VersionVector};
+use recallstore_model::{LogPosition, MAX_CLOCK_ERROR, Timestamp, VersionVector};
 use recallstore_storage::{Directory, LogRange, Marker, Run, StorageResult, Volume};
 
 use super::dead_versions::GarbagePolicy;
@@ -222,7 +222,7 @@ impl Replica {
             held_by_contacts,
             content_cutoff: erasure_cutoff.unwrap_or_default().max(header_cutoff),
             future_start: if pass.erasure.is_some() {
-                self.get_physical_time()
+                Timestamp(self.get_physical_time().0 + MAX_CLOCK_ERROR.as_nanos() as u64)
             } else {
                 Timestamp(u64::MAX)
             },

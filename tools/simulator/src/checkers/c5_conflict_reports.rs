@@ -9,7 +9,7 @@ use std::time::Duration;
 use recallstore_model::{Conflict, Dependencies, Entries, OperationKind, Timestamp, VersionVector};
 
 use super::commit::{Commit, ExecutionWindow, add_duration};
-use crate::model::fields::{FIELD_COUNT, UPDATED_AT};
+use crate::model::fields::{FIELD_COUNT, TEXT_ALONE, UPDATED_AT};
 use crate::model::{EntryId, Record, get_entry_id, holds_entry};
 use crate::{Simulation, WriteIndex};
 
@@ -63,6 +63,7 @@ impl Provenances {
 
 /// One memory's entries and its assistant's erases at a watermark, in ascending rank.
 struct History<'a> {
+    simulation: &'a Simulation,
     records: Vec<(&'a Record, &'a Provenance)>,
     /// The timestamp of the earliest add.
     add_creation: Option<Timestamp>,
@@ -82,7 +83,24 @@ impl<'a> History<'a> {
         let provenances = &simulation.observations.provenances;
         let records =
             records.into_iter().map(|record| (record, provenances.get_provenance(record)));
-        Self { records: records.collect(), add_creation }
+        Self { simulation, records: records.collect(), add_creation }
+    }
+
+    /// Whether the entry at `index` has its value of `field` from an update in its own request.
+    fn has_written(&self, index: usize, field: usize) -> bool {
+        let ((record, provenance), model) = (self.records[index], &self.simulation.model);
+        let frames = &self.simulation.clients.writes[provenance.write_index].frames;
+        (frames.iter().flat_map(Entries::iter))
+            .filter(|entry| entry.operation() == OperationKind::Update)
+            .filter_map(|entry| model.find_record(get_entry_id(entry)))
+            .any(|update| record.has_value_from(update, field))
+    }
+
+    /// Whether the write at `later` has certainly seen the one at `index`, or is the same request.
+    fn has_seen(&self, later: usize, index: usize) -> bool {
+        let ((record, provenance), later) = (self.records[index], self.records[later].1);
+        provenance.write_index == later.write_index
+            || holds_entry(&later.watermark_at_arrival, record.entry.as_entry())
     }
 
     /// Lists the index of the first write that overrode each value of the write at `index`.
@@ -91,7 +109,9 @@ impl<'a> History<'a> {
         let is_update = record.revision > record.generation;
         let creation =
             self.add_creation.filter(|_| record.generation.0 == 0).unwrap_or(record.creation);
-        let written = (0..FIELD_COUNT).filter(|field| record.has_written(*field));
+        let written = (0..FIELD_COUNT)
+            .chain([TEXT_ALONE])
+            .filter(|field| !is_update || self.has_written(index, *field));
         let mut remaining = Vec::from_iter(written.filter(|field| *field != UPDATED_AT));
         let mut overriders = Vec::new();
         let start = self.records.partition_point(|other| other.0.generation < record.generation);
@@ -100,8 +120,8 @@ impl<'a> History<'a> {
             remaining.retain(|&field| match other.get_operation() {
                 OperationKind::Erase => creation >= other.revision,
                 _ if is_update && other.generation == record.generation => {
-                    !other.has_written(field)
-                        || other.fields.get_rank(field) <= record.fields.get_rank(field)
+                    other.fields.get_rank(field) <= record.fields.get_rank(field)
+                        || !self.has_written(other_index, field)
                 }
                 _ => other_index <= index,
             });
@@ -160,6 +180,9 @@ pub fn check_conflicts(
     let records = &history.records;
     let compacted = &simulation.observations.compacted;
     let is_complete = !records.iter().any(|record| compacted.is_removed(record.0.entry.as_entry()));
+    // Ages are measured with the clocks, so after a wrong one a removed entry can look recent.
+    let may_lack_recent_entry =
+        !is_complete && simulation.nodes.iter().any(|node| node.has_had_wrong_clock);
     let retention = simulation.parameters.settings.history_retention;
     let get_expiry =
         |index: usize| add_duration(records[index].0.entry.as_entry().timestamp(), retention);
@@ -171,10 +194,14 @@ pub fn check_conflicts(
                 .filter(|index| records[*index].0.entry.as_entry().to_bare_entry() == *entry)
                 .unwrap_or_else(|| panic!("violation C5: {entry:?} is no header of {names:?}"))
         });
-        let (lost_provenance, winner_provenance) = (records[lost].1, records[winner].1);
-        let is_sequential = lost_provenance.write_index == winner_provenance.write_index
-            || holds_entry(&winner_provenance.watermark_at_arrival, conflict.lost.as_entry());
-        require!("C5", !is_sequential, "{conflict:?} are not concurrent");
+        // The named winner can have found the write already beaten by a concurrent one.
+        let was_beaten = (lost + 1..records.len())
+            .any(|other| history.may_have_seen(winner, other) && !history.has_seen(other, lost));
+        require!(
+            "C5",
+            !history.has_seen(winner, lost) || was_beaten || may_lack_recent_entry,
+            "{conflict:?} are not concurrent"
+        );
         require!(
             "C5",
             !is_complete || history.list_overriders(lost).contains(&winner),

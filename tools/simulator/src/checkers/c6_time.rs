@@ -8,6 +8,7 @@ use super::commit::{Change, Commit, STEP_TOLERANCE, add_duration};
 use crate::Simulation;
 use crate::host::compute_wall_time;
 use crate::model::fields::{CREATED_AT, UPDATED_AT};
+use crate::model::holds_entry;
 
 /// A timestamped key is accepted, and any key is remembered, for at least this long.
 const MIN_KEY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -55,7 +56,12 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
     let history = ids.filter(|_| !is_erase).map(get_held_timestamp).max().unwrap_or_default();
     let timestamp = changes[0].record.request_timestamp;
     let tokens = commit.attempts.iter().map(|attempt| attempt.request.options.token.timestamp);
-    let accepted = write.key_timestamp.into_iter().chain(tokens);
+    // An erase follows the creations within the clock bound.
+    let creations = (model.iter_records().take_while(|_| is_erase))
+        .filter(|record| record.entry.as_entry().assistant() == assistant)
+        .filter(|record| holds_entry(held, record.entry.as_entry()))
+        .map(|record| record.creation);
+    let accepted = write.key_timestamp.into_iter().chain(tokens).chain(creations);
     let max_timestamp = (accepted.filter(|timestamp| !window.is_future_dated(*timestamp)))
         .fold(window.max_time.max(history), Ord::max);
     let max_age = match write.key_timestamp {
@@ -78,7 +84,8 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
     if is_erase {
         check_erase(commit, changes);
     }
-    changes.iter().for_each(|change| check_default_dates(commit, change));
+    let contents = changes.iter().filter(|change| change.record.get_operation().has_content());
+    contents.for_each(|change| check_default_dates(commit, change));
 }
 
 /// An erase counts the live memories, and deletes only those that are future-dated.

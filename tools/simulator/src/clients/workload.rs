@@ -44,6 +44,8 @@ impl Simulation {
             if matches!(operations.last(), Some(Operation::Add { .. } | Operation::Put { .. })));
         let style = match self.rng.u32(..10) {
             0 if ends_with_text => RetryStyle::NoKey,
+            // An import ignores its key.
+            _ if matches!(action, WriteAction::Import(_)) => RetryStyle::OpaqueKey,
             1..3 => RetryStyle::OpaqueKey,
             3 => RetryStyle::HostileTime,
             _ => RetryStyle::TimestampedKey,

@@ -18,6 +18,8 @@ pub const UPDATED_AT: usize = 3;
 /// The indexes of `METADATA_KEYS`.
 pub const KEY_FIELDS: Range<usize> = 4..FIELD_COUNT;
 pub const FIELD_COUNT: usize = 4 + METADATA_KEYS.len();
+/// Selects the rank of the text without its embedding.
+pub const TEXT_ALONE: usize = FIELD_COUNT;
 
 /// Orders the updates of one generation. It is zero for the put or add that started it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,7 +114,8 @@ impl Fields {
     }
 
     pub fn get_rank(&self, field: usize) -> FieldRank {
-        self.0[field].0
+        let (text_order, _) = self.0[TEXT].0;
+        if field == TEXT_ALONE { (text_order, text_order) } else { self.0[field].0 }
     }
 
     /// Returns the values that have the current text and embedding.

@@ -9,7 +9,7 @@ use super::fields::{Fields, UpdateOrder, Values};
 use super::{EntryId, get_entry_id};
 
 /// Of the stored conflict fields, the model reads only the timestamp.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Record {
     pub entry: OwnedEntry,
     pub generation: Timestamp,
@@ -89,6 +89,20 @@ impl Record {
 
     /// Whether the value of `field` is from this operation, and not from the state that it read.
     pub fn has_written(&self, field: usize) -> bool {
-        self.fields.get_rank(field).1 == self.order
+        self.has_value_from(self, field)
+    }
+
+    pub fn has_value_from(&self, writer: &Self, field: usize) -> bool {
+        self.fields.get_rank(field).1 == writer.order
+    }
+}
+
+impl std::fmt::Debug for Record {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { entry, generation, creation, request_timestamp, fields, .. } = self;
+        write!(
+            formatter,
+            "[{entry:?} at {request_timestamp}, generation {generation}, creation {creation}: {fields:?}]"
+        )
     }
 }

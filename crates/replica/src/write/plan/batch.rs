@@ -162,7 +162,7 @@ impl<'a> Planner<'a> {
             self.draft.timing.record_preceding_version(stored.get_timestamp());
         }
         let fields =
-            if base.ancestor.is_some_and(|ancestor| revision.timestamp < ancestor.generation) {
+            if base.ancestor.is_some_and(|ancestor| revision.timestamp <= ancestor.generation) {
                 tracing::debug!("keeping a put that is later than a repeated update");
                 base.fields
             } else {

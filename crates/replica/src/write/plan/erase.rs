@@ -19,7 +19,6 @@ impl Planner<'_> {
             (0, Dependencies::default(), Vec::new());
         for memory in view.iter_live() {
             erased_count += 1;
-            seen.extend(memory.iter_versions().map(|version| version.entry_id()));
             if memory.creation().is_far_ahead_of(physical_time)
                 && future_dated.len() < MAX_DELETE_COUNT
             {
@@ -28,6 +27,7 @@ impl Planner<'_> {
                 self.draft.timing.record_held_version(memory.creation());
             }
         }
+        seen.extend(view.iter_versions().map(|version| version.entry_id()));
         seen.extend(self.iter_session_parents());
         let parents = Vec::from_iter(seen.iter());
         let history = EntryHistory {

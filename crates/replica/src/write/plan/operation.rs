@@ -30,9 +30,17 @@ pub(super) fn apply_update<'a>(
     check_embedding_kind(operation, &base)?;
     let later_state = (revision <= base.revisions.get_latest_revision()).then(|| base.clone());
     let mut fields = replace_values(operation, base, dimension);
+    // Attempts of one text update can inherit different embedding kinds, which must differ in their ETags.
+    let inherits_no_embedding =
+        operation.embedding.is_none() && fields.embedding_kind == EmbeddingKind::None;
+    let writes_embedding = if operation.text.is_some() {
+        inherits_no_embedding
+    } else {
+        operation.embedding.is_some()
+    };
     let written = [
         (FieldId::TEXT, operation.text.is_some()),
-        (FieldId::EMBEDDING, operation.text.is_none() && operation.embedding.is_some()),
+        (FieldId::EMBEDDING, writes_embedding),
         (FieldId::METADATA, operation.metadata.is_some()),
         (FieldId::CREATED_AT, operation.created_at.is_some()),
         (FieldId::UPDATED_AT, true),
