@@ -42,3 +42,5 @@ Another tenant sent a put every 50 ms during each run of `request-memory.md`.
 
 - Beside 30 large updates, the release refused 5 of its 27 puts. Now none of 61 was refused, but the slowest took 1.7 s at optimization level 0. A batch of 65 MB is atomic in the one log, so later writes wait for it.
 - **The first version counted only reads and writes as late requests.** Under a flood of 64,000 keyless streams, the one writing tenant was thus the heaviest sender, and was refused once. Every request now counts.
+  The same flood then caused no refusal, but its arrival still delayed one put by 2.5 s, because an event loop runs tasks in arrival order.
+- A put seemed to wait 5.5 s beside the large filters. The measuring script was encoding them under its interpreter lock; without that, the slowest took 0.19 s.
