@@ -7,7 +7,8 @@
 //! | less                         | removals: deletes, erases and revocations of keys       |
 //!
 //! The middle band takes the entries that are in flight when a disk fills. Entries of an origin are
-//! applied in order, so one that did not fit would block every later removal.
+//! applied in order, so one that did not fit would block every later removal. For the same reason
+//! `Replicator::may_catch_up_in_reserve` lifts that limit once all disks are full.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use recallstore_model::{Origin, Sequence};
 
 use crate::stall::StallTimer;
-use crate::{FrameSpan, Link, Message, Replicator, Stream};
+use crate::{FrameSpan, Link, Message, Replicator, Stream, TARGET_MESSAGE_BYTES};
 
 /// Bounds the memory of a replica that lacks thousands of finished origins.
 const MAX_EXTRA_STREAM_COUNT: usize = 16;
@@ -36,6 +36,10 @@ struct Subscription {
     stream: Stream,
     received_bytes: u64,
     granted_credit: u64,
+    /// Exceeds a large frame from another region, so that the link does not idle during its commit.
+    min_window_bytes: u64,
+    /// Whether a message has arrived that `accept_frames` has not seen yet.
+    is_verifying: bool,
 }
 
 impl Inbound {
@@ -48,6 +52,12 @@ impl Inbound {
     /// Returns the link and the stream of the current subscription.
     pub fn get_source(&self) -> Option<(Link, Stream)> {
         self.subscription.map(|subscription| (subscription.link, subscription.stream))
+    }
+
+    pub fn record_arrival(&mut self, stream: Stream) {
+        if let Some(current) = &mut self.subscription {
+            current.is_verifying |= current.stream == stream;
+        }
     }
 
     pub fn get_stall_timer(&self) -> &StallTimer {
@@ -75,6 +85,8 @@ impl Replicator {
         if origin.incarnation == self.origin.incarnation || self.has_other_name(origin) {
             return false;
         }
+        let is_large_remote_frame =
+            span.frames().byte_count() > 2 * TARGET_MESSAGE_BYTES && self.is_fetching(origin);
         let inbound = self.get_inbound(origin);
         let is_next = span.first() == inbound.accepted.next();
         if is_next {
@@ -91,10 +103,15 @@ impl Replicator {
             inbound.subscription.as_mut().filter(|current| Some(current.stream) == stream);
         if let Some(current) = current {
             current.received_bytes += span.byte_count();
+            current.is_verifying = false;
+            current.min_window_bytes =
+                if is_large_remote_frame { span.byte_count() * 3 / 2 } else { 0 };
             if !is_next {
                 // A former source delivered first, so this stream is at the wrong sequence.
                 let link = current.link;
                 self.subscribe_to_origin(origin, Some(link));
+            } else if is_large_remote_frame {
+                self.send_progress(origin);
             }
         }
         // Responses must list the origin from the moment at which its watermark moves.
@@ -130,6 +147,7 @@ impl Replicator {
         else {
             return;
         };
+        let window_bytes = window_bytes.max(current.min_window_bytes);
         let credit = (current.received_bytes + window_bytes).saturating_sub(queued_bytes);
         // The origin's own replica needs every acknowledgement; a relay needs only credit.
         if current.link.peer == origin.replica
@@ -191,7 +209,8 @@ impl Replicator {
         let is_behind = self.is_behind(origin);
         let last_progress_at = self.find_last_progress(origin);
         let inbound = self.get_inbound(origin);
-        let is_idle = inbound.queued_bytes == 0;
+        let is_idle = inbound.queued_bytes == 0
+            && inbound.subscription.is_none_or(|subscription| !subscription.is_verifying);
         let current = inbound.subscription.map(|subscription| subscription.link);
         inbound.stall.update_wait(is_behind && is_idle, last_progress_at, now);
         let (stall, replacement_until) = (inbound.stall, inbound.replacement_until);
@@ -241,6 +260,8 @@ impl Replicator {
             stream,
             received_bytes: 0,
             granted_credit: credit,
+            min_window_bytes: 0,
+            is_verifying: false,
         });
         if let Some(previous) = std::mem::replace(&mut inbound.subscription, next) {
             self.send_control(previous.link, Message::Unsubscribe { stream: previous.stream });

@@ -185,6 +185,9 @@ impl Replicator {
             }
             Message::Unsubscribe { stream } => self.handle_unsubscribe(link, stream),
             Message::Frames { stream, .. } => {
+                if let Some(inbound) = self.inbound.get_mut(&stream.origin) {
+                    inbound.record_arrival(stream);
+                }
                 let Some(peer) = find_peer(&mut self.peers, link) else { return };
                 let is_sent_by_origin = peer.current_origin() == Some(stream.origin);
                 let channel = select_channel(peer.is_same_region, is_sent_by_origin);

@@ -5,15 +5,13 @@ use std::time::Duration;
 use recallstore_model::Origin;
 
 use crate::peer::Peer;
-use crate::{Link, ReplicaState, Replicator};
+use crate::{Link, ProtocolSettings, ReplicaState, Replicator};
 
 /// For this long, the region's peers are presumed to reach a newly connected replica too. Without
 /// this, every replica would pull the backlog across regions after a heal.
-const NEW_LINK_DURATION: Duration = Duration::from_secs(3);
+const NEW_LINK_DURATION: Duration = Duration::from_secs(2);
 /// A peer that lacks more of the entries that this replica holds is not chosen as a relay.
 const MAX_RELAY_LAG: u64 = 20_000;
-/// A relay whose commits take longer no longer asks its region to wait for it.
-const MAX_RELAY_COMMIT_DELAY: Duration = Duration::from_secs(1);
 
 /// The suitability of a member as the relay of an origin, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,7 +51,8 @@ impl Replicator {
         let durable = self.durable.get(origin.incarnation);
         source.is_some_and(|peer| !peer.is_same_region && peer.has_entries_after(origin, durable))
             && !inbound.get_stall_timer().is_failing()
-            && self.get_blocked_duration(self.clock.get_monotonic_time()) < MAX_RELAY_COMMIT_DELAY
+            && self.get_blocked_duration(self.clock.get_monotonic_time())
+                < self.settings.stale_timeout
     }
 
     pub(crate) fn choose_source(
@@ -108,9 +107,12 @@ impl Replicator {
             };
             let report = peer.report()?;
             let is_fetching = report.fetched_origins.contains(&origin.incarnation);
+            // A large frame can take seconds to commit, but waiting for a full disk does not help.
+            let ProtocolSettings { stall_timeout, stale_timeout, .. } = self.settings;
+            let max_delay = if report.is_disk_full { stall_timeout } else { stale_timeout };
             let is_eligible =
                 (is_fetching || is_link_new || report.contacts.contains(&remote.member.name))
-                    && report.blocked_duration < self.settings.stale_timeout
+                    && report.blocked_duration < max_delay
                     && peer.durable.get(origin.incarnation).0 >= min_sequence;
             is_eligible.then(|| RelayPriority::new(is_fetching, report.state))
         };

@@ -6,17 +6,16 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Origin, Sequence};
+use recallstore_model::Origin;
 
 use crate::peer::select_channel;
 use crate::{Channel, Link, Replicator};
 
 /// The timeout doubles up to this many times, so that a source with a slow disk can read a frame.
 const MAX_STALL_DOUBLINGS: u32 = 7;
-/// A backlog of more entries is expensive to request from another region a second time.
-const MAX_SMALL_BACKLOG_COUNT: u64 = 16;
-/// The least timeout for such a backlog. Retransmissions on a congested link can take a second.
-const LARGE_BACKLOG_TIMEOUT: Duration = Duration::from_secs(3);
+/// The least timeout before frames are requested from another region a second time. Queues and
+/// retransmissions on a congested link can silence one connection for over a second.
+const CROSS_REGION_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this many consecutive stalls, the cause is probably not one source.
 const FAILING_STALL_COUNT: u32 = 2;
 
@@ -91,17 +90,13 @@ impl Replicator {
         if now < since + stall_timeout * (1 << timer.stall_count.min(MAX_STALL_DOUBLINGS)) {
             return false;
         }
-        let small_end =
-            self.get_accepted_sequence(origin).0.saturating_add(MAX_SMALL_BACKLOG_COUNT);
         let find_peer = |link: Option<Link>| self.find_linked_peer(link?);
-        let is_expensive =
-            find_peer(self.choose_replacement(origin, current)).is_some_and(|peer| {
-                !peer.is_same_region && peer.has_entries_after(origin, Sequence(small_end))
-            });
+        let crosses_regions = find_peer(self.choose_replacement(origin, current))
+            .is_some_and(|peer| !peer.is_same_region);
         // Within a region, silence means a pause or a crash, and not congestion.
         let has_silent_relay = (find_peer(current).filter(|peer| peer.is_same_region))
             .and_then(|peer| peer.connection.as_ref())
             .is_some_and(|connection| now >= connection.last_received_at + stall_timeout);
-        !is_expensive || has_silent_relay || now >= since + LARGE_BACKLOG_TIMEOUT
+        !crosses_regions || has_silent_relay || now >= since + CROSS_REGION_TIMEOUT
     }
 }

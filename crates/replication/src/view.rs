@@ -136,10 +136,7 @@ impl Replicator {
     /// and every peer's disk is full, no more can follow, and they would block all later removals.
     pub fn may_catch_up_in_reserve(&self) -> bool {
         let mut reports = self.peers.iter().filter_map(Peer::report).peekable();
-        self.state == ReplicaState::Ready
-            && !self.is_replaying
-            && reports.peek().is_some()
-            && reports.all(|report| report.is_disk_full)
+        !self.is_replaying && reports.peek().is_some() && reports.all(|report| report.is_disk_full)
     }
 
     /// Lists the peers that last reported the entry, each with its link if it is in contact.
