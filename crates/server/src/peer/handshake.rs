@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{
-    ClusterId, DateTime, Member, ReplicaName, TokenKey, WIRE_FORMAT_VERSION, hash_parts,
-};
+use recallstore_model::{ClusterId, DateTime, ReplicaName, TokenKey, hash_parts};
 use recallstore_replica::{Channel, Greeting, Replica, ReplicaConfig};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
@@ -17,9 +15,9 @@ use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
 use super::framing::{MessageWriter, read_message};
+use super::wire_version::WireVersions;
 use crate::tls::CurrentTls;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_HELLO_BYTES: usize = 4096;
 /// By itself, rustls reads as little as 4 KiB in each system call.
@@ -32,6 +30,7 @@ pub(super) struct Connection {
     pub stream: PeerStream,
     pub peer: ReplicaName,
     pub channel: Channel,
+    pub wire_version: u32,
     /// The peer sends messages only after a round trip that began after this instant.
     pub handshake_start: Duration,
     link_id: u64,
@@ -49,6 +48,7 @@ impl Connection {
             stream,
             peer: hello.greeting.member.name,
             channel,
+            wire_version: hello.wire_version,
             handshake_start,
             link_id: hello.link_id,
         }
@@ -60,7 +60,7 @@ impl Connection {
     }
 }
 
-/// The first message in each direction. On the wire, the format version precedes it.
+/// The first message in each direction. On the wire, `WireVersions` precedes it.
 #[derive(Serialize, Deserialize)]
 struct Hello {
     /// Not the id, which is secret: any host with a certificate of the same CA gets a reply.
@@ -75,6 +75,9 @@ struct Hello {
     /// Chosen by the dialer, and echoed by the acceptor unless it refuses the link.
     link_id: u64,
     is_bulk: bool,
+    /// The negotiated version, which the receiver fills in.
+    #[serde(skip)]
+    wire_version: u32,
 }
 
 pub(super) struct Handshaker {
@@ -91,20 +94,19 @@ impl Handshaker {
 
     pub async fn dial_channel(
         &self,
-        member: &Member,
+        socket: TcpStream,
+        peer: ReplicaName,
         link_id: u64,
         channel: Channel,
     ) -> Result<Connection> {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&member.peer_address));
-        let socket = socket.await.context("connect timeout")??;
         socket.set_nodelay(true)?;
         let (socket, start) =
             (BufReader::with_capacity(READ_BUFFER_BYTES, socket), crate::host::read_uptime());
         let handshake = async {
-            let name = to_server_name(member.name)?;
+            let name = to_server_name(peer)?;
             let connector = self.tls.borrow().peer_connector.clone();
             let mut stream = connector.connect(name, socket).await?.into();
-            self.send_hello(&mut stream, member.name, link_id, channel == Channel::Bulk).await?;
+            self.send_hello(&mut stream, peer, link_id, channel == Channel::Bulk).await?;
             let hello = receive_hello(&mut stream).await?;
             self.verify_peer(&stream, &hello)?;
             ensure!(hello.link_id == link_id, "the peer refused the link and logged the cause");
@@ -153,9 +155,10 @@ impl Handshaker {
             key_proof,
             link_id,
             is_bulk,
+            wire_version: 0,
         };
         let mut writer = MessageWriter::new(stream);
-        writer.append_message(&postcard::to_stdvec(&(WIRE_FORMAT_VERSION, hello))?, &[]).await?;
+        writer.append_message(&WireVersions::OWN.encode(), &postcard::to_stdvec(&hello)?).await?;
         Ok(writer.flush().await?)
     }
 
@@ -197,12 +200,9 @@ impl Handshaker {
 
 async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
     let bytes = read_message(stream, MAX_HELLO_BYTES, || {}).await?;
-    let (version, hello): (u32, _) = postcard::take_from_bytes(&bytes)?;
-    ensure!(
-        version == WIRE_FORMAT_VERSION,
-        "the peer has format version {version}, but this replica has {WIRE_FORMAT_VERSION}"
-    );
-    Ok(postcard::from_bytes(hello)?)
+    let (versions, hello) = WireVersions::decode(&bytes)?;
+    let wire_version = WireVersions::OWN.negotiate_version(versions)?;
+    Ok(Hello { wire_version, ..postcard::from_bytes(hello)? })
 }
 
 fn hash_cluster_id(cluster_id: ClusterId) -> u128 {

@@ -53,6 +53,7 @@ pub(super) async fn run_link(
 ) {
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
     let handshake_start = connections[0].handshake_start.min(connections[1].handshake_start);
+    let wire_version = connections[0].wire_version;
     let mut queues = Vec::new();
     let channels = connections.map(|connection| {
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -68,7 +69,7 @@ pub(super) async fn run_link(
     let result = if host.has_stalled_since(handshake_start) {
         Err(anyhow!("this process was paused during the handshake"))
     } else {
-        tracing::info!("connected to {}", link.peer);
+        tracing::info!("connected to {} with wire version {wire_version}", link.peer);
         let mut tasks = JoinSet::from_iter(channels);
         tokio::select! {
             _ = closed => Ok(()),

@@ -1,11 +1,13 @@
 //! Links between replicas. A link is two mutual-TLS connections, one for each `Channel`.
 //! Of each pair of members, the one with the lower name dials. The other sends only handshakes.
 
+mod connector;
 mod framing;
 mod handshake;
 mod link;
 #[cfg(all(test, target_os = "linux"))]
 mod measurement;
+mod wire_version;
 
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
@@ -18,6 +20,7 @@ use recallstore_replica::{Channel, Replica};
 
 pub(crate) use link::LinkTable;
 
+use self::connector::Connector;
 use self::handshake::{Connection, Handshaker};
 use self::link::run_link;
 use crate::host::ProcessHost;
@@ -87,12 +90,13 @@ impl Transport {
 
     async fn dial_member(self: Arc<Self>, member: Member) {
         let is_dialer = self.replica.config().origin.replica < member.name;
+        let mut connector = Connector::new(member.peer_address.clone());
         let mut logged_failure = String::new();
         while !self.replica.list_removed_members().contains(&member.name) {
             let result = if is_dialer {
-                self.dial_link(&member).await
+                self.dial_link(member.name, &mut connector).await
             } else {
-                self.greet_member(&member).await
+                self.greet_member(member.name, &mut connector).await
             };
             let failure = result.err().map(|error| format!("{error:#}")).unwrap_or_default();
             if !failure.is_empty() && failure != logged_failure {
@@ -106,20 +110,29 @@ impl Transport {
     }
 
     /// Returns when the link has ended.
-    async fn dial_link(&self, member: &Member) -> anyhow::Result<()> {
+    async fn dial_link(&self, peer: ReplicaName, connector: &mut Connector) -> anyhow::Result<()> {
         let link_id = u64::from_le_bytes(generate_random_bytes());
-        let dial_channel = |channel| self.handshaker.dial_channel(member, link_id, channel);
-        let connections =
-            tokio::try_join!(dial_channel(Channel::Control), dial_channel(Channel::Bulk))?;
+        let [control, bulk] = connector.open_sockets().await?;
+        let dial_channel =
+            |socket, channel| self.handshaker.dial_channel(socket, peer, link_id, channel);
+        let connections = tokio::try_join!(
+            dial_channel(control, Channel::Control),
+            dial_channel(bulk, Channel::Bulk)
+        )?;
         run_link(&self.replica, &self.host, connections.into()).await;
         Ok(())
     }
 
     /// A member that does not dial may not know of this replica, or may have removed it.
-    async fn greet_member(&self, member: &Member) -> anyhow::Result<()> {
-        if self.replica.list_links().iter().all(|link| link.peer != member.name) {
+    async fn greet_member(
+        &self,
+        peer: ReplicaName,
+        connector: &mut Connector,
+    ) -> anyhow::Result<()> {
+        if self.replica.list_links().iter().all(|link| link.peer != peer) {
             let link_id = u64::from_le_bytes(generate_random_bytes());
-            self.handshaker.dial_channel(member, link_id, Channel::Control).await?;
+            let [socket] = connector.open_sockets().await?;
+            self.handshaker.dial_channel(socket, peer, link_id, Channel::Control).await?;
         }
         Ok(())
     }
