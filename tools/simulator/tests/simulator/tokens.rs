@@ -51,7 +51,8 @@ fn a_token_does_not_grow_with_restarts_and_is_served_by_a_cut_off_replica() {
         restart_node(&mut cluster, 1);
     }
     assert_eq!(cluster.get_text_in_session(session, 2, "first").unwrap(), "tea");
-    assert_eq!(count_bytes(&cluster), expected_bytes);
+    // The varint of a random incarnation can differ by a byte. A further write takes 13 characters.
+    assert!(count_bytes(&cluster).abs_diff(expected_bytes) <= 2);
 
     cluster.crash_process(0, Crash::PowerLoss);
     cluster.partition_nodes(&[0], UNTIL_HEALED);
