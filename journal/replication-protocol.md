@@ -22,7 +22,7 @@ links, and never delay a fresh write's acknowledgement behind a backlog of 83 GB
   after a heal, and each replica would otherwise see itself as the only way out and pull a full window across regions.
 - **A stall means "nothing arrived", not "the source is behind".** The second rule was the first draft. During a heal the
   relay is always behind the remote replica, so all four replicas would have switched to pulling across regions.
-- **The stall timeout doubles.** With a fixed 400 ms, a 32 MiB batch on a slow link would change source for ever.
+- **The stall timeout doubles.** With a fixed 400 ms, a 32 MiB batch on a slow link would change source for ever. That was not enough; see [slow-links.md](slow-links.md).
 - **Two connections per link.** Priorities in one queue do not help once megabytes sit in the socket buffer.
 - **After a pause all links are closed.** Heartbeats that waited in a socket would give a stale catch-up target. Numbering
   heartbeats would also work, but a new handshake already proves freshness.

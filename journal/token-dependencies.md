@@ -37,7 +37,7 @@ Any removal without a drain used to let the members take any write for lost, inc
 real loss, so it is now the operator's decision alone: the removal used `force`, and the write's origin is that replica. The survivors may never have seen the origin,
 so an incarnation now has 16 bits of its name's hash and 48 random bits. A thousand starts of one replica collide with a probability of 2 in a billion.
 
-The price: a session whose write was on a wiped member and on a removed one is no longer released. It is refused, as after any loss of two disks.
+The price: a session whose write was on a wiped member and on a removed one is no longer released. It is refused, as after any loss of two disks. [lost-writes.md](lost-writes.md) replaced this rule.
 
 ## Evidence
 

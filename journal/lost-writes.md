@@ -1,0 +1,19 @@
+# Telling a session that its write is lost
+
+## Problem
+
+After both disks of a cut-off region were replaced, a session that had written there got a retryable `behind_token` for good. After a forced removal it silently continued without the write instead.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Decide from the latest heartbeats | Wrong. For up to 2 s, a link to a member's previous process hides its new origin. A scenario shows it. |
+| Keep the suspects and the lost ranges, and report from them | The first request is still refused, and a cached conclusion must be withdrawn when a member appears. |
+| **One barrier for each refused request** | Chosen. It has no state beyond the heartbeat's round number, and runs only if all members are connected and none has reported the write. |
+
+The response carries the token with that origin rolled back to the last surviving sequence. A new session would be simpler, but would give up the session's other writes.
+
+Three holders do not show in a version vector, and each blocks the report: a salvage file, frames that wait for a commit, and a member that all others have forgotten after a restore.
+For the last, a token carries the number of members that its replicas knew. A replica that knows fewer reports a loss only after the forced removal of the write's origin.
+A member that was added after the session's last request leaves no trace in its token, so nothing can cover that case.
