@@ -84,7 +84,9 @@ impl WriteSummary {
                     if other == field || field.get_container() == Some(other) {
                         Some(field)
                     } else {
-                        (other.get_container() == Some(field)).then_some(other)
+                        // A batch can write a field again after its container.
+                        let has_own_rank = || self.fields.iter().any(|(own, _)| *own == other);
+                        (other.get_container() == Some(field) && !has_own_rank()).then_some(other)
                     }
                 },
             )

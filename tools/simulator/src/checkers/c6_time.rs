@@ -48,12 +48,11 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
     let Commit { simulation, write, window, held, .. } = commit;
     let (model, assistant) = (&simulation.model, &write.input.assistant);
     let is_erase = changes[0].record.get_operation() == OperationKind::Erase;
-    let get_held_timestamp = |id: &str| {
-        let winner = model.iter_versions(assistant, id, held).next();
-        winner.map_or(Timestamp(0), |winner| winner.entry.as_entry().timestamp())
-    };
     let ids = changes.iter().map(|change| change.record.entry.as_entry().id()).chain([""]);
-    let history = ids.filter(|_| !is_erase).map(get_held_timestamp).max().unwrap_or_default();
+    let versions =
+        ids.filter(|_| !is_erase).flat_map(|id| model.iter_versions(assistant, id, held));
+    let history =
+        versions.map(|record| record.entry.as_entry().timestamp()).max().unwrap_or_default();
     let timestamp = changes[0].record.request_timestamp;
     let tokens = commit.attempts.iter().map(|attempt| attempt.request.options.token.timestamp);
     // An erase follows the creations within the clock bound.

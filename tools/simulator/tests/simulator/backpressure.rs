@@ -2,7 +2,7 @@
 
 use recallstore_model::ErrorCode::{DiskFull, IndexBacklog};
 use recallstore_replica::{MemoryChanges, Operation, Precondition, Worker};
-use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
+use recallstore_simulator::{Crash, DiskFaults, Parameters, RetryStyle, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, put_memories};
 
@@ -111,6 +111,8 @@ fn small_writes_to_one_memory_do_not_starve_a_large_update() {
         let (session, precondition) = (cluster.create_session(), Precondition::Exists);
         let update = Operation::Update { id: "drink".to_owned(), precondition, changes };
         let write = cluster.begin_write(session, update);
+        // The commit order then decides the timestamps.
+        cluster.set_retry_style(write, RetryStyle::OpaqueKey);
         let attempt = cluster.create_attempt(write, 0);
         cluster.deliver_attempt(attempt, 0);
         cluster.run_for(SECOND / 100);

@@ -8,7 +8,7 @@ use recallstore_replica::{
 };
 use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation, get_count};
 
-use crate::{SECOND, UNTIL_HEALED, put_memories};
+use crate::{SECOND, UNTIL_HEALED, execute_operation, put_memories};
 
 const SECRET: &str = "the door code is 4711";
 
@@ -319,7 +319,9 @@ fn an_erasure_covers_an_index_run_that_was_rebuilt_without_the_superseder() {
     for worker in [Worker::Flush, Worker::Merge, Worker::Rebuild] {
         cluster.starve_worker(0, worker, UNTIL_HEALED);
     }
-    cluster.put_memory(0, "door", "second").unwrap();
+    let (text, embedding) = ("second".to_owned(), EmbeddingInput::None);
+    let memory = MemoryInput { text, embedding, ..MemoryInput::default() };
+    execute_operation(&mut cluster, 0, Operation::Put { id: "door".to_owned(), memory });
     cluster.start_compaction(0);
     cluster.run_for(SECOND);
 

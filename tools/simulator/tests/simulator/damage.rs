@@ -44,7 +44,9 @@ fn a_repair_does_not_hide_a_failed_sync_from_a_commit() {
     for round in 0..3 {
         put_memories(&mut cluster, 0, 1);
         cluster.starve_worker(1, Worker::Ship, 4 * SECOND);
-        cluster.flip_bit(0, Directory::Log, round, -1);
+        let names = cluster.list_files(0, Directory::Log);
+        let open_segment = names.iter().rposition(|name| name.ends_with(".log")).unwrap();
+        cluster.flip_bit(0, Directory::Log, open_segment, -1);
         cluster.run_for(SECOND * 7 / 2);
         cluster.set_disk_faults(
             0,
@@ -57,7 +59,7 @@ fn a_repair_does_not_hide_a_failed_sync_from_a_commit() {
         let write = cluster.begin_put("drink", "tea");
         let attempt = cluster.create_attempt(write, 0);
         cluster.deliver_attempt(attempt, 0);
-        assert!(cluster.run_until(SECOND, |_| get_count("disk: failed a sync") > round as u64));
+        assert!(cluster.run_until(SECOND, |_| get_count("disk: failed a sync") > round));
         cluster.wait_for_convergence();
     }
 }

@@ -1,6 +1,6 @@
 //! T1 to T3: repeats are answered from the log, and late attempts undo nothing.
 
-use recallstore_model::ErrorCode::{NotFound, ReplicationTimeout};
+use recallstore_model::ErrorCode::{InvalidTimestamp, NotFound, ReplicationTimeout};
 use recallstore_replica::{Directory, MemoryInput, Operation};
 use recallstore_simulator::{RetryStyle, Simulation, WriteIndex, get_count};
 
@@ -180,6 +180,7 @@ fn an_abandoned_delete_by_filter_undoes_no_put_after_a_retry_without_matches() {
     let abandoned = cluster.create_attempt(deletion, 0);
     cluster.complete_write(deletion, 0).unwrap();
     cluster.put_memory(0, "drink", "tea").unwrap();
-    assert_eq!(cluster.execute_attempt(abandoned, 0).unwrap().receipts, []);
+    assert_eq!(cluster.execute_attempt(abandoned, 0).err(), Some(InvalidTimestamp));
+    assert_eq!(send_attempt(&mut cluster, deletion, 0).unwrap().receipts, []);
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
 }
