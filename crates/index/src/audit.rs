@@ -32,6 +32,12 @@ impl IndexSnapshot<'_> {
 }
 
 impl AssistantView {
+    /// Yields the id of each memory that has a record, live or not.
+    pub fn iter_ids(&self) -> impl Iterator<Item = &str> {
+        let records = self.iter_chunks().flat_map(|chunk| chunk.iter_winners());
+        records.filter_map(|record| str::from_utf8(record.id).ok())
+    }
+
     /// Yields the winning log entry and the record hash of each live memory.
     pub fn iter_record_hashes(&self) -> impl Iterator<Item = (LogLocation, u64)> {
         (self.iter_live_records())

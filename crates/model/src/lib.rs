@@ -9,6 +9,7 @@ mod format;
 mod ids;
 mod import;
 pub mod limits;
+mod loss;
 mod member;
 pub mod metadata;
 pub mod retry;
@@ -32,6 +33,7 @@ pub use ids::{
     Timestamp, VectorId, hash_parts,
 };
 pub use import::ImportOutcome;
+pub use loss::{Loss, LossId, LossRecord, LossTable, LostOperation};
 pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, merge_member_lists};
 pub use state::{
     Conflict, FieldId, FieldName, FieldRevision, FieldRevisions, Fields, HasLineage, Heads,

@@ -12,6 +12,7 @@ use recallstore_model::{
 use recallstore_storage::{ReadMode, Row, RowBatch, RowKey, StorageResult, StoredForm};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128};
 
+use crate::losses::iter_loss_reports;
 use crate::snapshot::{Snapshot, build_bare_winner_error};
 use crate::{Replica, RequestResult};
 
@@ -107,7 +108,7 @@ impl Replica {
             violations: Vec::new(),
             incomplete_assistant: None,
         };
-        let steps = [Audit::read_rows, Audit::check_log, Audit::check_index];
+        let steps = [Audit::read_rows, Audit::check_log, Audit::check_index, Audit::check_losses];
         if let Err(error) = steps.into_iter().try_for_each(|step| step(&mut audit)) {
             self.report_storage_error(&error);
             audit.violations.push(error.to_string());
@@ -280,6 +281,16 @@ impl Audit<'_> {
         while let Some((_, expected)) = self.expected_records.first_key_value() {
             let entry = self.snapshot.log.read_entry_at(expected.position)?;
             self.check_assistant(entry.as_entry().assistant())?;
+        }
+        Ok(())
+    }
+
+    fn check_losses(&mut self) -> StorageResult<()> {
+        for report in iter_loss_reports(self.snapshot) {
+            let report = report?;
+            if !report.is_superseded {
+                self.add_violation(report.loss.to_string());
+            }
         }
         Ok(())
     }

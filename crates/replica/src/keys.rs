@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use foldhash::fast::FixedState;
 use imbl::shared_ptr::DefaultSharedPtr;
 use recallstore_model::{
-    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, MemberRecord, ReplicaName,
-    StoreError, Token, Version,
+    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, LossTable, MemberRecord,
+    ReplicaName, StoreError, Token, Version,
 };
 use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
 
@@ -59,8 +59,9 @@ pub(crate) struct KeyTable {
     /// Most slots of the map are empty, so inline values would nearly double its memory.
     states: imbl::GenericHashMap<KeyId, Arc<KeyState>, FixedState, DefaultSharedPtr>,
     ordered_ids: imbl::OrdSet<KeyId>,
-    /// The other entries of [`KEY_ASSISTANT`].
+    /// These and the losses are the other entries of [`KEY_ASSISTANT`].
     pub member_changes: imbl::OrdSet<MemberRecord>,
+    pub losses: LossTable,
     /// False while damage hides entries from before this start, any of which may be a revocation.
     pub is_loaded: bool,
 }
@@ -73,6 +74,7 @@ impl KeyTable {
             return;
         }
         self.member_changes.extend(MemberRecord::from_entry(entry));
+        self.losses.apply_entry(entry);
         let revoked_id = entry.id().strip_suffix(REVOCATION_SUFFIX);
         let Some(id) = KeyId::parse(revoked_id.unwrap_or(entry.id())) else { return };
         let stamp = Some((entry.version(), entry.created_at()));
@@ -88,6 +90,7 @@ impl KeyTable {
     pub fn merge_table(&mut self, other: Self) {
         self.is_loaded |= other.is_loaded;
         self.member_changes.extend(other.member_changes);
+        self.losses.merge_table(other.losses);
         other
             .states
             .into_iter()

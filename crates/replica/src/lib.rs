@@ -13,6 +13,7 @@ mod disk_space;
 mod error;
 mod host;
 mod keys;
+mod losses;
 mod lost_writes;
 mod maintenance;
 mod membership;
@@ -34,6 +35,7 @@ pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};
 pub use keys::{ApiKey, KeyState, REVOCATION_SUFFIX};
+pub use losses::LossReport;
 pub use lost_writes::SessionLoss;
 pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,

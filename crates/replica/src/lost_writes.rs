@@ -2,9 +2,10 @@
 
 use std::task::Poll;
 
-use recallstore_model::{ErrorCode, StoreError, Token};
+use recallstore_model::{ErrorCode, Sequence, StoreError, Token};
 use recallstore_replication::{LossCheck, LostWrite};
 
+use crate::losses::find_session_loss;
 use crate::read::build_context;
 use crate::{ReadContext, Replica};
 
@@ -19,13 +20,25 @@ pub struct SessionLoss {
 impl Replica {
     /// Call after a request was refused with `behind_token`. Returns `None` if that refusal stands.
     pub fn start_loss_check(&self, token: &Token) -> Option<LossCheck> {
+        // The members have already confirmed the loss of a corrupt entry.
+        if find_session_loss(&self.snapshot.load(), token).is_some() {
+            return Some(LossCheck::default());
+        }
         self.update_core(|core, _| core.replicator.start_loss_check(token))
     }
 
     /// It is pending for about two heartbeat intervals and one round trip to the farthest member.
     pub fn poll_loss_check(&self, check: LossCheck, token: &Token) -> Poll<Option<SessionLoss>> {
         let mut token = token.clone();
-        let result = self.update_core(|core, _| core.replicator.poll_loss_check(check, &mut token));
+        let result = match find_session_loss(&self.snapshot.load(), &token) {
+            Some((id, sequence)) => {
+                let incarnation = id.origin.incarnation;
+                let surviving_sequence = Sequence(id.first.0.saturating_sub(1));
+                token.roll_back_write(incarnation, surviving_sequence);
+                Poll::Ready(vec![LostWrite { incarnation, sequence, surviving_sequence }])
+            }
+            None => self.update_core(|core, _| core.replicator.poll_loss_check(check, &mut token)),
+        };
         result.map(|lost_writes| {
             let LostWrite { incarnation, sequence, .. } = *lost_writes.first()?;
             tracing::warn!(%incarnation, %sequence, "no member holds an acknowledged write");

@@ -1,10 +1,10 @@
 //! Connects the protocol to the log: verifies incoming frames, and reads outgoing ones.
 
 use bytes::Bytes;
-use recallstore_model::{EmbeddingKind, Entries, Entry, Incarnation, Sequence};
-use recallstore_replication::{Channel, FrameSpan, Link, LogRead, Message, Stream};
-use recallstore_storage::{RowKey, StorageResult};
+use recallstore_model::{EmbeddingKind, Entries, Entry};
+use recallstore_replication::{Channel, FrameSpan, Link, LogRead, Message, RepairRequest, Stream};
 
+use crate::maintenance::answer_repair_request;
 use crate::snapshot::DerivedBatch;
 use crate::{Replica, Worker};
 
@@ -15,7 +15,7 @@ const MAX_SHIP_JOB_COUNT: usize = 4096;
 
 pub(crate) enum ShipJob {
     Stream(LogRead),
-    Repair { link: Link, key: RowKey, entry: (Incarnation, Sequence) },
+    Repair(Link, RepairRequest),
 }
 
 impl Replica {
@@ -43,11 +43,8 @@ impl Replica {
                         self.host.wake_worker(Worker::Commit);
                     }
                 }
-                Message::RepairRequest { row_key, incarnation, sequence }
-                    if core.ship_jobs.len() < MAX_SHIP_JOB_COUNT =>
-                {
-                    let (key, entry) = (bytemuck::cast(row_key), (incarnation, sequence));
-                    core.ship_jobs.push_back(ShipJob::Repair { link, key, entry });
+                Message::RepairRequest(request) if core.ship_jobs.len() < MAX_SHIP_JOB_COUNT => {
+                    core.ship_jobs.push_back(ShipJob::Repair(link, request));
                     self.host.wake_worker(Worker::Ship);
                 }
                 _ => {}
@@ -55,25 +52,31 @@ impl Replica {
         });
         match message {
             Message::Frames { stream, payload } => match self.verify_frames(stream, payload) {
-                Some(span) => self.enqueue_foreign_span(Some(stream), span),
+                Some(span) => _ = self.enqueue_foreign_span(Some(stream), span),
                 None => {
                     tracing::warn!(peer = %link.peer, "closing a link that delivered invalid frames");
                     self.update_core(|core, _| core.replicator.close_link(link));
                 }
             },
-            Message::RepairResponse { payload } => self.accept_repair_copy(payload),
+            Message::RepairResponse { payload } => {
+                self.maintenance.copy_searches.add_copy(self, payload)
+            }
+            Message::RepairRefusal(refusal) => {
+                self.maintenance.copy_searches.add_refusal(self, link, &refusal)
+            }
             Message::Call(call) => self.host.handle_call(link, call),
             _ => {}
         }
     }
 
-    /// Queues `span` for a commit if it is next for its origin.
-    pub(crate) fn enqueue_foreign_span(&self, stream: Option<Stream>, span: FrameSpan) {
+    /// Queues `span` for a commit if it is next for its origin, and returns whether it is.
+    pub(crate) fn enqueue_foreign_span(&self, stream: Option<Stream>, span: FrameSpan) -> bool {
         // Derived on the caller's thread, so that a catch-up uses one core per connection.
         let derived = DerivedBatch::new(span.frames(), self.config.dimension);
         self.update_core(|core, _| {
             core.counters.received_frame_bytes += span.byte_count();
-            if core.replicator.accept_frames(stream, &span) {
+            let is_next = core.replicator.accept_frames(stream, &span);
+            if is_next {
                 // Other frames join the next commit, which the tick starts at the latest.
                 if core.replicator.is_urgent(span.origin())
                     || span.byte_count() >= BACKLOG_MESSAGE_BYTES
@@ -82,7 +85,8 @@ impl Replica {
                 }
                 core.queue.push_foreign_span(span, derived);
             }
-        });
+            is_next
+        })
     }
 
     fn verify_frames(&self, stream: Stream, payload: Bytes) -> Option<FrameSpan> {
@@ -110,24 +114,17 @@ impl Replica {
                 self.update_core(|core, now| core.replicator.handle_log_read(read, span, now));
                 result.map(drop)
             }
-            ShipJob::Repair { link, key, entry } => self.send_repair_copy(link, key, entry),
+            ShipJob::Repair(link, request) => answer_repair_request(self, request).map(|answer| {
+                if let Some(answer) = answer {
+                    let is_refusal = matches!(answer, Message::RepairRefusal(_));
+                    let channel = if is_refusal { Channel::Control } else { Channel::Bulk };
+                    self.host.send_message(link, channel, answer);
+                }
+            }),
         };
         if let Err(error) = result {
             self.report_storage_error(&error);
         }
         true
-    }
-
-    fn send_repair_copy(
-        &self,
-        link: Link,
-        key: RowKey,
-        entry: (Incarnation, Sequence),
-    ) -> StorageResult<()> {
-        if let Some(copy) = self.read_repair_copy(key, entry)? {
-            let payload = Bytes::copy_from_slice(copy.as_entry().as_bytes());
-            self.host.send_message(link, Channel::Bulk, Message::RepairResponse { payload });
-        }
-        Ok(())
     }
 }

@@ -19,6 +19,8 @@ pub struct Status {
     pub is_safe_to_wipe: bool,
     /// Entries that reachable peers hold and this replica lacks.
     pub lag: u64,
+    /// Entries of which no member has an intact copy, and whose loss no operator has accepted.
+    pub lost_entry_count: u64,
     /// Entries that no other region is known to hold. `None` if there is no other region.
     pub single_region_entry_count: Option<u64>,
     pub peers: Vec<PeerStatus>,
@@ -86,6 +88,9 @@ impl Replica {
             cache_bytes: self.views.byte_count() + snapshot.entries.byte_count(),
             kernel: recallstore_vector::get_kernel_name(),
         };
+        let losses = snapshot.keys.losses.iter_unaccepted();
+        let lost_entry_count =
+            losses.map(|loss| loss.id.entry_count()).fold(0, u64::saturating_add);
         let compaction = self.get_compaction_progress();
         let (log_bytes, damage_pending_count) =
             (snapshot.log.count_stored_bytes(snapshot.log.range()), self.count_pending_damage());
@@ -97,6 +102,7 @@ impl Replica {
             index_checkpoint,
             is_safe_to_wipe: core.replicator.is_safe_to_wipe() && damage_pending_count == 0,
             lag: core.replicator.count_missing_entries(),
+            lost_entry_count,
             single_region_entry_count: core.replicator.count_single_region_entries(),
             peers: core.replicator.list_peer_statuses(),
             compaction,

@@ -1,13 +1,16 @@
 //! Decides when a replica that started, or was paused, may serve.
 //!
 //! A replica cannot tell whether its disk is old, so it first fetches what its peers held when
-//! it contacted them. Only a peer that becomes ready raises that target, so continuing writes
-//! cannot postpone readiness.
+//! it contacted them. Only a peer that becomes ready or salvages entries raises that target, so
+//! continuing writes cannot postpone readiness.
 
 use std::time::Duration;
 
 use crate::peer::Peer;
 use crate::{ReplicaState, Replicator};
+
+/// How long readiness waits for a peer's salvage, which a full disk can block.
+const PEER_SALVAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Replicator {
     /// Call after a pause longer than the peer timeout. Messages that waited in the sockets are
@@ -61,11 +64,21 @@ impl Replicator {
             return false;
         }
         if self.is_in_contact_with_all() {
-            return true;
+            return !self.is_awaiting_salvage(now);
         }
         // The delay lets every reachable peer contribute to the target.
         now >= self.catch_up_started_at + self.settings.contact_timeout
             && (self.peers.iter().any(Peer::is_ready) || self.has_region_majority())
+    }
+
+    /// With all members connected, a salvage can finish. Until then reads would miss its entries.
+    fn is_awaiting_salvage(&self, now: Duration) -> bool {
+        let is_salvaging = |peer: &Peer| {
+            peer.report().is_some_and(|report| report.is_salvaging)
+                && peer.connection.iter().any(|link| now < link.opened_at + PEER_SALVAGE_TIMEOUT)
+        };
+        self.pruning.is_salvaging
+            || self.peers.iter().any(is_salvaging) && !self.peers.iter().any(Peer::is_ready)
     }
 
     /// Lets a cut-off region resume after all its replicas restarted. An empty disk does not count

@@ -24,7 +24,8 @@ pub use config::{Durability, ProtocolSettings};
 pub use lost_writes::{LossCheck, LostWrite};
 pub use membership::{AdmissionError, Greeting};
 pub use message::{
-    Call, Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, Stream,
+    Call, Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, RepairRefusal,
+    RepairRequest, Stream,
 };
 pub use recallstore_model::Member;
 pub use recent::FrameSpan;

@@ -11,7 +11,7 @@ use crate::Replicator;
 use crate::peer::Peer;
 
 /// A request to all members for reports that are later than a token.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct LossCheck {
     round: u64,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use recallstore_model::limits::MAX_FRAME_BYTES;
-use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence};
+use recallstore_model::{Dependencies, Incarnation, Origin, ReplicaName, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClockReport, ReplicaState};
@@ -43,6 +43,8 @@ pub struct Heartbeat {
     pub clock: ClockReport,
     /// Whether the sender's disk was empty or restored, and no process has been ready on it since.
     pub is_filling: bool,
+    /// Whether the sender is recovering entries that `durable` does not show yet.
+    pub is_salvaging: bool,
     /// Whether only the reserve of the sender's disk is free.
     pub is_disk_full: bool,
     /// For how long the sender has had entries to apply without making progress.
@@ -92,18 +94,35 @@ pub enum Message {
         #[serde(skip)]
         payload: Bytes,
     },
-    /// Requests a copy of an entry that is damaged on the sender's disk. The row key lets the peer
-    /// find it without scanning its own log, which may be damaged nearby.
-    RepairRequest {
-        row_key: [u64; 3],
-        incarnation: Incarnation,
-        sequence: Sequence,
-    },
+    RepairRequest(RepairRequest),
     RepairResponse {
         #[serde(skip)]
         payload: Bytes,
     },
     Call(Call),
+    RepairRefusal(RepairRefusal),
+}
+
+/// Requests a copy of an entry that is corrupt on the sender's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairRequest {
+    pub origin: Origin,
+    pub sequence: Sequence,
+    /// Lets the peer find the entry without scanning its own log, which may be corrupt nearby.
+    /// `None` if recovery has truncated the sender's log before the entry.
+    pub row_key: Option<[u64; 3]>,
+    /// Lets the sender ignore the refusals of its earlier requests.
+    pub round: u64,
+}
+
+/// States that the sender has no intact copy of the requested entry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RepairRefusal {
+    pub request: RepairRequest,
+    /// The next sequence of the origin that is intact in the sender's salvage files.
+    pub next_intact: Option<Sequence>,
+    /// The sender's current versions of the same memory, unless the requested entry is one of them.
+    pub current_versions: Dependencies,
 }
 
 /// A request or response between the hosts of two replicas. The protocol ignores it.

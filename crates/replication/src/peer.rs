@@ -39,6 +39,7 @@ pub(crate) struct Report {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
     pub is_filling: bool,
+    pub is_salvaging: bool,
     pub is_disk_full: bool,
     pub blocked_duration: Duration,
     pub membership_digest: Option<u64>,

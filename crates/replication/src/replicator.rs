@@ -193,7 +193,10 @@ impl Replicator {
                 let channel = select_channel(peer.is_same_region, is_sent_by_origin);
                 self.handle_partial_message(link, channel, now);
             }
-            Message::Call(_) | Message::RepairRequest { .. } | Message::RepairResponse { .. } => {}
+            Message::Call(_)
+            | Message::RepairRequest(_)
+            | Message::RepairRefusal(_)
+            | Message::RepairResponse { .. } => {}
         }
     }
 
@@ -292,6 +295,7 @@ impl Replicator {
             state,
             clock,
             is_filling: self.is_filling,
+            is_salvaging: self.pruning.is_salvaging,
             is_disk_full: self.is_disk_full,
             blocked_duration,
             membership_digest,
@@ -318,6 +322,7 @@ impl Replicator {
             incarnation,
             state,
             is_filling: heartbeat.is_filling,
+            is_salvaging: heartbeat.is_salvaging,
             is_disk_full: heartbeat.is_disk_full,
             blocked_duration: heartbeat.blocked_duration,
             membership_digest: heartbeat.membership_digest,
@@ -328,6 +333,7 @@ impl Replicator {
             fetched_origins: heartbeat.fetched_origins.clone(),
         };
         let mut changed = heartbeat.durable.clone();
+        let was_salvaging = connection.report.as_ref().is_some_and(|report| report.is_salvaging);
         let previous_state = connection.report.replace(report).map(|previous| previous.state);
         if previous_state.is_none() {
             *durable = VersionVector::default();
@@ -337,7 +343,10 @@ impl Replicator {
         }
         durable.extend(heartbeat.durable.iter().copied());
         // One ready peer suffices for readiness, but only with what that peer fetched to become ready.
-        if previous_state == Some(ReplicaState::CatchingUp) && state == ReplicaState::Ready {
+        // What a peer salvages was on its disk at the first contact.
+        if was_salvaging
+            || previous_state == Some(ReplicaState::CatchingUp) && state == ReplicaState::Ready
+        {
             connection.catch_up_target = durable.iter().collect();
         }
         *clock = Some(ClockSample { report: heartbeat.clock, received_at: now });

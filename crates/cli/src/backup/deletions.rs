@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use recallstore_client::api::BackupSource;
 use recallstore_model::{
     ClusterId, Content, Entries, Entry, EntryDraft, FrameBuilder, Incarnation, KEY_ASSISTANT,
-    OperationKind, Origin, Sequence, Stamp, Timestamp, VersionVector,
+    LossRecord, OperationKind, Origin, Sequence, Stamp, Timestamp, VersionVector,
 };
 use recallstore_replica::REVOCATION_SUFFIX;
 use recallstore_server::generate_random_bytes;
@@ -92,6 +92,16 @@ fn is_deletion(entry: &Entry<'_>) -> bool {
         || entry.assistant() == KEY_ASSISTANT && entry.id().ends_with(REVOCATION_SUFFIX)
 }
 
+/// Omits the delete that follows a loss record in its frame. That delete stands for a lost write,
+/// of which the backup may have the last copy.
+fn iter_deletions(frames: &Entries) -> impl Iterator<Item = Entry<'_>> {
+    let mut follows_loss = false;
+    frames.iter().filter(move |entry| {
+        let is_loss = matches!(LossRecord::from_entry(*entry), Some(LossRecord::Declared(_)));
+        !std::mem::replace(&mut follows_loss, is_loss && !entry.ends_frame()) && is_deletion(entry)
+    })
+}
+
 fn is_same_cluster(left: &BackupSource, right: &BackupSource) -> bool {
     (&left.cluster_id, left.restored_at) == (&right.cluster_id, right.restored_at)
 }
@@ -109,7 +119,7 @@ pub fn open_deletions(path: &std::path::Path, backup: &ArchiveReader) -> Result<
     Ok(deletions)
 }
 
-pub async fn export_deletions(arguments: ExportArguments) -> Result<()> {
+pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     let backup = ArchiveReader::open(&arguments.since, ArchiveKind::Backup)?;
     let previous = arguments.file.exists().then(|| open_deletions(&arguments.file, &backup));
     let previous = previous.transpose()?;
@@ -141,9 +151,7 @@ pub async fn export_deletions(arguments: ExportArguments) -> Result<()> {
     let is_new = |entry: &Entry<'_>| !exported.contains(entry.incarnation(), entry.sequence());
     download
         .read_frames(|frames| {
-            writer.write_frames(
-                &encoder.copy_entries(frames.iter().filter(is_deletion).filter(is_new)),
-            )
+            writer.write_frames(&encoder.copy_entries(iter_deletions(frames).filter(is_new)))
         })
         .await?;
     writer.publish_file()?;

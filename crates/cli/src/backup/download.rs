@@ -1,5 +1,6 @@
 //! Fetches the pages of a replica's pinned log.
 
+use std::fmt;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -8,7 +9,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use recallstore_client::api::{OpenBackupRequest, OpenBackupResponse, PeerState, Watermark};
 use recallstore_client::{Error, Failure, ReplicaClient};
-use recallstore_model::{Entries, ReplicaName};
+use recallstore_model::{Entries, ErrorCode, ReplicaName};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::archive::{FrameParser, check_format_version};
@@ -23,6 +24,52 @@ const CONCURRENT_PAGE_COUNT: usize = 4;
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DURATION: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Each attempt can meet another corrupt segment.
+const MAX_ATTEMPT_COUNT: usize = 10;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The context of an error that corrupt or unreadable bytes in a replica's log caused.
+struct CorruptLog(ReplicaClient);
+
+impl fmt::Display for CorruptLog {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "the log of {} is damaged; use another replica", self.0.url())
+    }
+}
+
+impl fmt::Debug for CorruptLog {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// Runs `download`. If it meets corruption, has the replica repair that, and runs it again.
+pub async fn retry_after_repairs(download: impl AsyncFn() -> Result<()>) -> Result<()> {
+    for _ in 1..MAX_ATTEMPT_COUNT {
+        let Err(error) = download().await else { return Ok(()) };
+        let Some(CorruptLog(replica)) = error.downcast_ref() else { return Err(error) };
+        print_diagnostic(&format!("waiting until {} has repaired its log", replica.url()));
+        if !repair_log(replica).await? {
+            return Err(error);
+        }
+    }
+    download().await
+}
+
+/// Returns whether the repair finished in time.
+async fn repair_log(replica: &ReplicaClient) -> Result<bool> {
+    // The replica does not verify the pages that it serves, so an audit must find the corruption.
+    replica.run_audit().await?;
+    let deadline = Instant::now() + REPAIR_TIMEOUT;
+    while Instant::now() < deadline {
+        if replica.get_status().await?.counters.damage_pending_count == 0 {
+            return Ok(true);
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    Ok(false)
+}
 
 #[derive(clap::Args)]
 pub struct SourceArguments {
@@ -77,8 +124,7 @@ impl Download {
     }
 
     async fn fetch_pages(&self, mut consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
-        let describe_damage =
-            || format!("the log of {} is damaged; use another replica", self.replica.url());
+        let describe_damage = || CorruptLog(self.replica.clone());
         let start_fetch =
             |index| tokio::spawn(fetch_page(self.replica.clone(), self.backup.id, index));
         let fetches = futures_util::stream::iter(0..self.backup.page_count).map(start_fetch);
@@ -86,7 +132,12 @@ impl Download {
         let (mut parser, progress) =
             (FrameParser::default(), create_progress_bar(self.backup.byte_count));
         while let Some(page) = pages.next().await {
-            let page = page??;
+            let page = match page? {
+                Err(error) if is_unreadable(&error) => {
+                    return Err(error).with_context(describe_damage);
+                }
+                page => page?,
+            };
             consume(&parser.parse_bytes(&page).with_context(describe_damage)?)?;
             progress.inc(page.len() as u64);
             // Lets a signal end the command, even if the next page is always ready.
@@ -103,11 +154,17 @@ async fn fetch_unreached_peers(replica: &ReplicaClient) -> Option<Vec<ReplicaNam
     Some(unreached.map(|peer| peer.name).collect())
 }
 
+fn is_unreadable(error: &Error) -> bool {
+    error.refusal_code() == Some(ErrorCode::Repairing)
+}
+
 async fn fetch_page(replica: ReplicaClient, id: u32, index: usize) -> Result<Bytes, Error> {
     let deadline = Instant::now() + RETRY_DURATION;
     loop {
         match replica.read_backup_page(id, index).await {
-            Err(error) if error.is_retryable() && Instant::now() < deadline => {
+            Err(error)
+                if error.is_retryable() && !is_unreadable(&error) && Instant::now() < deadline =>
+            {
                 sleep(RETRY_DELAY).await
             }
             result => return result,

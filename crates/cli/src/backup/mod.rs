@@ -17,9 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use self::restore::{RestoreCommand, run_restore};
 
 use self::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
-use self::download::{Download, SourceArguments};
+use self::download::{Download, SourceArguments, retry_after_repairs};
 use self::verifier::{Contents, Verifier};
-use crate::output::{print_fields, print_json};
+use crate::output::{print_diagnostic, print_fields, print_json};
 use crate::transfer::run_transfer;
 
 #[derive(clap::Subcommand)]
@@ -44,14 +44,16 @@ pub enum BackupCommand {
 pub fn run_backup(command: BackupCommand) -> Result<()> {
     run_until_signal(async {
         match command {
-            BackupCommand::Create { file, source } => create_backup(&file, &source).await,
+            BackupCommand::Create { file, source } => {
+                retry_after_repairs(async || create_backup(&file, &source).await).await
+            }
             BackupCommand::Verify { file, json } => {
                 let mut backup = ArchiveReader::open(&file, ArchiveKind::Backup)?;
                 let contents = read_backup(&mut backup, &std::env::temp_dir(), |_| Ok(())).await?;
                 print_summary(&backup.header.source, &contents, json)
             }
             BackupCommand::ExportDeletions(arguments) => {
-                deletions::export_deletions(arguments).await
+                retry_after_repairs(async || deletions::export_deletions(&arguments).await).await
             }
         }
     })
@@ -105,6 +107,7 @@ fn print_summary(source: &BackupSource, contents: &Contents, is_json: bool) -> R
         contents: &'a Contents,
     }
 
+    contents.losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {loss}")));
     if is_json {
         return print_json(&Summary { source, contents });
     }

@@ -13,8 +13,8 @@ use bytemuck::{Pod, Zeroable};
 use recallstore_client::api::Watermark;
 use recallstore_model::limits::MAX_ASSISTANT_BYTES;
 use recallstore_model::{
-    Dependencies, Entries, Entry, FieldRevisions, HasLineage, Heads, Lineage, OperationKind,
-    Sibling, SiblingRole, Skip, Timestamp, Version, VersionVector, assign_roles,
+    Dependencies, Entries, Entry, FieldRevisions, HasLineage, Heads, Lineage, LossTable,
+    OperationKind, Sibling, SiblingRole, Skip, Timestamp, Version, VersionVector, assign_roles,
 };
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -28,6 +28,8 @@ const MAX_PARTITION_COUNT: u64 = 200;
 pub struct Contents {
     pub memory_count: u64,
     pub digest: String,
+    /// Describes each loss that no operator had accepted.
+    pub losses: Vec<String>,
 }
 
 /// One version of one memory. The field revisions of an update follow it.
@@ -67,6 +69,7 @@ impl HasLineage for StoredVersion<'_> {
 pub struct Verifier {
     sequences: VersionVector,
     dependencies: Dependencies,
+    losses: LossTable,
     /// The latest erase, by `assistant_hash`.
     erases: HashMap<u128, Timestamp>,
     partitions: Vec<BufWriter<File>>,
@@ -80,7 +83,7 @@ impl Verifier {
             .collect::<Result<_, _>>()
             .with_context(|| format!("cannot create a file in {}", scratch_directory.display()))?;
         let (sequences, dependencies, erases) = Default::default();
-        Ok(Self { sequences, dependencies, erases, partitions })
+        Ok(Self { sequences, dependencies, losses: LossTable::default(), erases, partitions })
     }
 
     /// Adds `frames`, while `write` runs on another thread.
@@ -103,6 +106,7 @@ impl Verifier {
             "entry {entry:?} follows sequence {previous}"
         );
         self.sequences.advance_to(entry.origin(), entry.sequence());
+        self.losses.apply_entry(entry);
         let assistant_hash = xxh3_128(entry.assistant().as_bytes());
         if let Some(skip) = Skip::from_entry(entry) {
             self.dependencies.add_all(&skip.dependencies);
@@ -171,7 +175,11 @@ impl Verifier {
                 }
             }
         }
-        Ok(Contents { memory_count, digest: format!("{hash_sum:032x}") })
+        Ok(Contents {
+            memory_count,
+            digest: format!("{hash_sum:032x}"),
+            losses: self.losses.iter_unaccepted().map(ToString::to_string).collect(),
+        })
     }
 }
 

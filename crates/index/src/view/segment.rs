@@ -73,7 +73,7 @@ impl ViewChunk {
         self.winner_count
     }
 
-    pub(super) fn iter_winners(&self) -> impl Iterator<Item = Record<'_>> {
+    pub(crate) fn iter_winners(&self) -> impl Iterator<Item = Record<'_>> {
         let data = self.chunk.data();
         self.winners.iter().map(move |index| data.get_record(index))
     }

@@ -9,6 +9,7 @@ mod compacted;
 mod entries;
 mod extension;
 mod header;
+mod salvage;
 mod view;
 
 pub use builder::{

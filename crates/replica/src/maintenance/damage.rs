@@ -1,8 +1,8 @@
 //! Records damage that a read, a job or the scrub found, and starts its repair.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use recallstore_model::{Incarnation, LogPosition, OwnedEntry, Sequence};
+use recallstore_model::LogPosition;
 use recallstore_storage::{Damage, Directory, LogRange, Run, StorageError, remove_run_file};
 
 use crate::{Replica, Worker};
@@ -11,16 +11,15 @@ use crate::{Replica, Worker};
 pub(super) struct DamageRegistry {
     /// Damage in the log and the rows. A damaged index run becomes a gap at once instead.
     pub pending: BTreeSet<Damage>,
-    /// The entries that peers were asked for, each with an answer that is not checked yet.
-    pub requested_copies: BTreeMap<(Incarnation, Sequence), Option<OwnedEntry>>,
-    pub salvage_file_count: usize,
+    /// The latest result of `SalvageState::count_pending`.
+    pub pending_salvage_count: usize,
     /// Index runs that left the layout and whose files still exist.
     dropped_index_runs: Vec<LogRange>,
 }
 
 impl DamageRegistry {
-    pub fn new(salvage_file_count: usize) -> Self {
-        Self { salvage_file_count, ..Self::default() }
+    pub fn new(pending_salvage_count: usize) -> Self {
+        Self { pending_salvage_count, ..Self::default() }
     }
 
     pub fn list_damaged_runs(&self, selected: Directory) -> Vec<LogRange> {
@@ -60,7 +59,7 @@ impl Replica {
 
     pub(crate) fn count_pending_damage(&self) -> u64 {
         let registry = self.maintenance.damage.lock();
-        (registry.pending.len() + registry.salvage_file_count) as u64
+        (registry.pending.len() + registry.pending_salvage_count) as u64
     }
 
     /// Turns the selected runs into gaps, and returns whether there were any.

@@ -1,16 +1,22 @@
 //! Background work on stored data. None of it changes an answer, and all of it can be repeated.
 
 mod compaction;
+mod copy_search;
 mod damage;
 mod dead_versions;
 mod flush;
+mod found_entries;
 mod garbage;
+mod lost_entry;
 mod merge;
 mod rebuild;
 mod repair;
+mod repair_origin;
+mod repair_request;
 mod replacement;
 mod rewrite;
 mod salvage;
+mod salvage_catalog;
 mod scrub;
 
 use std::collections::BTreeSet;
@@ -23,6 +29,7 @@ use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageR
 
 pub(crate) use merge::count_deferrable_runs;
 pub(crate) use rebuild::derive_row_run;
+pub(crate) use repair_request::answer_repair_request;
 
 use crate::snapshot::{Layout, Snapshot};
 use crate::{Replica, Worker};
@@ -48,6 +55,10 @@ pub(crate) struct Maintenance {
     pub min_pinned_generation: AtomicU64,
     scrub: Mutex<scrub::ScrubState>,
     salvage: Mutex<salvage::SalvageState>,
+    salvage_catalog: salvage_catalog::SalvageCatalog,
+    pub copy_searches: copy_search::CopySearches,
+    repair_origin: repair_origin::RepairOrigin,
+    found_entries: Mutex<found_entries::FoundEntries>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
     retired_layouts: Mutex<Vec<Arc<Layout>>>,
     retired_logs: Mutex<Vec<LogReader>>,
@@ -55,15 +66,22 @@ pub(crate) struct Maintenance {
 
 impl Maintenance {
     pub fn open(volume: &Volume, snapshot: &Snapshot) -> StorageResult<Self> {
-        let salvage = salvage::SalvageState::open(volume)?;
+        let salvage = salvage::SalvageState::open(volume);
+        let salvage_catalog = salvage_catalog::SalvageCatalog::open(volume)?;
+        let pending_count =
+            salvage.count_pending(salvage_catalog.file_count(), &snapshot.watermark);
         Ok(Self {
             busy_row_ranges: Mutex::default(),
             busy_index_ranges: Mutex::default(),
             full_merge: Mutex::default(),
             failed_workers: Mutex::default(),
-            damage: Mutex::new(damage::DamageRegistry::new(salvage.file_count())),
+            damage: Mutex::new(damage::DamageRegistry::new(pending_count)),
             scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),
             salvage: Mutex::new(salvage),
+            salvage_catalog,
+            copy_searches: copy_search::CopySearches::default(),
+            repair_origin: repair_origin::RepairOrigin::default(),
+            found_entries: Mutex::default(),
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
             repairs: Mutex::default(),
@@ -75,7 +93,7 @@ impl Maintenance {
     }
 
     pub fn has_salvage_files(&self) -> bool {
-        self.damage.lock().salvage_file_count > 0
+        self.damage.lock().pending_salvage_count > 0
     }
 }
 
@@ -112,8 +130,12 @@ impl Replica {
             self.maintenance.retired_logs.lock().extract_if(.., |log| !log.is_shared()).collect();
         drop((unused, unused_logs));
         self.tolerate_failure(Worker::Scrub, self.load_keys());
-        let salvaged = self.tolerate_failure(Worker::Scrub, self.salvage_frames());
-        self.scrub_step() || salvaged
+        self.maintenance.copy_searches.remove_expired_searches(self.host.get_monotonic_time());
+        let salvaged = self.maintenance.salvage.lock().run_step(self);
+        let checked = self.maintenance.found_entries.lock().check_next_loss(self);
+        self.tolerate_failure(Worker::Scrub, salvaged)
+            | self.tolerate_failure(Worker::Scrub, checked)
+            | self.scrub_step()
     }
 
     /// Lets `plan` choose a job from the current snapshot and the busy ranges, and claims the

@@ -1,46 +1,105 @@
 //! Repairs a damaged log segment by rewriting it. The rows say which entry belongs at which
-//! position, and a peer supplies it in the form in which it holds it.
+//! position, and a peer supplies it in the form in which it holds it. An entry that no member has
+//! is superseded, and then replaced by a skip.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use recallstore_model::{Incarnation, LogPosition, OwnedEntry, Sequence, Version};
-use recallstore_replication::{Channel, Message};
+use recallstore_model::{Dependencies, Incarnation, LogPosition, Origin, OwnedEntry, Sequence};
 use recallstore_storage::{
-    Damage, Directory, LogRange, Row, Run, SegmentRewriter, StorageResult, StoredForm,
+    Damage, Directory, LogRange, ReadMode, Row, Run, SegmentRewriter, StorageResult, StoredForm,
     remove_run_file,
 };
 
+use super::copy_search::{REQUEST_INTERVAL, SearchResult};
+use super::lost_entry::{LostEntry, SearchedEntries};
+use super::repair_origin::SkipDependencies;
+use super::repair_request::copy_one_sequence;
 use super::replacement::Replacement;
+use super::salvage_catalog::SalvageLookup;
+use crate::Replica;
 use crate::snapshot::Snapshot;
-use crate::{Replica, Worker};
 
-const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_REQUESTS_PER_ROUND: usize = 1024;
+const MAX_SEARCH_COUNT: usize = 1024;
 
 pub(super) struct SegmentRepair {
     range: LogRange,
-    entries: BTreeMap<(Incarnation, Sequence), DamagedEntry>,
-    next_request_at: Duration,
+    entries: BTreeMap<LogPosition, DamagedEntry>,
+    /// Since when all members have been connected while a damaged row run waited for this repair.
+    blocking_since: Option<Duration>,
 }
 
 struct DamagedEntry {
+    origin: Origin,
     row: Row,
-    request_count: usize,
-    replacement: Option<Replacement>,
+    state: RepairState,
+}
+
+enum RepairState {
+    Searching,
+    /// No member had a copy at the latest poll.
+    Lost,
+    /// It becomes a skip once its superseders are replicated.
+    Superseded(SkipDependencies),
+    Replaced(Replacement),
+}
+
+impl DamagedEntry {
+    fn replacement(&self) -> Option<&Replacement> {
+        if let RepairState::Replaced(replacement) = &self.state { Some(replacement) } else { None }
+    }
+
+    fn compute_next_state(
+        &self,
+        replica: &Replica,
+        snapshot: &Snapshot,
+    ) -> StorageResult<RepairState> {
+        let Self { origin, row, state } = self;
+        let is_held = |entries: &Dependencies| {
+            entries.iter().all(|(origin, sequence)| snapshot.watermark.contains(origin, sequence))
+        };
+        if let RepairState::Superseded(superseders) = state {
+            return Ok(match superseders.poll_replicated(replica) {
+                Some(entries) => {
+                    RepairState::Replaced(replica.replace_by_skip(snapshot, row, entries))
+                }
+                None => RepairState::Superseded(superseders.clone()),
+            });
+        }
+        let searches = &replica.maintenance.copy_searches;
+        let copy =
+            match searches.poll_search(replica, (*origin, row.version.sequence), Some(row.key)) {
+                SearchResult::Found(copy) => copy,
+                // A successor must include the versions that the other members hold.
+                SearchResult::Absent(absence) if is_held(&absence.current_versions) => {
+                    let Some(copy) = self.read_local_copy(replica, snapshot)? else {
+                        return Ok(RepairState::Lost);
+                    };
+                    copy
+                }
+                _ => return Ok(RepairState::Searching),
+            };
+        let replacement = replica.choose_replacement(snapshot, row, copy)?;
+        Ok(replacement.map_or(RepairState::Searching, RepairState::Replaced))
+    }
+
+    /// The read error may have been temporary, and a salvage file may still have the entry.
+    fn read_local_copy(
+        &self,
+        replica: &Replica,
+        snapshot: &Snapshot,
+    ) -> StorageResult<Option<OwnedEntry>> {
+        let (catalog, sequence) = (&replica.maintenance.salvage_catalog, self.row.version.sequence);
+        Ok(match catalog.read_entries(&replica.volume, self.origin, sequence)? {
+            SalvageLookup::Found(entries) => {
+                entries.iter().next().map(|entry| copy_one_sequence(entry, sequence))
+            }
+            _ => snapshot.read_row_entry(&self.row, ReadMode::Blocking).ok(),
+        })
+    }
 }
 
 impl Replica {
-    pub(crate) fn accept_repair_copy(&self, payload: Bytes) {
-        let Ok(copy) = OwnedEntry::parse(payload) else { return };
-        let id = (copy.as_entry().incarnation(), copy.as_entry().sequence());
-        if let Some(slot) = self.maintenance.damage.lock().requested_copies.get_mut(&id) {
-            *slot = Some(copy);
-            self.host.wake_worker(Worker::Compact);
-        }
-    }
-
     /// Advances the repair of each damaged segment, and returns whether one was completed.
     pub(crate) fn repair_log(&self) -> StorageResult<bool> {
         let registry = &self.maintenance.damage;
@@ -53,9 +112,16 @@ impl Replica {
                 repairs.push(self.inspect_segment(position)?);
             }
         }
+        self.collect_replacements(repairs);
+        self.supersede_lost_entries(repairs)?;
         let mut did_work = false;
         for mut repair in std::mem::take(repairs) {
-            if !self.collect_replacements(&mut repair) {
+            let unreplaced =
+                repair.entries.values().find(|damaged| damaged.replacement().is_none());
+            if let Some(position) = unreplaced.map(|damaged| damaged.row.position) {
+                if self.detect_deadlock(&mut repair) {
+                    return self.discard_log_suffix(&self.snapshot.load(), position);
+                }
                 repairs.push(repair);
             } else if self.finish_repair(&repair)? {
                 let is_repaired = |damage: &Damage| matches!(damage, Damage::LogEntry(at) if repair.range.contains(*at));
@@ -63,10 +129,7 @@ impl Replica {
                 did_work = true;
             }
         }
-        match self.request_repair_copies(repairs) {
-            Some(position) => self.discard_log_suffix(&self.snapshot.load(), position),
-            None => Ok(did_work),
-        }
+        Ok(did_work)
     }
 
     /// Finds the unreadable entries of the segment at `position`.
@@ -102,10 +165,10 @@ impl Replica {
                             snapshot.collect_skip_dependencies(range),
                         )
                     });
-                    entries.insert(
-                        (origin, row.version.sequence),
-                        DamagedEntry { row, request_count: 0, replacement },
-                    );
+                    let origin = snapshot.watermark.find_origin(origin);
+                    let origin = origin.expect("the log has an entry of the origin");
+                    let state = replacement.map_or(RepairState::Searching, RepairState::Replaced);
+                    entries.insert(position, DamagedEntry { origin, row, state });
                     (row.version, row.location().byte_count as usize)
                 }
                 // The entry's row is damaged too, so nothing says which entry belongs here.
@@ -114,33 +177,60 @@ impl Replica {
             next_sequences.insert(version.incarnation, version.sequence.next());
             position = log.find_next_position(position, byte_count);
         }
-        Ok(SegmentRepair { range, entries, next_request_at: Duration::ZERO })
+        Ok(SegmentRepair { range, entries, blocking_since: None })
     }
 
-    /// Returns whether each damaged entry has a replacement.
-    fn collect_replacements(&self, repair: &mut SegmentRepair) -> bool {
+    fn collect_replacements(&self, repairs: &mut [SegmentRepair]) {
         let snapshot = self.snapshot.load_full();
-        let registry = &self.maintenance.damage;
-        for (id, damaged) in &mut repair.entries {
-            let copy = registry.lock().requested_copies.get_mut(id).and_then(Option::take);
-            match copy
-                .map_or(Ok(None), |copy| self.choose_replacement(&snapshot, &damaged.row, copy))
-            {
-                Ok(None) => {}
-                Ok(replacement) => {
-                    damaged.replacement = replacement;
-                    registry.lock().requested_copies.remove(id);
+        for repair in repairs {
+            let unreplaced =
+                repair.entries.values_mut().filter(|damaged| damaged.replacement().is_none());
+            for damaged in unreplaced.take(MAX_SEARCH_COUNT) {
+                damaged.state =
+                    damaged.compute_next_state(self, &snapshot).unwrap_or_else(|error| {
+                        self.report_storage_error(&error);
+                        RepairState::Searching
+                    });
+            }
+        }
+    }
+
+    fn supersede_lost_entries(&self, repairs: &mut [SegmentRepair]) -> StorageResult<()> {
+        let is_lost = |damaged: &DamagedEntry| matches!(damaged.state, RepairState::Lost);
+        let entries = repairs.iter().flat_map(|repair| repair.entries.values());
+        if !entries.clone().any(is_lost) {
+            return Ok(());
+        }
+        let searched: SearchedEntries = entries
+            .filter(|damaged| !matches!(damaged.state, RepairState::Searching))
+            .map(|damaged| {
+                let entry = damaged.replacement().map(|replacement| replacement.entry.clone());
+                (damaged.row.position, entry.filter(|entry| !entry.as_entry().is_skip()))
+            })
+            .collect();
+        let snapshot = &self.snapshot.load_full();
+        let entries = repairs.iter_mut().flat_map(|repair| repair.entries.values_mut());
+        for damaged in entries.filter(|damaged| is_lost(damaged)) {
+            let DamagedEntry { origin, row, .. } = *damaged;
+            let lost = LostEntry { replica: self, snapshot, origin, row, searched: &searched };
+            match lost.supersede_entry() {
+                Ok(Some(superseders)) => {
+                    damaged.state =
+                        RepairState::Superseded(SkipDependencies::new(self, superseders))
                 }
+                Ok(None) => return self.discard_log_suffix(snapshot, row.position),
                 Err(error) => self.report_storage_error(&error),
             }
         }
-        repair.entries.values().all(|damaged| damaged.replacement.is_some())
+        Ok(())
     }
 
     /// Returns whether the segment is intact now. If not, it is inspected again.
     fn finish_repair(&self, repair: &SegmentRepair) -> StorageResult<bool> {
         let snapshot = self.snapshot.load_full();
-        if repair.entries.is_empty()
+        let has_intact_metadata =
+            || snapshot.log.repair_metadata(repair.range.start, &self.volume).is_ok();
+        if repair.entries.is_empty() && has_intact_metadata()
             || snapshot.log.get_segment_range(repair.range.start) != repair.range
         {
             return Ok(true);
@@ -159,14 +249,12 @@ impl Replica {
         repair: &SegmentRepair,
     ) -> StorageResult<SegmentRewriter> {
         let (log, range) = (&snapshot.log, repair.range);
-        let damaged: BTreeMap<_, _> =
-            repair.entries.values().map(|entry| (entry.row.position, entry)).collect();
         let mut rewriter =
             SegmentRewriter::create(&self.volume, log, range, self.config.origin.incarnation)?;
         let mut position = log.find_first_position(range.start);
         while position < range.end {
-            let (byte_count, entry) = match damaged.get(&position) {
-                Some(DamagedEntry { row, replacement: Some(replacement), .. }) => {
+            let (byte_count, entry) = match repair.entries.get(&position) {
+                Some(DamagedEntry { row, state: RepairState::Replaced(replacement), .. }) => {
                     rewriter.add_dependencies(&replacement.dependencies);
                     (row.location().byte_count as usize, replacement.entry.clone())
                 }
@@ -180,40 +268,17 @@ impl Replica {
         Ok(rewriter)
     }
 
-    /// Asks the holders of each damaged entry in turn. Returns the position of an entry that
-    /// certainly has no other copy, or whose repair fails while a damaged row run waits for it:
-    /// judging a copy, and answering a peer's own request, may need those rows.
-    fn request_repair_copies(&self, repairs: &mut [SegmentRepair]) -> Option<LogPosition> {
-        let registry = &mut *self.maintenance.damage.lock();
-        let damaged_rows = registry.list_damaged_runs(Directory::Rows);
-        let requested = &mut registry.requested_copies;
+    /// Returns whether every holder was asked twice while a damaged row run waited for `repair`.
+    /// Judging a copy, and answering a peer's own request, may need those rows.
+    fn detect_deadlock(&self, repair: &mut SegmentRepair) -> bool {
+        let damaged_rows = self.maintenance.damage.lock().list_damaged_runs(Directory::Rows);
         self.update_core(|core, now| {
-            let member_count = core.replicator.iter_members().count().max(1);
-            for repair in repairs.iter_mut().filter(|repair| now >= repair.next_request_at) {
-                repair.next_request_at = now + REQUEST_INTERVAL;
-                let unanswered =
-                    repair.entries.values_mut().filter(|damaged| damaged.replacement.is_none());
-                for damaged in unanswered.take(MAX_REQUESTS_PER_ROUND) {
-                    let Version { incarnation, sequence, .. } = damaged.row.version;
-                    let holders = core.replicator.list_holders(incarnation, sequence);
-                    let may_be_deadlocked = damaged.request_count > 2 * member_count
-                        && damaged_rows.iter().any(|run| run.overlaps(repair.range));
-                    if (may_be_deadlocked || holders.is_empty())
-                        && core.replicator.is_in_contact_with_all_remaining()
-                    {
-                        return Some(damaged.row.position);
-                    }
-                    let mut links = holders.iter().filter_map(|(_, link)| *link).cycle();
-                    if let Some(link) = links.nth(damaged.request_count % member_count) {
-                        let row_key = bytemuck::cast(damaged.row.key);
-                        let request = Message::RepairRequest { row_key, incarnation, sequence };
-                        self.host.send_message(link, Channel::Control, request);
-                        requested.entry((incarnation, sequence)).or_default();
-                        damaged.request_count += 1;
-                    }
-                }
-            }
-            None
+            let is_blocking = damaged_rows.iter().any(|run| run.overlaps(repair.range))
+                && core.replicator.is_in_contact_with_all_remaining();
+            repair.blocking_since = is_blocking.then(|| repair.blocking_since.unwrap_or(now));
+            let timeout =
+                REQUEST_INTERVAL * (2 * core.replicator.iter_members().count() as u32 + 1);
+            repair.blocking_since.is_some_and(|since| now >= since + timeout)
         })
     }
 

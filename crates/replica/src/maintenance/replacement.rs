@@ -1,8 +1,6 @@
 //! What replaces a damaged log entry, given that a peer may hold it whole, bare or not at all.
 
-use recallstore_model::{
-    Dependencies, Heads, Incarnation, OperationKind, OwnedEntry, Sequence, Skip,
-};
+use recallstore_model::{Dependencies, Heads, OperationKind, Origin, OwnedEntry, Sequence, Skip};
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, StoredForm};
 
 use super::dead_versions::visit_dead_rows;
@@ -22,24 +20,24 @@ impl From<OwnedEntry> for Replacement {
 }
 
 impl Replica {
-    /// Answers a peer's repair request. A removed entry is answered with a skip, because the peer
-    /// cannot tell silence from a delay.
-    pub(crate) fn read_repair_copy(
+    /// Reads an entry at or below the watermark for a peer. It returns a skip for an entry that
+    /// compaction has removed, and `None` for one that was declared lost.
+    pub(super) fn read_repair_copy(
         &self,
+        snapshot: &Snapshot,
         key: RowKey,
-        (incarnation, sequence): (Incarnation, Sequence),
+        origin @ Origin { incarnation, .. }: Origin,
+        sequence: Sequence,
     ) -> StorageResult<Option<OwnedEntry>> {
-        let snapshot = self.snapshot.load_full();
-        let is_held = sequence.0 > 0 && snapshot.watermark.contains(incarnation, sequence);
-        let Some(origin) = snapshot.watermark.find_origin(incarnation).filter(|_| is_held) else {
-            return Ok(None);
-        };
         let rows = snapshot.rows().list_rows(key, ReadMode::Blocking)?;
         let get_id = |row: &Row| (row.version.incarnation, row.version.sequence);
         if let Some(row) = rows.iter().find(|row| get_id(row) == (incarnation, sequence))
             && snapshot.has_entry(row)
         {
             return snapshot.read_row_entry(row, ReadMode::Blocking).map(Some);
+        }
+        if snapshot.keys.losses.find_loss(origin, sequence).is_some() {
+            return Ok(None);
         }
         // What superseded the entry is still missing, or these versions supersede it too.
         let candidates = snapshot.collect_skip_dependencies(snapshot.log.range());
@@ -65,18 +63,11 @@ impl Replica {
     ) -> StorageResult<Option<Replacement>> {
         let entry = copy.as_entry();
         tracing::trace!(?entry, is_bare = entry.is_bare(), position = %row.position, "checking a repair copy");
-        if let Some(Skip { mut dependencies, .. }) = Skip::from_entry(entry) {
+        if let Some(Skip { dependencies, .. }) = Skip::from_entry(entry) {
             let mut missing = dependencies.clone();
             missing.remove_satisfied(&snapshot.watermark);
-            return Ok((dependencies.origin_count() > 0 && missing.origin_count() == 0).then(
-                || {
-                    tracing::debug!("replacing a damaged entry by a skip");
-                    // The damaged entry's own dependencies are among these.
-                    let range = snapshot.log.get_segment_range(row.position);
-                    dependencies.add_all(&snapshot.collect_skip_dependencies(range));
-                    self.build_skip(snapshot, row, row.version.sequence, dependencies)
-                },
-            ));
+            return Ok((dependencies.origin_count() > 0 && missing.origin_count() == 0)
+                .then(|| self.replace_by_skip(snapshot, row, dependencies)));
         }
         if entry.version() != row.version || entry.ends_frame() != row.ends_frame() {
             return Ok(None);
@@ -122,6 +113,19 @@ impl Replica {
             }
         });
         Ok(dependencies.map(|dependencies| Replacement { entry: copy, dependencies }))
+    }
+
+    pub(super) fn replace_by_skip(
+        &self,
+        snapshot: &Snapshot,
+        row: &Row,
+        mut superseders: Dependencies,
+    ) -> Replacement {
+        tracing::debug!("replacing a damaged entry by a skip");
+        // The damaged entry's own dependencies are among these.
+        let range = snapshot.log.get_segment_range(row.position);
+        superseders.add_all(&snapshot.collect_skip_dependencies(range));
+        self.build_skip(snapshot, row, row.version.sequence, superseders)
     }
 
     /// Builds the skip from `first` to the entry of `row`.

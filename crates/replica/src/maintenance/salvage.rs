@@ -1,131 +1,245 @@
-//! Commits again the frames that recovery cut from the log, as each becomes next for its origin.
+//! Commits again the entries that recovery truncated from the log, in the order of each origin.
 //!
-//! This matters when no peer holds them: every replica may have cut its log at different damage.
+//! A gap is filled by a peer. If no member has an entry that was synced, the loss is recorded and a
+//! skip takes its sequence, so that the intact entries after it are kept. Only what follows a torn
+//! write is ever discarded, and that was never acknowledged.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use recallstore_model::{Entries, Origin, Sequence};
+use recallstore_model::{
+    Dependencies, Entries, Entry, Loss, LossId, Origin, Sequence, Skip, VersionVector,
+};
 use recallstore_replication::FrameSpan;
-use recallstore_storage::{SalvageFile, StorageResult, Volume};
+use recallstore_storage::{SalvageContents, StorageResult, Volume, read_synced_sequences};
 
+use super::copy_search::SearchResult;
+use super::repair_origin::SkipDependencies;
+use super::salvage_catalog::SalvageLookup;
 use crate::Replica;
 
-/// Frames are discarded after all members were in contact for this long without any of them
-/// supplying the entry that precedes the frames. Such an entry was never acknowledged.
-const ABANDON_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long all members must be connected before a dependency that none reports can be declared
+/// lost. It lets a member connect whose addition the others have lost together with the dependency.
+const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(30);
+/// The replica name of an origin that is known only from a dependency.
+const UNKNOWN_REPLICA: &str = "unknown";
 
 pub(super) struct SalvageState {
-    files: Vec<PendingFile>,
-    blocked_since: Option<Duration>,
+    origins: BTreeMap<Origin, OriginSalvage>,
+    /// The entries that this disk has synced. They may have been acknowledged.
+    synced: VersionVector,
+    /// Since when all members have been connected while a dependency was missing.
+    incomplete_since: Option<Duration>,
 }
 
-struct PendingFile {
-    file: SalvageFile,
-    /// For each origin, the file's first sequence that was not accepted when it was last read,
-    /// and the file's last sequence. `None` before the first read.
-    remaining: Option<BTreeMap<Origin, (Option<Sequence>, Sequence)>>,
+#[derive(Default)]
+struct OriginSalvage {
+    /// Entries that continue the accepted ones, but do not yet reach the end of their frame.
+    partial_frame: Entries,
+    /// The entries after this one belong to a torn write that no member can complete.
+    torn_after: Option<Sequence>,
+    /// A loss that was declared, and its record, for which the skip waits.
+    declared_loss: Option<(LossId, SkipDependencies)>,
 }
 
 impl SalvageState {
-    pub fn open(volume: &Volume) -> StorageResult<Self> {
-        let files = SalvageFile::list_files(volume)?.into_iter();
-        Ok(Self {
-            files: files.map(|file| PendingFile { file, remaining: None }).collect(),
-            blocked_since: None,
-        })
+    pub fn open(volume: &Volume) -> Self {
+        let mut synced = VersionVector::default();
+        synced.extend(read_synced_sequences(volume));
+        let origins = synced.iter().map(|(origin, _)| (origin, OriginSalvage::default())).collect();
+        Self { origins, synced, incomplete_since: None }
     }
 
-    pub fn file_count(&self) -> usize {
-        self.files.len()
+    /// Counts the repairs that are pending: one for each file, or one if only entries are missing.
+    pub fn count_pending(&self, file_count: usize, watermark: &VersionVector) -> usize {
+        let is_missing =
+            |(origin, last): (Origin, _)| !watermark.contains(origin.incarnation, last);
+        file_count.max(self.synced.iter().any(is_missing).into())
+    }
+
+    /// Scans one file, or commits the next entries. Returns whether to call again.
+    pub fn run_step(&mut self, replica: &Replica) -> StorageResult<bool> {
+        let (catalog, volume) = (&replica.maintenance.salvage_catalog, &replica.volume);
+        if catalog.scan_next_file(volume, |contents| self.add_contents(contents))? {
+            return Ok(true);
+        }
+        let watermark = replica.snapshot.load().watermark.clone();
+        catalog.remove_finished_files(volume, |origin, last| {
+            let torn_after = self.origins[&origin].torn_after.unwrap_or(last);
+            watermark.contains(origin.incarnation, last.min(torn_after))
+        })?;
+        let pending_count = self.count_pending(catalog.file_count(), &watermark);
+        replica.maintenance.damage.lock().pending_salvage_count = pending_count;
+        replica.update_core(|core, _| core.replicator.set_salvaging(pending_count > 0));
+        let mut required = self.list_overdue_dependencies(replica);
+        if pending_count == 0 && required.is_empty() {
+            self.origins.clear();
+            return Ok(false);
+        }
+        required.extend(self.synced.iter());
+        for (origin, _) in required.iter() {
+            self.origins.entry(origin).or_default();
+        }
+        self.advance_origins(replica, &required)
+    }
+
+    fn add_contents(&mut self, contents: &SalvageContents) {
+        self.synced.extend(contents.synced.iter());
+        for origin in contents.extents.keys() {
+            self.origins.entry(*origin).or_default();
+        }
+    }
+
+    /// Commits from one file at a time, so that each is removed before the next one is copied.
+    fn advance_origins(
+        &mut self,
+        replica: &Replica,
+        required: &VersionVector,
+    ) -> StorageResult<bool> {
+        let mut steps = Vec::from_iter(self.origins.iter_mut().map(|(&origin, state)| {
+            let next = state.find_next_sequence(replica, origin);
+            let extent = replica.maintenance.salvage_catalog.find_extent(origin, next);
+            let source = extent.filter(|(_, extent)| extent.sequences.contains(&next));
+            (source.map(|(file, _)| file), origin, state)
+        }));
+        let first_file = steps.iter().filter_map(|(file, ..)| file.clone()).min();
+        steps.retain(|(file, _, state)| {
+            state.torn_after.is_none() && (file.is_none() || *file == first_file)
+        });
+        let mut has_advanced = false;
+        for (_, origin, state) in steps {
+            // This bounds the memory, as credit does for a stream.
+            let queued_bytes = replica.update_core(|core, _| core.queue.count_foreign_bytes());
+            if queued_bytes <= replica.config.settings.segment_bytes {
+                has_advanced |= state.advance_origin(replica, origin, required)?;
+            }
+        }
+        Ok(has_advanced)
+    }
+
+    /// Lists the entries that the log depends on and has lacked for `DEPENDENCY_TIMEOUT`.
+    fn list_overdue_dependencies(&mut self, replica: &Replica) -> VersionVector {
+        let (snapshot, mut overdue) = (replica.snapshot.load_full(), VersionVector::default());
+        let (is_connected, now) =
+            replica.update_core(|core, now| (core.replicator.is_in_contact_with_all(), now));
+        // What a restore brought is still in its backup, so the restore must be repeated instead.
+        let is_restored = (replica.config.restored_watermark.iter())
+            .all(|(origin, last)| snapshot.watermark.contains(origin.incarnation, last));
+        let is_waiting = is_connected && is_restored && !snapshot.is_complete();
+        self.incomplete_since = is_waiting.then(|| self.incomplete_since.unwrap_or(now));
+        if self.incomplete_since.is_some_and(|since| now >= since + DEPENDENCY_TIMEOUT) {
+            overdue.extend(snapshot.missing_dependencies.iter().map(|(incarnation, sequence)| {
+                let replica = UNKNOWN_REPLICA.parse().expect("the name is valid");
+                let salvaged = self.origins.keys().find(|origin| origin.incarnation == incarnation);
+                let known = snapshot.watermark.find_origin(incarnation).or(salvaged.copied());
+                (known.unwrap_or(Origin { incarnation, replica }), sequence)
+            }));
+        }
+        overdue
     }
 }
 
-impl Replica {
-    /// Reads or removes at most one salvage file.
-    pub(super) fn salvage_frames(&self) -> StorageResult<bool> {
-        let SalvageState { files, blocked_since } = &mut *self.maintenance.salvage.lock();
-        if files.is_empty() {
-            return Ok(false);
-        }
-        let (finished, readable) = self.update_core(|core, now| {
-            let replicator = &core.replicator;
-            let can_continue = |pending: &PendingFile| {
-                pending.remaining.as_ref().is_none_or(|remaining| {
-                    remaining.iter().any(|(origin, (first, _))| {
-                        first.is_some_and(|first| {
-                            first <= replicator.get_accepted_sequence(*origin).next()
-                        })
-                    })
-                })
-            };
-            let readable = files.iter().position(can_continue);
-            let is_blocked = readable.is_none()
-                && replicator.is_in_contact_with_all()
-                && replicator.count_missing_entries() == 0;
-            if readable.is_some() || !replicator.is_in_contact_with_all() {
-                *blocked_since = None;
-            }
-            let is_abandoned =
-                is_blocked && now >= *blocked_since.get_or_insert(now) + ABANDON_TIMEOUT;
-            let is_finished = |pending: &PendingFile| {
-                pending.remaining.as_ref().is_some_and(|remaining| {
-                    (remaining.iter()).all(|(origin, (_, last))| {
-                        let accepted = replicator.get_accepted_sequence(*origin);
-                        let required = if is_abandoned { accepted.min(*last) } else { *last };
-                        replicator.durable().contains(origin.incarnation, required)
-                    })
-                })
-            };
-            // One file's frames at a time bound the memory, as credit does for a stream.
-            let has_capacity =
-                core.queue.count_foreign_bytes() <= self.config.settings.segment_bytes;
-            (files.iter().position(is_finished), readable.filter(|_| has_capacity))
-        });
-        if let Some(index) = finished {
-            files[index].file.remove_file(&self.volume)?;
-            files.remove(index);
-            self.maintenance.damage.lock().salvage_file_count = files.len();
-            self.update_core(|core, _| core.replicator.set_salvaging(!files.is_empty()));
-        } else if let Some(pending) = readable.map(|index| &mut files[index]) {
-            pending.remaining =
-                Some(self.enqueue_salvaged_frames(&pending.file.read_entries(&self.volume)?));
-        }
-        Ok(finished.or(readable).is_some())
+impl OriginSalvage {
+    /// Returns the first sequence that is neither accepted nor in the partial frame.
+    fn find_next_sequence(&mut self, replica: &Replica, origin: Origin) -> Sequence {
+        let next =
+            replica.update_core(|core, _| core.replicator.get_accepted_sequence(origin)).next();
+        // A peer may have supplied the frame meanwhile.
+        self.partial_frame =
+            self.partial_frame.select_sequences(origin.incarnation, next..=Sequence(u64::MAX));
+        self.partial_frame.iter().last().map_or(next, |last| last.sequence().next())
     }
 
-    fn enqueue_salvaged_frames(
-        &self,
-        entries: &Entries,
-    ) -> BTreeMap<Origin, (Option<Sequence>, Sequence)> {
-        let mut sequences_by_origin: BTreeMap<Origin, Vec<RangeInclusive<Sequence>>> =
-            BTreeMap::new();
-        for entry in entries.iter() {
-            sequences_by_origin
-                .entry(entry.origin())
-                .or_default()
-                .push(entry.first_sequence()..=entry.sequence());
+    fn advance_origin(
+        &mut self,
+        replica: &Replica,
+        origin: Origin,
+        required: &VersionVector,
+    ) -> StorageResult<bool> {
+        let (maintenance, next) = (&replica.maintenance, self.find_next_sequence(replica, origin));
+        let last_required = required.get(origin.incarnation);
+        if let Some((id, record)) = self.declared_loss.take().filter(|(id, _)| id.first == next) {
+            let Some(dependencies) = record.poll_replicated(replica) else {
+                self.declared_loss = Some((id, record));
+                return Ok(false);
+            };
+            let (cluster_id, LossId { first, last, .. }) = (replica.config.cluster_id, id);
+            // The next entry may belong to the same frame, whose remainder must not pass for a request.
+            let ends_frame = last >= last_required;
+            let skip = Skip { cluster_id, origin, first, last, ends_frame, dependencies };
+            return Ok(self.commit_entries(replica, Entries::from_iter([skip.encode().as_entry()])));
         }
-        let enqueue_origin = |(origin, sequences): (Origin, Vec<RangeInclusive<Sequence>>)| {
-            let accepted =
-                self.update_core(|core, _| core.replicator.get_accepted_sequence(origin));
-            let reached = (sequences.iter()).fold(accepted, |last, range| {
-                if range.contains(&last.next()) { *range.end() } else { last }
-            });
-            let frames = entries.select_sequences(origin.incarnation, accepted.next()..=reached);
-            // A span is committed as a whole, so a larger one could exceed the index's capacity.
-            let window_bytes = self.config.settings.protocol.stream_window_bytes as usize;
-            if let Some(span) = FrameSpan::new(frames.truncate_frames(window_bytes)) {
-                tracing::info!(%origin, first = %span.first(), last = %span.last(), "committing salvaged frames");
-                self.enqueue_foreign_span(None, span);
+        let next_intact =
+            match maintenance.salvage_catalog.read_entries(&replica.volume, origin, next)? {
+                SalvageLookup::Unknown => return Ok(true),
+                SalvageLookup::Found(entries) => return Ok(self.commit_entries(replica, entries)),
+                SalvageLookup::Absent { next_intact: None } if next > last_required => {
+                    return Ok(false);
+                }
+                SalvageLookup::Absent { next_intact } => next_intact,
+            };
+        // A peer whose log has the entry ships it, after its own repair if that copy is corrupt too.
+        let holders =
+            replica.update_core(|core, _| core.replicator.list_holders(origin.incarnation, next));
+        if holders.iter().any(|(_, link)| link.is_some()) {
+            return Ok(false);
+        }
+        match maintenance.copy_searches.poll_search(replica, (origin, next), None) {
+            SearchResult::Pending => return Ok(false),
+            SearchResult::Found(copy) => {
+                return Ok(self.commit_entries(replica, Entries::from_iter([copy.as_entry()])));
             }
-            let accepted =
-                self.update_core(|core, _| core.replicator.get_accepted_sequence(origin));
-            let first_remaining =
-                sequences.iter().find(|range| *range.end() > accepted).map(|range| *range.start());
-            (origin, (first_remaining, *sequences[sequences.len() - 1].end()))
-        };
-        sequences_by_origin.into_iter().map(enqueue_origin).collect()
+            SearchResult::Absent(_) if next > last_required => {
+                tracing::info!(%origin, %next, "discarding the entries after a torn write");
+                let first_discarded =
+                    self.partial_frame.iter().next().map_or(next, Entry::first_sequence);
+                self.torn_after = Some(Sequence(first_discarded.0 - 1));
+            }
+            SearchResult::Absent(absence) => {
+                let intact = next_intact.into_iter().chain(absence.next_intact);
+                let last = intact
+                    .map(|intact| Sequence(intact.0.saturating_sub(1)))
+                    .fold(last_required, Ord::min);
+                let id = LossId { origin, first: next, last: last.max(next) };
+                self.declared_loss = Some((id, declare_loss(replica, id)));
+            }
+        }
+        Ok(true)
     }
+
+    /// Queues the frames that `entries` complete. Returns `false` if the log has accepted none.
+    fn commit_entries(&mut self, replica: &Replica, entries: Entries) -> bool {
+        let entries = Entries::concat(&[std::mem::take(&mut self.partial_frame), entries]);
+        let all = Vec::from_iter(entries.iter());
+        let whole_count =
+            all.iter().rposition(|entry| entry.ends_frame()).map_or(0, |index| index + 1);
+        let (whole, partial) = all.split_at(whole_count);
+        // A span is committed as a whole, so a larger one could exceed the index's capacity.
+        let window_bytes = replica.config.settings.protocol.stream_window_bytes as usize;
+        let frames = Entries::from_iter(whole.iter().copied()).truncate_frames(window_bytes);
+        let is_truncated = frames.iter().count() < whole_count;
+        if let Some(span) = FrameSpan::new(frames) {
+            let (origin, first, last) = (span.origin(), span.first(), span.last());
+            tracing::info!(%origin, %first, %last, "committing salvaged frames");
+            if !replica.enqueue_foreign_span(None, span) {
+                return false;
+            }
+        }
+        if !is_truncated {
+            self.partial_frame = partial.iter().copied().collect();
+        }
+        true
+    }
+}
+
+/// Records the loss, and returns that record. No replica serves with the skip but without it.
+fn declare_loss(
+    replica: &Replica,
+    id @ LossId { origin, first, last }: LossId,
+) -> SkipDependencies {
+    let maintenance = &replica.maintenance;
+    let operation = maintenance.salvage_catalog.find_corrupt_operation(origin, first);
+    let loss = Loss { id, operation: operation.filter(|_| first == last) };
+    let (incarnation, sequence) = maintenance.repair_origin.commit_frame(replica, Some(loss), None);
+    SkipDependencies::new(replica, Dependencies::for_entry(incarnation, sequence))
 }

@@ -15,6 +15,7 @@ use recallstore_storage::{Damage, Directory, ReadMode, StorageError, StorageResu
 pub(crate) use scan::MatchedMemory;
 
 use crate::error::Failure;
+use crate::losses::find_session_loss;
 use crate::snapshot::Snapshot;
 use crate::stored_memory::StoredMemory;
 use crate::{ReadContext, ReadResponse, Replica, RequestResult};
@@ -82,6 +83,11 @@ impl Replica {
 }
 
 pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
+    // The host turns this refusal into `session_write_lost`, which carries a new token.
+    if let Some((id, _)) = find_session_loss(snapshot, token) {
+        let message = format!("Recall-Token needs one of the lost entries {id}");
+        return Err(StoreError::new(ErrorCode::BehindToken, message));
+    }
     let missing = token.find_missing_write(&snapshot.watermark);
     missing.map_or(Ok(()), |(origin, sequence)| Err(build_behind_error(snapshot, origin, sequence)))
 }

@@ -101,6 +101,7 @@ impl Harness {
             state: ReplicaState::Ready,
             clock: ClockReport { wall_time: self.host.get_wall_time(), ..ClockReport::default() },
             is_filling: false,
+            is_salvaging: false,
             is_disk_full: false,
             blocked_duration: Duration::ZERO,
             membership_digest: Some(

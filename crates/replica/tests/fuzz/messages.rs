@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use recallstore_model::{Sequence, Token};
-use recallstore_replication::{Message, Stream};
+use recallstore_replication::{Message, RepairRequest, Stream};
 use recallstore_storage::RowKey;
 
 use crate::entries::draw_frame;
@@ -34,11 +34,8 @@ fn draw_message(rng: &mut Rng, harness: &Harness, peer: u64) -> Message {
         5 => Message::Unsubscribe { stream },
         6 => {
             let key = RowKey::for_memory(draw_item(rng, &ASSISTANTS), draw_item(rng, &IDS));
-            Message::RepairRequest {
-                row_key: bytemuck::cast(key),
-                incarnation: origin.incarnation,
-                sequence,
-            }
+            let row_key = rng.bool().then(|| bytemuck::cast(key));
+            Message::RepairRequest(RepairRequest { origin, sequence, row_key, round: 1 })
         }
         7 => Message::RepairResponse { payload: draw_frame(rng, origin, next, 2).into() },
         _ => Message::Frames { stream, payload: draw_frame(rng, origin, next, 3).into() },

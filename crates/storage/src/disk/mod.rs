@@ -80,6 +80,11 @@ pub trait Disk: Send + Sync {
     fn remove_file(&self, directory: Directory, name: &str) -> io::Result<()>;
     fn sync_directory(&self, directory: Directory) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;
+
+    /// The smallest part of a file that a power loss leaves unwritten, or that becomes unreadable.
+    fn sector_bytes(&self) -> usize {
+        512
+    }
 }
 
 /// An open file. Writes survive a power loss only after `sync_data`; until then any subset of

@@ -11,6 +11,7 @@ mod rewrite;
 mod salvage;
 mod segment;
 mod summary;
+mod synced;
 mod writer;
 
 pub use map::StoredForm;
@@ -19,6 +20,7 @@ pub use page::StoredPage;
 pub use reader::LogReader;
 pub use recovery::{open_log, truncate_log};
 pub use rewrite::{RewrittenSegment, SegmentRewriter};
-pub use salvage::SalvageFile;
+pub use salvage::{SalvageContents, SalvageExtent, SalvageFile};
 pub use summary::LogSummary;
+pub use synced::read_synced_sequences;
 pub use writer::LogWriter;

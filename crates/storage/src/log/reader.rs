@@ -175,13 +175,18 @@ impl LogReader {
     pub fn read_entry_at(&self, position: LogPosition) -> StorageResult<OwnedEntry> {
         let range = LogRange { start: position, end: self.end };
         let read_prefix = |max_bytes| self.read_stored_bytes(range, max_bytes, ReadMode::Blocking);
-        let result = match OwnedEntry::parse(read_prefix(ENTRY_PROBE_BYTES)?) {
-            Err(EntryError::Truncated { required_bytes }) => {
-                OwnedEntry::parse(read_prefix(required_bytes as u64)?)
+        // The probe can reach an unreadable sector after the entry. The reads below cannot.
+        let mut bytes = read_prefix(ENTRY_PROBE_BYTES).unwrap_or_default();
+        // The first of these reads gives the header, and the second the whole entry.
+        for _ in 0..2 {
+            match OwnedEntry::parse(bytes) {
+                Err(EntryError::Truncated { required_bytes }) => {
+                    bytes = read_prefix(required_bytes as u64)?;
+                }
+                result => return Ok(result.map_err(|_| Damage::LogEntry(position))?),
             }
-            result => result,
-        };
-        Ok(result.map_err(|_| Damage::LogEntry(position))?)
+        }
+        Ok(OwnedEntry::parse(bytes).map_err(|_| Damage::LogEntry(position))?)
     }
 
     /// Reads what compaction has left of one frame.

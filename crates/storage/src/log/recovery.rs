@@ -11,7 +11,7 @@ use super::salvage::SalvageFile;
 use super::segment::{SEGMENT_SUFFIX, Segment, SegmentKind};
 use crate::staged_file::TEMPORARY_SUFFIX;
 use crate::volume::{FILE_HEADER_BYTES, parse_file_name};
-use crate::{Directory, LogReader, ReadMode, StorageResult, Volume};
+use crate::{Directory, LogReader, ReadMode, StorageError, StorageResult, Volume};
 
 /// Orders a compaction's output before its inputs that have the same start.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,7 +39,7 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
     check_format_versions(volume, &names)?;
     names.retain(|name| name != GUARD_FILE_NAME);
     let (mut segments, mut end) = (Vec::<Segment>::new(), LogPosition(0));
-    for name in &names {
+    for (index, name) in names.iter().enumerate() {
         let Some((start, parsed)) = parse_segment_name(name) else {
             if name.ends_with(TEMPORARY_SUFFIX) {
                 tracing::debug!(name, "removing an unfinished rewrite");
@@ -58,12 +58,19 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
             Some((segment, segment_end)) if start == end => {
                 // A compacted segment was synced as a whole, and the scrub verifies its metadata.
                 if segment.map().is_none() {
-                    segment.repair_metadata(volume)?;
+                    match segment.repair_metadata(volume) {
+                        // The first entry is in the same sector, so the replay or the scrub finds it.
+                        Ok(_) | Err(StorageError::Damaged(_)) => {}
+                        Err(error) => return Err(error),
+                    }
                 }
                 segments.push(segment);
                 end = segment_end;
             }
-            _ => SalvageFile::rename_segment(volume, name)?,
+            _ => {
+                let is_original = matches!(parsed, SegmentName::Original { .. });
+                SalvageFile::rename_segment(volume, name, is_original && index + 1 == names.len())?;
+            }
         }
     }
     if let Some(last) = segments.last() {
@@ -94,9 +101,9 @@ fn open_segment(
             let read_copy = |index: u64| {
                 let offset = FILE_HEADER_BYTES + frame_bytes + index * copy_bytes;
                 let bytes = file.read_bytes_at(offset, copy_bytes as usize, ReadMode::Blocking);
-                bytes.map(|bytes| SegmentMap::decode_copy(&bytes)).transpose()
+                SegmentMap::decode_copy(&bytes.ok()?)
             };
-            let Some(map) = (0..2).find_map(read_copy).transpose()? else { return Ok(None) };
+            let Some(map) = (0..2).find_map(read_copy) else { return Ok(None) };
             (map.end, SegmentKind::Compacted(Arc::new(map)))
         }
     };
@@ -105,21 +112,24 @@ fn open_segment(
 
 /// Cuts the log at or before the frame boundary `end`, and returns the remaining log.
 ///
-/// Recovery cannot tell a torn write from damage to synced frames, so intact frames after the
-/// cut are kept in salvage files, from which the replica commits them again.
+/// What follows the cut is kept in salvage files, from which the replica commits it again.
 pub fn truncate_log(
     volume: &Volume,
     log: &LogReader,
     end: LogPosition,
 ) -> StorageResult<LogReader> {
     tracing::warn!(%end, cut_bytes = log.end - end, "truncating the log at an unreadable frame");
-    let (segment, _) = log.find_segment(end);
-    if segment.map().is_some() {
-        SalvageFile::rename_segment(volume, &segment.format_file_name())?;
-    } else {
-        SalvageFile::copy_segment_suffix(volume, segment, end)?;
-        segment.file.set_length(segment.to_file_offset(end))?;
+    let (segment, segment_end) = log.find_segment(end);
+    let is_original = segment.map().is_none();
+    let is_last = is_original && segment_end == log.end;
+    if is_original
+        && SalvageFile::copy_segment_suffix(volume, segment, end, is_last)?
+        && segment.file.set_length(segment.to_file_offset(end)).is_ok()
+    {
         segment.file.sync_data()?;
+    } else {
+        // A rename needs no free space, and changes no sector that may be readable again later.
+        SalvageFile::rename_segment(volume, &segment.format_file_name(), is_last)?;
     }
     // The later segments no longer continue the prefix, so they become salvage files here.
     open_log(volume)

@@ -1,73 +1,225 @@
-//! Files that hold the frames which followed a cut in the log.
+//! Files that hold what recovery truncated from the log, until it is committed again.
 
-use bytes::Bytes;
-use recallstore_model::{ClusterId, Entries, Entry, LogPosition};
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use recallstore_model::{
+    Entries, Entry, EntryError, Incarnation, LogPosition, LostOperation, Origin, Sequence,
+    VersionVector,
+};
 
 use super::segment::{SEGMENT_SUFFIX, Segment};
 use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, ReadMode, StorageResult, Volume};
+use crate::{Directory, File, ReadMode, StorageError, StorageResult, Volume};
 
+/// Follows `SEGMENT`, or `SEGMENT.BYTES` if a torn write may start after that many bytes of content.
 pub(super) const SALVAGE_SUFFIX: &str = ".salvage";
+/// An extent takes no entry that starts later than this after it, which bounds the cost of a lookup.
+const EXTENT_BYTES: u64 = 2 << 20;
+/// Replaces the bytes of an unreadable sector. Zeros would look like a torn write.
+const UNREADABLE_BYTE: u8 = 0xff;
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SalvageFile(String);
 
+/// Intact entries of one origin with consecutive sequences. Other entries may lie between them.
+#[derive(Clone, Debug)]
+pub struct SalvageExtent {
+    pub sequences: RangeInclusive<Sequence>,
+    incarnation: Incarnation,
+    offsets: Range<u64>,
+}
+
+/// What one salvage file holds.
+#[derive(Default)]
+pub struct SalvageContents {
+    /// In ascending order of sequences.
+    pub extents: BTreeMap<Origin, Vec<SalvageExtent>>,
+    /// The entries, intact or not, that were synced and so may have been acknowledged.
+    pub synced: VersionVector,
+    /// What is legible of the corrupt entries.
+    pub corrupt_operations: BTreeMap<(Incarnation, Sequence), LostOperation>,
+}
+
+impl SalvageContents {
+    fn add_entry(&mut self, entry: Entry<'_>, offset: u64) {
+        let extents = self.extents.entry(entry.origin()).or_default();
+        let previous = extents.pop_if(|last| {
+            last.sequences.end().next() == entry.first_sequence()
+                && offset - last.offsets.start < EXTENT_BYTES
+        });
+        let (first, start) = previous.map_or((entry.first_sequence(), offset), |previous| {
+            (*previous.sequences.start(), previous.offsets.start)
+        });
+        extents.push(SalvageExtent {
+            sequences: first..=entry.sequence(),
+            incarnation: entry.incarnation(),
+            offsets: start..offset + entry.byte_count() as u64,
+        });
+    }
+}
+
 impl SalvageFile {
     pub fn list_files(volume: &Volume) -> StorageResult<Vec<Self>> {
-        let mut names = volume.disk.list_files(Directory::Log)?;
-        names.sort();
+        let names = volume.disk.list_files(Directory::Log)?;
         Ok(names.into_iter().filter(|name| name.ends_with(SALVAGE_SUFFIX)).map(Self).collect())
     }
 
-    /// Returns the intact entries. After damage they may begin with the end of a frame, which
-    /// is never an origin's next sequence and so is never committed.
-    pub fn read_entries(&self, volume: &Volume) -> StorageResult<Entries> {
+    /// Reads the whole file.
+    pub fn scan_contents(&self, volume: &Volume) -> StorageResult<SalvageContents> {
+        let bytes = read_content(volume, &self.0)?;
+        let suffix = self.0.split('.').nth(1).unwrap_or_default();
+        let synced_bytes = usize::from_str_radix(suffix, 16).unwrap_or(usize::MAX);
+        let mut entries = Vec::from_iter(Entry::scan_intact(&bytes, volume.cluster_id));
+        // The unfinished last frame of a torn write is of no use.
+        let last_index = entries
+            .iter()
+            .rposition(|(offset, entry)| entry.ends_frame() || *offset < synced_bytes);
+        entries.truncate(last_index.map_or(0, |index| index + 1));
+        let (mut contents, mut intact_end) = (SalvageContents::default(), 0);
+        for (offset, entry) in entries {
+            let corrupt_bytes = &bytes[intact_end..offset];
+            contents.corrupt_operations.extend(LostOperation::from_corrupt_entry(corrupt_bytes));
+            intact_end = offset + entry.byte_count();
+            contents.add_entry(entry, FILE_HEADER_BYTES + offset as u64);
+            if offset < synced_bytes {
+                let sequence = entry.sequence();
+                let frame_end = if entry.ends_frame() { sequence } else { sequence.next() };
+                contents.synced.advance_to(entry.origin(), frame_end);
+            }
+        }
+        contents.corrupt_operations.extend(LostOperation::from_corrupt_entry(&bytes[intact_end..]));
+        Ok(contents)
+    }
+
+    /// Returns the entries of `extent` from `first` on, or `None` if one has become corrupt.
+    pub fn read_extent(
+        &self,
+        volume: &Volume,
+        extent: &SalvageExtent,
+        first: Sequence,
+    ) -> StorageResult<Option<Entries>> {
         let file = volume.disk.open_file(Directory::Log, &self.0)?;
-        read_intact_entries(&*file, FILE_HEADER_BYTES, volume.cluster_id)
+        let bytes = read_readable_sectors(volume, &*file, extent.offsets.clone());
+        let entries: Entries = Entry::scan_intact(&bytes, volume.cluster_id)
+            .map(|(_, entry)| entry)
+            .filter(|entry| entry.incarnation() == extent.incarnation)
+            .collect();
+        let last = *extent.sequences.end();
+        let entries = entries.select_sequences(extent.incarnation, first..=last);
+        let end = entries.iter().try_fold(first, |next, entry| {
+            (entry.first_sequence() == next).then(|| entry.sequence().next())
+        });
+        Ok((end == Some(last.next())).then_some(entries))
     }
 
     pub fn remove_file(&self, volume: &Volume) -> StorageResult<()> {
         Ok(volume.disk.remove_file(Directory::Log, &self.0)?)
     }
 
-    pub(super) fn rename_segment(volume: &Volume, name: &str) -> StorageResult<()> {
+    /// Salvages a whole segment. Only the log's last segment can end with a torn write.
+    pub(super) fn rename_segment(volume: &Volume, name: &str, is_last: bool) -> StorageResult<()> {
         tracing::warn!(name, "salvaging a segment that does not continue the log");
-        Ok(volume.disk.rename_file(
-            Directory::Log,
-            name,
-            &name.replace(SEGMENT_SUFFIX, SALVAGE_SUFFIX),
-        )?)
+        let content = is_last.then(|| read_content(volume, name)).transpose()?;
+        let synced_bytes =
+            content.map(|bytes| count_synced_bytes(volume, &bytes, FILE_HEADER_BYTES));
+        Ok(volume.disk.rename_file(Directory::Log, name, &format_name(name, synced_bytes))?)
     }
 
+    /// Salvages `segment` from `start` on. Returns `false` if it is unreadable or the disk is full.
     pub(super) fn copy_segment_suffix(
         volume: &Volume,
         segment: &Segment,
         start: LogPosition,
-    ) -> StorageResult<()> {
+        is_last: bool,
+    ) -> StorageResult<bool> {
         let offset = segment.to_file_offset(start);
-        let entries = read_intact_entries(&*segment.file, offset, volume.cluster_id)?;
-        if entries.byte_count() == 0 {
-            return Ok(());
+        let byte_count = segment.file.get_length()?.saturating_sub(offset) as usize;
+        let Ok(bytes) = segment.file.read_bytes_at(offset, byte_count, ReadMode::Blocking) else {
+            return Ok(false);
+        };
+        let synced_bytes = is_last.then(|| count_synced_bytes(volume, &bytes, offset));
+        if synced_bytes == Some(0)
+            && !Entry::scan_intact(&bytes, volume.cluster_id).any(|(_, entry)| entry.ends_frame())
+        {
+            return Ok(true);
         }
-        let name = segment.kind.format_file_name(start).replace(SEGMENT_SUFFIX, SALVAGE_SUFFIX);
+        let name = format_name(&segment.kind.format_file_name(start), synced_bytes);
         tracing::warn!(name, "salvaging intact frames after an unreadable one");
-        let file = volume.disk.create_file(Directory::Log, &name)?;
-        volume.write_header(&*file)?;
-        file.write_all_at(&[entries.as_bytes()], FILE_HEADER_BYTES)?;
-        file.sync_data()?;
-        Ok(volume.disk.sync_directory(Directory::Log)?)
+        let write_copy = || -> StorageResult<()> {
+            let file = volume.disk.create_file(Directory::Log, &name)?;
+            volume.write_header(&*file)?;
+            file.write_all_at(&[&bytes], FILE_HEADER_BYTES)?;
+            file.sync_data()?;
+            Ok(volume.disk.sync_directory(Directory::Log)?)
+        };
+        match write_copy() {
+            Err(StorageError::DiskFull) => {
+                // A partial copy that stays is only a second source of the same entries.
+                _ = volume.disk.remove_file(Directory::Log, &name);
+                Ok(false)
+            }
+            result => result.map(|()| true),
+        }
     }
 }
 
-fn read_intact_entries(file: &dyn File, offset: u64, cluster: ClusterId) -> StorageResult<Entries> {
-    let byte_count = file.get_length()?.saturating_sub(offset) as usize;
-    let mut bytes: Bytes = file.read_bytes_at(offset, byte_count, ReadMode::Blocking)?;
-    let mut parts = Vec::new();
-    while let Some(start) = Entry::find_start(&bytes, cluster) {
-        let (frames, failure) = Entries::parse_frames(bytes.slice(start..));
-        parts.push(frames);
-        let resume_offset = failure.map_or(bytes.len(), |(offset, _)| start + offset + 1);
-        bytes = bytes.slice(resume_offset.min(bytes.len())..);
+fn format_name(segment_name: &str, synced_bytes: Option<usize>) -> String {
+    let suffix = synced_bytes.map(|count| format!(".{count:x}")).unwrap_or_default();
+    segment_name.replace(SEGMENT_SUFFIX, &(suffix + SALVAGE_SUFFIX))
+}
+
+/// Returns how many of `bytes`, which start at `file_offset` of the last segment, precede the first
+/// frame that a torn write can explain. Such a write leaves a short file, or sectors of zeros.
+fn count_synced_bytes(volume: &Volume, bytes: &[u8], file_offset: u64) -> usize {
+    let has_unwritten_sector = |range: Range<usize>| {
+        split_by_sector(volume, file_offset, range)
+            .any(|sector| bytes[sector].iter().all(|byte| *byte == 0))
+    };
+    let (mut intact_end, mut frame_end) = (0, 0);
+    for (offset, entry) in Entry::scan_intact(bytes, volume.cluster_id) {
+        if has_unwritten_sector(intact_end..offset) {
+            return frame_end;
+        }
+        intact_end = offset + entry.byte_count();
+        frame_end = if entry.ends_frame() { intact_end } else { frame_end };
     }
-    Ok(Entries::concat(&parts))
+    let is_short = matches!(Entry::parse(&bytes[intact_end..]), Err(EntryError::Truncated { .. }));
+    if is_short || has_unwritten_sector(intact_end..bytes.len()) { frame_end } else { bytes.len() }
+}
+
+fn read_content(volume: &Volume, name: &str) -> StorageResult<Vec<u8>> {
+    let file = volume.disk.open_file(Directory::Log, name)?;
+    let offsets = FILE_HEADER_BYTES..file.get_length()?.max(FILE_HEADER_BYTES);
+    Ok(read_readable_sectors(volume, &*file, offsets))
+}
+
+/// Reads `offsets`, and fills each sector that gives a read error with `UNREADABLE_BYTE`.
+fn read_readable_sectors(volume: &Volume, file: &dyn File, offsets: Range<u64>) -> Vec<u8> {
+    let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
+    if let Err(error) = file.read_exact_at(&mut bytes, offsets.start, ReadMode::Blocking) {
+        tracing::warn!(%error, "reading a salvage file sector by sector");
+        for sector in split_by_sector(volume, offsets.start, 0..bytes.len()) {
+            let (offset, buffer) = (offsets.start + sector.start as u64, &mut bytes[sector]);
+            if file.read_exact_at(buffer, offset, ReadMode::Blocking).is_err() {
+                buffer.fill(UNREADABLE_BYTE);
+            }
+        }
+    }
+    bytes
+}
+
+/// Splits `range`, which is relative to `file_offset`, at the sector boundaries.
+fn split_by_sector(
+    volume: &Volume,
+    file_offset: u64,
+    mut range: Range<usize>,
+) -> impl Iterator<Item = Range<usize>> {
+    let sector_bytes = volume.disk.sector_bytes();
+    std::iter::from_fn(move || {
+        let start = Some(range.start).filter(|start| *start < range.end)?;
+        let remaining_bytes = sector_bytes - (file_offset as usize + start) % sector_bytes;
+        range.start = range.end.min(start + remaining_bytes);
+        Some(start..range.start)
+    })
 }

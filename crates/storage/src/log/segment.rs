@@ -6,7 +6,7 @@ use recallstore_model::{Incarnation, LogPosition};
 
 use super::map::SegmentMap;
 use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, ReadMode, StorageResult, Volume};
+use crate::{Damage, Directory, File, ReadMode, StorageResult, Volume};
 
 /// Follows `START-WRITER`, or `START-END-REWRITE_COUNT-FRAME_BYTES` for a compacted segment.
 pub(super) const SEGMENT_SUFFIX: &str = ".log";
@@ -63,16 +63,25 @@ impl Segment {
     }
 
     /// Rewrites the header and the map from memory if they are damaged, and returns whether it did.
+    ///
+    /// Writing a part of an unreadable sector fails, so that is reported as damage of the segment.
     pub fn repair_metadata(&self, volume: &Volume) -> StorageResult<bool> {
-        let damaged_map = self.map().and_then(|map| {
+        let read_device = |offset, byte_count| {
+            self.file.evict_range(offset, byte_count as u64);
+            (self.file.read_bytes_at(offset, byte_count, ReadMode::Blocking))
+                .map_err(|_| Damage::LogEntry(self.start))
+        };
+        let mut damaged_map = None;
+        if let Some(map) = self.map() {
             let (expected, offset) = (map.encode(), FILE_HEADER_BYTES + map.frame_bytes);
-            self.file.evict_range(offset, expected.len() as u64);
-            let stored = self.file.read_bytes_at(offset, expected.len(), ReadMode::Blocking);
-            (!stored.is_ok_and(|stored| stored == expected)).then_some((expected, offset))
-        });
+            if read_device(offset, expected.len())? != expected {
+                damaged_map = Some((expected, offset));
+            }
+        }
         if damaged_map.is_none() && volume.verify_stored_header(&*self.file) {
             return Ok(false);
         }
+        read_device(0, FILE_HEADER_BYTES as usize)?;
         let name = self.format_file_name();
         let part = if damaged_map.is_some() { "map" } else { "header" };
         tracing::warn!(name, "rewriting a damaged segment {part}");

@@ -3,6 +3,7 @@
 use recallstore_model::{Entries, Incarnation, LogPosition};
 
 use super::segment::{Segment, SegmentKind};
+use super::synced::SyncedSequences;
 use crate::{CachePolicy, Directory, LogReader, StorageError, StorageResult, Volume};
 
 /// Space is reserved in steps of this fraction of a segment, so most commits need no call.
@@ -15,6 +16,8 @@ pub struct LogWriter {
     end: LogPosition,
     /// The segment that this process appends to, and the file length that is reserved in it.
     active: Option<(Segment, u64)>,
+    /// Opened by the first append.
+    synced: Option<SyncedSequences>,
 }
 
 impl LogWriter {
@@ -25,7 +28,7 @@ impl LogWriter {
         incarnation: Incarnation,
         segment_bytes: u64,
     ) -> Self {
-        Self { volume, incarnation, segment_bytes, end, active: None }
+        Self { volume, incarnation, segment_bytes, end, active: None, synced: None }
     }
 
     /// Adds the synced frames to `log`. The writer keeps no list of segments, so compaction can
@@ -66,17 +69,30 @@ impl LogWriter {
         cache_policy: CachePolicy,
     ) -> StorageResult<()> {
         let (segment, _) = self.active.as_ref().expect("reserve_space precedes append_frames");
-        let parts: Vec<&[u8]> = groups.into_iter().map(|frames| &**frames.as_bytes()).collect();
+        let groups = Vec::from_iter(groups);
+        let parts: Vec<&[u8]> = groups.iter().map(|frames| &**frames.as_bytes()).collect();
         let offset = segment.to_file_offset(self.end);
         cache_policy.write_all_at(&*segment.file, &parts, offset).map_err(StorageError::Io)?;
         segment.file.sync_data().map_err(StorageError::Io)?;
         self.end = self.end + parts.iter().map(|part| part.len()).sum::<usize>();
+        if let Err(error) = self.record_synced_groups(&groups) {
+            tracing::debug!(%error, "cannot record the synced sequences");
+        }
         Ok(())
     }
 
     /// Makes the next append start a new segment.
     pub fn close_segment(&mut self) {
         self.active.take_if(|(active, _)| active.start < self.end);
+    }
+
+    fn record_synced_groups(&mut self, groups: &[&Entries]) -> StorageResult<()> {
+        let mut synced =
+            self.synced.take().map_or_else(|| SyncedSequences::open(&self.volume), Ok)?;
+        // After a failure, the next append opens the file again, and replaces it if it is corrupt.
+        synced.record_groups(groups)?;
+        self.synced = Some(synced);
+        Ok(())
     }
 
     fn create_segment(&self) -> StorageResult<Segment> {

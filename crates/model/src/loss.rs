@@ -1,0 +1,166 @@
+//! Entries of which no member has an intact copy, and the log entries that report them.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Entry, KEY_ASSISTANT, OperationKind, Origin, Sequence, Timestamp, hash_parts};
+
+/// Distinguishes loss records from the other entries of [`KEY_ASSISTANT`].
+const ENTRY_ID_PREFIX: &str = "loss/";
+
+/// The entries `first..=last` of `origin`, written as `ORIGIN:FIRST-LAST`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LossId {
+    pub origin: Origin,
+    pub first: Sequence,
+    pub last: Sequence,
+}
+
+impl LossId {
+    pub fn parse(text: &str) -> Option<Self> {
+        let (origin, range) = text.split_once(':')?;
+        let (first, last) = range.split_once('-')?;
+        let (first, last) = (Sequence(first.parse().ok()?), Sequence(last.parse().ok()?));
+        Some(Self { origin: origin.parse().ok()?, first, last })
+    }
+
+    pub fn entry_count(self) -> u64 {
+        self.last.next().0.saturating_sub(self.first.0)
+    }
+}
+
+impl fmt::Display for LossId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}:{}-{}", self.origin, self.first, self.last)
+    }
+}
+
+/// The write that a lost entry held.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostOperation {
+    pub kind: OperationKind,
+    pub assistant: String,
+    pub id: String,
+    pub timestamp: Timestamp,
+    /// False if the fields were read from the corrupt bytes, so that any of them can be wrong.
+    pub is_verified: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    pub id: LossId,
+    /// `None` for several entries, and if nothing of the entry is legible.
+    pub operation: Option<LostOperation>,
+}
+
+impl fmt::Display for Loss {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} is lost, since no member has an intact copy: ", self.id)?;
+        let Some(LostOperation { kind, assistant, id, is_verified, .. }) = &self.operation else {
+            return write!(formatter, "unknown writes, which may include deletes");
+        };
+        let qualifier = if *is_verified { "" } else { "probably " };
+        let kind = format!("{kind:?}").to_lowercase();
+        match (assistant.as_str(), id.as_str()) {
+            (KEY_ASSISTANT, _) => write!(formatter, "{qualifier}the key or member change {id:?}"),
+            (_, "") => write!(formatter, "{qualifier}the {kind} of assistant {assistant:?}"),
+            _ => write!(formatter, "{qualifier}the {kind} of {id:?} in assistant {assistant:?}"),
+        }
+    }
+}
+
+/// The content of a log entry about a loss.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LossRecord {
+    Declared(Loss),
+    /// An operator has taken note of the loss.
+    Accepted(LossId),
+    /// A restored disk had the entries up to this sequence, and copies of them were logged.
+    Recovered(LossId, Sequence),
+}
+
+impl LossRecord {
+    /// Returns the id and the text of the entry. Only a repeat of the record has the same id.
+    pub fn encode(&self) -> (String, String) {
+        let text = serde_json::to_string(self).expect("a record always serializes");
+        let hash = u128::from_be_bytes(hash_parts(&[text.as_bytes()]));
+        (format!("{ENTRY_ID_PREFIX}{hash:032x}"), text)
+    }
+
+    /// Returns `None` for any other entry.
+    #[inline]
+    pub fn from_entry(entry: Entry<'_>) -> Option<Self> {
+        if entry.assistant() != KEY_ASSISTANT || !entry.id().starts_with(ENTRY_ID_PREFIX) {
+            return None;
+        }
+        serde_json::from_str(entry.text()).ok()
+    }
+}
+
+#[derive(Clone, Default)]
+struct LossState {
+    /// `None` while only the acceptance or the recovery has arrived.
+    loss: Option<Loss>,
+    is_accepted: bool,
+    last_recovered: Sequence,
+}
+
+/// The losses of a cluster. It is a function of the set of records.
+#[derive(Clone, Default)]
+pub struct LossTable(imbl::OrdMap<LossId, LossState>);
+
+impl LossTable {
+    /// Ignores an entry that is no loss record.
+    #[inline]
+    pub fn apply_entry(&mut self, entry: Entry<'_>) {
+        let Some(record) = LossRecord::from_entry(entry) else { return };
+        let empty = LossState::default();
+        let (id, state) = match record {
+            LossRecord::Declared(loss) => (loss.id, LossState { loss: Some(loss), ..empty }),
+            LossRecord::Accepted(id) => (id, LossState { is_accepted: true, ..empty }),
+            LossRecord::Recovered(id, last) => (id, LossState { last_recovered: last, ..empty }),
+        };
+        self.merge_state(id, state);
+    }
+
+    pub fn merge_table(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(id, state)| self.merge_state(id, state));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn is_declared(&self, id: LossId) -> bool {
+        self.0.contains_key(&id)
+    }
+
+    /// Returns the loss that includes the entry, unless the entry was recovered.
+    pub fn find_loss(&self, origin: Origin, sequence: Sequence) -> Option<LossId> {
+        let bound = LossId { origin, first: sequence, last: Sequence(u64::MAX) };
+        let (id, state) = self.0.get_prev(&bound)?;
+        let is_lost = id.origin == origin && state.last_recovered < sequence && sequence <= id.last;
+        is_lost.then_some(*id)
+    }
+
+    pub fn iter_unaccepted(&self) -> impl Iterator<Item = &Loss> {
+        self.0.values().filter(|state| !state.is_accepted).filter_map(|state| state.loss.as_ref())
+    }
+
+    /// Yields each loss with the last of its sequences that was recovered, or zero.
+    pub fn iter_losses(&self) -> impl Iterator<Item = (&Loss, Sequence)> {
+        self.0.values().filter_map(|state| Some((state.loss.as_ref()?, state.last_recovered)))
+    }
+
+    fn merge_state(&mut self, id: LossId, other: LossState) {
+        let state = self.0.entry(id).or_default();
+        state.is_accepted |= other.is_accepted;
+        state.last_recovered = state.last_recovered.max(other.last_recovered);
+        // Several replicas can declare one loss. The one that knew most about it counts.
+        state.loss = state.loss.take().into_iter().chain(other.loss).max_by_key(|loss| {
+            (loss.operation.as_ref().map(|operation| operation.is_verified), loss.to_string())
+        });
+    }
+}

@@ -1,0 +1,93 @@
+//! Reports the entries that were declared lost, until an operator accepts their loss.
+
+use std::sync::Arc;
+
+use recallstore_model::limits::{MAX_BATCH_OPERATIONS, check_range};
+use recallstore_model::{
+    ErrorCode, KEY_ASSISTANT, Loss, LossId, LossRecord, LostOperation, Sequence, StoreError,
+    Timestamp, Token,
+};
+use recallstore_storage::{ReadMode, RowKey, StorageResult};
+
+use crate::snapshot::Snapshot;
+use crate::{
+    EmbeddingInput, MemoryInput, Operation, PreparedWrite, Replica, RequestResult, WriteAction,
+    WriteOptions, WriteRequest,
+};
+
+/// A loss that no operator has accepted.
+#[derive(Clone, Debug)]
+pub struct LossReport {
+    pub loss: Loss,
+    /// Whether a later put, delete or erase has replaced the lost write, so that no read misses it.
+    pub is_superseded: bool,
+}
+
+impl Replica {
+    /// Returns as many losses as one request can accept. It blocks.
+    pub fn list_losses(&self) -> RequestResult<Vec<LossReport>> {
+        let response = self.execute_read(&Token::default(), |attempt| {
+            attempt.snapshot.keys.check_loaded()?;
+            let reports = iter_loss_reports(attempt.snapshot).take(MAX_BATCH_OPERATIONS);
+            Ok(reports.collect::<StorageResult<Vec<_>>>()?)
+        })?;
+        Ok(response.value)
+    }
+
+    pub fn prepare_loss_acceptance(
+        &self,
+        ids: &[LossId],
+        mode: ReadMode,
+    ) -> RequestResult<PreparedWrite> {
+        check_range("the number of ids", ids.len(), 1, MAX_BATCH_OPERATIONS)?;
+        let snapshot = self.load_ready_snapshot()?;
+        snapshot.keys.check_loaded()?;
+        // An acceptance in advance would hide a later loss.
+        if let Some(id) = ids.iter().find(|id| !snapshot.keys.losses.is_declared(**id)) {
+            return Err(
+                StoreError::new(ErrorCode::NotFound, format!("loss {id} is not known")).into()
+            );
+        }
+        let build_put = |id: &LossId| {
+            let (id, text) = LossRecord::Accepted(*id).encode();
+            let embedding = EmbeddingInput::None;
+            Operation::Put { id, memory: MemoryInput { text, embedding, ..MemoryInput::default() } }
+        };
+        let request = WriteRequest {
+            assistant: KEY_ASSISTANT.to_owned(),
+            action: WriteAction::Batch(ids.iter().map(build_put).collect()),
+            options: WriteOptions::default(),
+        };
+        self.prepare_valid_write(&Arc::new(request), mode)
+    }
+}
+
+pub(crate) fn iter_loss_reports(
+    snapshot: &Snapshot,
+) -> impl Iterator<Item = StorageResult<LossReport>> {
+    snapshot.keys.losses.iter_unaccepted().map(|loss| {
+        let operation = loss.operation.as_ref();
+        let is_superseded = operation.map_or(Ok(false), |lost| is_superseded(snapshot, lost))?;
+        Ok(LossReport { loss: loss.clone(), is_superseded })
+    })
+}
+
+/// Returns the loss that includes the latest write of `token` on some origin.
+pub(crate) fn find_session_loss(snapshot: &Snapshot, token: &Token) -> Option<(LossId, Sequence)> {
+    let losses = Some(&snapshot.keys.losses).filter(|losses| !losses.is_empty())?;
+    token.writes().iter().find_map(|&(incarnation, sequence)| {
+        Some((losses.find_loss(snapshot.watermark.find_origin(incarnation)?, sequence)?, sequence))
+    })
+}
+
+fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<bool> {
+    // The successor that a repair writes can have this generation, and is no client's write.
+    let successor_generation = Timestamp(lost.timestamp.0.saturating_add(1));
+    for key in [RowKey::for_memory(&lost.assistant, &lost.id), RowKey::for_erase(&lost.assistant)] {
+        let winner = snapshot.rows().find_winner(key, ReadMode::Blocking)?;
+        if winner.is_some_and(|row| row.version.generation > successor_generation) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

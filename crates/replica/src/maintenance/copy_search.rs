@@ -1,0 +1,151 @@
+//! Asks the peers for an intact copy of an entry, and decides when no member has one.
+//!
+//! That decision needs a refusal from every member, so an unreachable one postpones it for as long
+//! as it is a member. It also needs two rounds, because during the first a copy can move to a
+//! member that has already refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use recallstore_model::{Dependencies, Origin, OwnedEntry, Sequence};
+use recallstore_replication::{Channel, Link, Message, RepairRefusal, RepairRequest};
+use recallstore_storage::RowKey;
+
+use crate::{Replica, Worker};
+
+pub(super) const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
+/// A search starts again after this long, because a peer's read error may have been temporary.
+const SEARCH_LIFETIME: Duration = Duration::from_secs(20);
+/// Bounds the answers that wait for a check.
+const MAX_COPY_COUNT: usize = 16;
+
+pub(super) enum SearchResult {
+    Pending,
+    /// The copy has a valid checksum. If it does not fit, the caller polls again.
+    Found(OwnedEntry),
+    Absent(Absence),
+}
+
+/// What the members that have no copy reported, as in [`RepairRefusal`].
+#[derive(Clone, Default)]
+pub(super) struct Absence {
+    pub next_intact: Option<Sequence>,
+    pub current_versions: Dependencies,
+}
+
+#[derive(Default)]
+struct Search {
+    row_key: Option<RowKey>,
+    /// When the round started, in nanoseconds, so that no earlier round has the same number.
+    round: u64,
+    is_second_round: bool,
+    refusals: BTreeSet<Link>,
+    absence: Absence,
+    copies: Vec<OwnedEntry>,
+    request_count: usize,
+    next_request_at: Duration,
+}
+
+impl Search {
+    fn start_round(&mut self, is_second_round: bool, now: Duration) {
+        self.round = (now.as_nanos() as u64).max(self.round + 1);
+        self.is_second_round = is_second_round;
+        self.refusals.clear();
+        self.absence = Absence::default();
+    }
+}
+
+/// The lock is never held during I/O.
+#[derive(Default)]
+pub(crate) struct CopySearches(Mutex<BTreeMap<(Origin, Sequence), Search>>);
+
+impl CopySearches {
+    /// Starts or continues the search for one entry. `row_key` is `None` if the log lacks the entry.
+    pub(super) fn poll_search(
+        &self,
+        replica: &Replica,
+        (origin, sequence): (Origin, Sequence),
+        row_key: Option<RowKey>,
+    ) -> SearchResult {
+        let searches = &mut *self.0.lock();
+        let search = searches.entry((origin, sequence)).or_default();
+        replica.update_core(|core, now| {
+            if search.round == 0 || search.row_key != row_key || !search.copies.is_empty() {
+                search.row_key = row_key;
+                search.start_round(false, now);
+            }
+            if let Some(copy) = search.copies.pop() {
+                return SearchResult::Found(copy);
+            }
+            let mut links = core.replicator.list_links();
+            if core.replicator.is_in_contact_with_all_remaining()
+                && !replica.is_leaving()
+                && links.iter().all(|link| search.refusals.contains(link))
+            {
+                if search.is_second_round {
+                    return SearchResult::Absent(search.absence.clone());
+                }
+                search.start_round(true, now);
+                search.next_request_at = now;
+            }
+            if now < search.next_request_at {
+                return SearchResult::Pending;
+            }
+            links.retain(|link| !search.refusals.contains(link));
+            let holders = core.replicator.list_holders(origin.incarnation, sequence);
+            let holder_links = holders.iter().filter_map(|(_, link)| *link);
+            let candidates = Vec::from_iter(holder_links.filter(|link| links.contains(link)));
+            // Until one refuses, the holders are asked in turn, so that one copy is sent.
+            if !candidates.is_empty() && search.refusals.is_empty() && !search.is_second_round {
+                links = vec![candidates[search.request_count % candidates.len()]];
+            }
+            let row_key = row_key.map(bytemuck::cast);
+            let request = RepairRequest { origin, sequence, row_key, round: search.round };
+            for link in links {
+                replica.host.send_message(link, Channel::Control, Message::RepairRequest(request));
+            }
+            search.request_count += 1;
+            search.next_request_at = now + REQUEST_INTERVAL;
+            SearchResult::Pending
+        })
+    }
+
+    pub fn add_copy(&self, replica: &Replica, payload: Bytes) {
+        let Ok(copy) = OwnedEntry::parse(payload) else { return };
+        let id = (copy.as_entry().origin(), copy.as_entry().sequence());
+        if let Some(search) = self.0.lock().get_mut(&id)
+            && search.copies.len() < MAX_COPY_COUNT
+        {
+            search.copies.push(copy);
+            wake_workers(replica);
+        }
+    }
+
+    pub fn add_refusal(&self, replica: &Replica, link: Link, refusal: &RepairRefusal) {
+        let RepairRequest { origin, sequence, round, .. } = refusal.request;
+        if let Some(search) = self.0.lock().get_mut(&(origin, sequence))
+            && search.round == round
+        {
+            let Absence { next_intact, current_versions } = &mut search.absence;
+            *next_intact = next_intact.iter().copied().chain(refusal.next_intact).min();
+            current_versions.add_all(&refusal.current_versions);
+            search.refusals.insert(link);
+            wake_workers(replica);
+        }
+    }
+
+    /// This also ends the searches that are no longer polled.
+    pub(super) fn remove_expired_searches(&self, now: Duration) {
+        let is_current =
+            |search: &Search| now < Duration::from_nanos(search.round) + SEARCH_LIFETIME;
+        self.0.lock().retain(|_, search| is_current(search));
+    }
+}
+
+/// Wakes the workers that poll the searches: for corrupt segments, and for salvage files.
+fn wake_workers(replica: &Replica) {
+    replica.host.wake_worker(Worker::Compact);
+    replica.host.wake_worker(Worker::Scrub);
+}

@@ -1,0 +1,185 @@
+//! Supersedes a stored entry of which no member has an intact copy.
+//!
+//! Its row still gives its key, version and operation. A successor with a slightly greater version
+//! makes it an ordinary dead entry, which a skip can replace. So no row or index entry has to
+//! change, and equal watermarks still give equal answers.
+
+use std::collections::BTreeMap;
+
+use recallstore_model::{
+    Ancestor, Content, Dependencies, EntryDraft, EntryHistory, Fields, Heads, Incarnation,
+    KEY_ASSISTANT, LogPosition, Loss, LossId, LostOperation, OperationKind, Origin, OwnedEntry,
+    Sequence, Timestamp, select_content_sources,
+};
+use recallstore_storage::{Damage, ReadMode, Row, RowKey, StorageError, StorageResult};
+
+use super::repair_origin::Successor;
+use crate::snapshot::Snapshot;
+use crate::{REVOCATION_SUFFIX, Replica};
+
+const ASSISTANT_PAGE_SIZE: usize = 16_384;
+
+/// The corrupt entries whose search has ended, each with its replacement or `None` if it is lost.
+pub(super) type SearchedEntries = BTreeMap<LogPosition, Option<OwnedEntry>>;
+
+pub(super) struct LostEntry<'a> {
+    pub replica: &'a Replica,
+    pub snapshot: &'a Snapshot,
+    pub origin: Origin,
+    pub row: Row,
+    pub searched: &'a SearchedEntries,
+}
+
+impl LostEntry<'_> {
+    /// Returns the entries that supersede this one, after writing a successor if it had none.
+    /// Returns `None` if neither another entry nor the index has the names for that successor.
+    pub fn supersede_entry(&self) -> StorageResult<Option<Dependencies>> {
+        let rows = self.snapshot.rows().list_rows(self.row.key, ReadMode::Blocking)?;
+        let rows = Vec::from_iter(rows.into_iter().filter(|row| self.snapshot.has_entry(row)));
+        let heads = Heads::from_iter(rows.iter().copied());
+        // The latest delete of an id must stay, because a restore applies it to older backups.
+        let latest_delete = rows.iter().find(|row| row.operation() == Some(OperationKind::Delete));
+        let needed = heads.iter().chain(latest_delete);
+        let mut superseders = Dependencies::default();
+        superseders.extend(
+            needed.clone().filter(|row| **row != self.row).map(|row| row.version.entry_id()),
+        );
+        if needed.clone().any(|row| *row == self.row) {
+            let Some((assistant, id)) = self.find_names(&rows)? else { return Ok(None) };
+            let (incarnation, sequence) = self.commit_successor(&assistant, &id, &rows, &heads)?;
+            superseders.add_entry(incarnation, sequence);
+        }
+        Ok(Some(superseders))
+    }
+
+    /// A delete, erase or revocation has no content, so its successor repeats it and nothing is
+    /// lost. For any other write the memory returns to its previous version, or is deleted.
+    fn commit_successor(
+        &self,
+        assistant: &str,
+        id: &str,
+        rows: &[Row],
+        heads: &Heads<Row>,
+    ) -> StorageResult<(Incarnation, Sequence)> {
+        let kind = self.row.operation().expect("the row is that of an entry");
+        // A delete that a put has replaced must stay below that put.
+        let offset = if heads.contains(&self.row) { 1 } else { -1 };
+        let generation = Timestamp(self.row.version.generation.0.saturating_add_signed(offset));
+        let parents = Vec::from_iter(heads.iter().map(|row| row.version.entry_id()));
+        let build_successor = |operation| Successor {
+            draft: EntryDraft {
+                operation,
+                assistant,
+                id,
+                content: Content::default(),
+                ancestor: None,
+            },
+            history: EntryHistory { parents: &parents, ..EntryHistory::default() },
+            timestamp: generation,
+        };
+        let commit_frame = |loss, successor: Successor<'_>| {
+            Ok(self.replica.maintenance.repair_origin.commit_frame(
+                self.replica,
+                loss,
+                Some(successor),
+            ))
+        };
+        if !kind.has_content() || assistant == KEY_ASSISTANT && id.ends_with(REVOCATION_SUFFIX) {
+            tracing::warn!("writing a deletion again that has no intact copy");
+            return commit_frame(None, build_successor(kind));
+        }
+        let erase =
+            self.snapshot.rows().find_winner(RowKey::for_erase(assistant), ReadMode::Blocking)?;
+        let erase = erase.as_ref().map(Row::timestamp).unwrap_or_default();
+        if heads.is_erased(erase) {
+            return commit_frame(None, build_successor(OperationKind::Delete));
+        }
+        let (sequence, timestamp) = (self.row.version.sequence, self.row.timestamp());
+        let loss = Some(Loss {
+            id: LossId { origin: self.origin, first: sequence, last: sequence },
+            operation: Some(LostOperation {
+                kind,
+                assistant: assistant.to_owned(),
+                id: id.to_owned(),
+                timestamp,
+                is_verified: true,
+            }),
+        });
+        let Some((sources, creation)) = self.read_previous_state(rows, erase)? else {
+            return commit_frame(loss, build_successor(OperationKind::Delete));
+        };
+        tracing::debug!("returning a memory to the version before a lost entry");
+        let fields = Fields::from_entries(sources.iter().map(OwnedEntry::as_entry));
+        let mut successor = build_successor(OperationKind::Update);
+        successor.draft.content = fields.as_content();
+        successor.draft.ancestor = Some(Ancestor { generation, creation });
+        successor.history.revisions = fields.revisions.clone();
+        successor.timestamp = Timestamp(heads[0].timestamp().max(generation).max(creation).0 + 1);
+        commit_frame(loss, successor)
+    }
+
+    /// Returns the entries and the creation of the memory without its lost writes, unless that is
+    /// deleted, erased or purged.
+    fn read_previous_state(
+        &self,
+        rows: &[Row],
+        erase: Timestamp,
+    ) -> StorageResult<Option<(Vec<OwnedEntry>, Timestamp)>> {
+        let is_lost =
+            |row: &Row| row.has_content() && self.searched.get(&row.position) == Some(&None);
+        let heads = Heads::from_iter(rows.iter().copied().filter(|row| !is_lost(row)));
+        let Some(source) = heads.find_creation_source().filter(|_| heads.is_live(erase)) else {
+            return Ok(None);
+        };
+        let mut entries: Vec<_> =
+            heads.iter().map(|row| self.read_entry(row)).collect::<StorageResult<_>>()?;
+        entries.retain(|entry| !entry.as_entry().is_bare());
+        Ok((!entries.is_empty()).then(|| (select_content_sources(entries), source.creation)))
+    }
+
+    fn read_entry(&self, row: &Row) -> StorageResult<OwnedEntry> {
+        match self.searched.get(&row.position) {
+            Some(Some(replacement)) => Ok(replacement.clone()),
+            _ => self.snapshot.read_row_entry(row, ReadMode::Blocking),
+        }
+    }
+
+    /// Finds the assistant and the id, of which the row has only hashes.
+    fn find_names(&self, rows: &[Row]) -> StorageResult<Option<(String, String)>> {
+        if let Some(other) = rows.iter().find_map(|row| self.read_entry(row).ok()) {
+            return Ok(Some((other.as_entry().assistant().into(), other.as_entry().id().into())));
+        }
+        let Some(assistant) = self.find_assistant() else { return Ok(None) };
+        let is_match = |id: &str| RowKey::for_memory(&assistant, id) == self.row.key;
+        if is_match("") {
+            return Ok(Some((assistant, String::new())));
+        }
+        let view = match self.snapshot.index().build_view(&assistant) {
+            // This part of the index is being rebuilt, which the corrupt entry prevents.
+            Err(StorageError::Damaged(Damage::LogEntry(_))) => return Ok(None),
+            result => result?,
+        };
+        let id = view.iter_ids().find(|id| is_match(id)).map(str::to_owned);
+        Ok(id.map(|id| (assistant, id)))
+    }
+
+    fn find_assistant(&self) -> Option<String> {
+        let hash = self.row.key.assistant_hash;
+        let rows = self.snapshot.rows().scan_hash_range(hash..=hash).map_while(Result::ok);
+        let mut stored = rows.filter(|row| !row.is_request() && self.snapshot.has_entry(row));
+        if let Some(other) = stored.find_map(|row| self.read_entry(&row).ok()) {
+            return Some(other.as_entry().assistant().to_owned());
+        }
+        let mut after = None::<String>;
+        loop {
+            let mut page =
+                self.snapshot.index().list_assistants("", after.as_deref(), ASSISTANT_PAGE_SIZE);
+            if let Some(name) =
+                page.iter().find(|name| RowKey::for_erase(name).assistant_hash == hash)
+            {
+                return Some(name.clone());
+            }
+            after = Some(page.pop()?);
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Writes the entries that a loss needs: its record, and the successor of the lost entry.
+//!
+//! They have an origin of their own and are committed like a peer's frames. A client write would
+//! need a ready peer, and the peers may be waiting for this very repair.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use recallstore_model::{
+    Content, Dependencies, EntryDraft, EntryHistory, FrameBuilder, Incarnation, KEY_ASSISTANT,
+    Loss, LossRecord, OperationKind, Origin, Sequence, Stamp, Timestamp,
+};
+use recallstore_replication::FrameSpan;
+
+use crate::Replica;
+
+/// How long a skip waits for the peers. Their streams may be unable to pass the corrupt entry.
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The entries on which the skip of a lost entry will depend.
+#[derive(Clone)]
+pub(super) struct SkipDependencies {
+    entries: Dependencies,
+    deadline: Duration,
+}
+
+impl SkipDependencies {
+    pub fn new(replica: &Replica, entries: Dependencies) -> Self {
+        Self { entries, deadline: replica.host.get_monotonic_time() + REPLICATION_TIMEOUT }
+    }
+
+    /// Returns the entries once this replica and its connected peers hold them. A peer that
+    /// received the skip first would not serve until they arrived.
+    pub fn poll_replicated(&self, replica: &Replica) -> Option<Dependencies> {
+        let is_replicated = replica.update_core(|core, now| {
+            let link_count = core.replicator.list_links().len();
+            self.entries.iter().all(|(origin, sequence)| {
+                let holders = core.replicator.list_holders(origin, sequence);
+                let holder_count = holders.iter().filter(|(_, link)| link.is_some()).count();
+                core.replicator.durable().contains(origin, sequence)
+                    && (holder_count == link_count || now >= self.deadline)
+            })
+        });
+        is_replicated.then(|| self.entries.clone())
+    }
+}
+
+/// An entry whose version is just above that of a lost one, so that every later write beats it.
+pub(super) struct Successor<'a> {
+    pub draft: EntryDraft<'a>,
+    pub history: EntryHistory<'a>,
+    pub timestamp: Timestamp,
+}
+
+#[derive(Default)]
+pub(super) struct RepairOrigin {
+    last_sequence: Mutex<Sequence>,
+}
+
+impl RepairOrigin {
+    /// Queues a frame with at least one of `loss` and `successor`, and returns its last entry.
+    pub fn commit_frame(
+        &self,
+        replica: &Replica,
+        loss: Option<Loss>,
+        successor: Option<Successor<'_>>,
+    ) -> (Incarnation, Sequence) {
+        let own = replica.config.origin;
+        let incarnation = Incarnation(!own.incarnation.0);
+        let mut builder = FrameBuilder::new(Origin { incarnation, ..own }, None);
+        if let Some(loss) = loss {
+            tracing::error!(id = %loss.id, "entries are lost: no member has an intact copy");
+            push_loss_record(&mut builder, &LossRecord::Declared(loss));
+        }
+        let mut timestamp = replica.get_physical_time();
+        if let Some(successor) = successor {
+            builder.push_entry_with_history(successor.draft, &successor.history);
+            timestamp = successor.timestamp;
+        }
+        let last_sequence = &mut *self.last_sequence.lock();
+        let (cluster_id, first_sequence) = (replica.config.cluster_id, last_sequence.next());
+        let frame = builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
+        let span = FrameSpan::new(frame).expect("the frame has an entry");
+        *last_sequence = span.last();
+        replica.enqueue_foreign_span(None, span);
+        (incarnation, *last_sequence)
+    }
+}
+
+pub(super) fn push_loss_record(builder: &mut FrameBuilder, record: &LossRecord) {
+    let (id, text) = record.encode();
+    builder.push_entry(EntryDraft {
+        operation: OperationKind::Put,
+        assistant: KEY_ASSISTANT,
+        id: &id,
+        content: Content { text: &text, ..Content::default() },
+        ancestor: None,
+    });
+}

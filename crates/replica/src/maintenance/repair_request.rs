@@ -1,0 +1,67 @@
+//! Answers a peer that needs a copy of an entry.
+
+use bytes::Bytes;
+use recallstore_model::{Dependencies, Entry, OwnedEntry, Sequence, Skip};
+use recallstore_replication::{Message, RepairRefusal, RepairRequest};
+use recallstore_storage::{Damage, ReadMode, RowKey, StorageError, StorageResult};
+
+use super::salvage_catalog::SalvageLookup;
+use crate::Replica;
+
+/// Returns a copy from the log or a salvage file, or a refusal if there certainly is none.
+/// Otherwise it returns `None`, and the peer asks again.
+pub(crate) fn answer_repair_request(
+    replica: &Replica,
+    request: RepairRequest,
+) -> StorageResult<Option<Message>> {
+    let RepairRequest { origin, sequence, .. } = request;
+    let key: Option<RowKey> = request.row_key.map(bytemuck::cast);
+    let snapshot = replica.snapshot.load_full();
+    let is_logged = snapshot.watermark.contains(origin.incarnation, sequence);
+    if is_logged {
+        // A peer without a row lacks the entry, and gets it through replication.
+        let Some(key) = key.filter(|_| sequence.0 > 0) else { return Ok(None) };
+        match replica.read_repair_copy(&snapshot, key, origin, sequence) {
+            Ok(Some(copy)) => return Ok(Some(build_response(&copy))),
+            Ok(None) => {}
+            Err(error @ StorageError::Damaged(Damage::LogEntry(_))) => {
+                replica.report_storage_error(&error);
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    let catalog = &replica.maintenance.salvage_catalog;
+    let next_intact = match catalog.read_entries(&replica.volume, origin, sequence)? {
+        SalvageLookup::Unknown => return Ok(None),
+        SalvageLookup::Found(entries) => {
+            let copy = entries.iter().next().map(|entry| copy_one_sequence(entry, sequence));
+            return Ok(copy.as_ref().map(build_response));
+        }
+        SalvageLookup::Absent { next_intact } => next_intact,
+    };
+    // Checked last, because an entry moves from a salvage file through the queue into the log.
+    let accepted = replica.update_core(|core, _| core.replicator.get_accepted_sequence(origin));
+    if !is_logged && accepted >= sequence {
+        return Ok(None);
+    }
+    let heads = key.map(|key| snapshot.rows().find_heads(key, ReadMode::Blocking)).transpose()?;
+    let head_ids = heads.iter().flat_map(|heads| heads.iter().map(|row| row.version.entry_id()));
+    let mut current_versions = Dependencies::default();
+    // Two replicas that both need the entry must not wait for each other's versions.
+    if head_ids.clone().all(|id| id != (origin.incarnation, sequence)) {
+        current_versions.extend(head_ids);
+    }
+    Ok(Some(Message::RepairRefusal(RepairRefusal { request, next_intact, current_versions })))
+}
+
+/// Copies `entry`, which starts at `sequence`. A skip is shortened to that sequence.
+pub(super) fn copy_one_sequence(entry: Entry<'_>, sequence: Sequence) -> OwnedEntry {
+    match Skip::from_entry(entry).filter(|skip| skip.last > sequence) {
+        Some(skip) => Skip { last: sequence, ends_frame: false, ..skip }.encode(),
+        None => entry.to_owned_entry(),
+    }
+}
+
+fn build_response(copy: &OwnedEntry) -> Message {
+    Message::RepairResponse { payload: Bytes::copy_from_slice(copy.as_entry().as_bytes()) }
+}
