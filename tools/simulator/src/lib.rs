@@ -28,7 +28,7 @@ mod timeline;
 pub use clients::{AttemptIndex, RetryStyle, WriteIndex};
 pub use counters::{Counters, get_count, set_verbose};
 pub use disk::DiskFaults;
-pub use faults::Fault;
+pub use faults::{Corruption, Fault, LastCopyFault};
 pub use membership::MemberRequest;
 pub use parameters::{FIRST_MEMBERSHIP_SEED, Parameters};
 pub use process::Crash;

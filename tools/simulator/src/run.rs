@@ -49,6 +49,9 @@ fn simulate_seed(seed: u64) -> Report {
     simulation.schedule_next_compaction();
     simulation.run_for(simulation.parameters.fault_phase_duration);
     simulation.check_recovery();
+    if simulation.rng.draw_percent(20) {
+        simulation.destroy_random_entry();
+    }
     checkers::check_erasure_deadline(simulation);
     if simulation.rng.draw_percent(30) {
         simulation.check_full_compaction();

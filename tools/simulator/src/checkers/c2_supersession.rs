@@ -23,7 +23,9 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
                 require!("C2", commit.may_precede(held.revision), "{record:?} loses to {held:?}");
             }
             let key = (assistant.clone(), id.to_owned());
-            if let Some(seen) = commit.write.session.seen_versions.get(&key) {
+            if let Some(seen) = commit.write.session.seen_versions.get(&key)
+                && !model.dropped.contains(&seen.entry_id())
+            {
                 let seen = get_record(commit, seen.entry_id());
                 require!(
                     "C2",

@@ -48,7 +48,7 @@ impl Provenances {
     }
 
     pub fn get_write_time(&self, record: &Record) -> Duration {
-        self.get_provenance(record).written_at
+        self.find_provenance(record.get_id()).map_or(Duration::ZERO, |frame| frame.written_at)
     }
 
     /// Returns that of the origin's last frame that starts at or before `id`.
@@ -176,6 +176,10 @@ pub fn check_conflicts(
     (watermark, window): (&VersionVector, &ExecutionWindow<'_>),
     conflicts: &[&Conflict],
 ) {
+    // A repair writes entries that no client requested, and breaks the chain of parents.
+    if simulation.observations.losses.affected_assistants.contains(names.0) {
+        return;
+    }
     let history = History::new(simulation, names, watermark);
     let records = &history.records;
     let compacted = &simulation.observations.compacted;

@@ -47,7 +47,9 @@ pub fn is_known_form(simulation: &Simulation, entry: Entry<'_>) -> bool {
                 && depends_on_superseder(simulation, &skip, id)
                 && inherited.all(|(origin, sequence)| skip.dependencies.contains(origin, sequence))
         };
-        entry.ends_frame() == written.ends_frame() && list_entry_ids(entry).all(is_covered)
+        let abandoned = &simulation.observations.losses.abandoned;
+        (entry.ends_frame() == written.ends_frame() || abandoned.contains(&id))
+            && list_entry_ids(entry).filter(|id| !abandoned.contains(id)).all(is_covered)
     } else if entry.is_bare() {
         compacted.bare.contains(&id) && entry == written.to_bare_entry().as_entry()
     } else {
@@ -63,7 +65,9 @@ pub fn check_rewritten_entry(simulation: &mut Simulation, node: usize, entry: En
             written.is_some_and(|written| written.assistant() == recallstore_model::KEY_ASSISTANT);
         require!(
             "E1",
-            !is_reserved || written == Some(entry),
+            !is_reserved
+                || written == Some(entry)
+                || simulation.observations.losses.abandoned.contains(&id),
             "node {node} compacted the member change {id:?}"
         );
         let compacted = &mut simulation.observations.compacted;
@@ -103,6 +107,7 @@ pub fn record_awaited_members(simulation: &mut Simulation, node: usize, entry: E
 pub fn check_skipped_winners(simulation: &mut Simulation, node: usize, is_serving: bool) {
     let mut winners = std::mem::take(&mut simulation.get_process_mut(node).skipped_winners);
     let watermark = &simulation.get_process(node).watermark;
+    winners.retain(|id| !simulation.model.dropped.contains(id));
     winners.retain(|id| {
         let record = get_record(simulation, *id);
         let is_held = |other: &Record| holds_entry(watermark, other.entry.as_entry());

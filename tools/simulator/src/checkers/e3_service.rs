@@ -17,7 +17,9 @@ pub fn check_service(simulation: &Simulation, node: usize, is_serving: bool) {
             simulation.observations.compacted.lacks_earlier_dependency(node, &process.watermark);
         require!(
             "E3",
-            is_filling || !holds_all(&process.watermark, &simulation.nodes[node].ever_held),
+            is_filling
+                || simulation.observations.losses.has_missing_dependency(&process.watermark)
+                || !holds_all(&process.watermark, &simulation.nodes[node].ever_held),
             "node {node} has a current disk, but stopped serving at {:?}",
             process.watermark
         );

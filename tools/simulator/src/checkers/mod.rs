@@ -32,6 +32,7 @@ mod s3_read_your_writes;
 mod s4_rebuilds;
 mod s5_vector_ids;
 mod s6_damage;
+mod s7_losses;
 mod t1_idempotency;
 mod t2_one_write;
 mod t3_repeated_adds;
@@ -47,8 +48,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use recallstore_model::{
-    Entries, Incarnation, MemberChange, MemberRecord, Origin, OwnedEntry, Sequence, VectorId,
-    VersionVector,
+    Entries, Entry, Incarnation, MemberChange, MemberRecord, Origin, OwnedEntry, Sequence,
+    VectorId, VersionVector,
 };
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState, WriteAction};
 
@@ -59,6 +60,7 @@ pub use r5_staleness::ApplyDelays;
 pub use s1_exact_reads::check_log_page;
 pub use s3_read_your_writes::{check_session_loss, check_session_writes};
 pub use s6_damage::check_refusal_cause;
+pub use s7_losses::{check_reported_changes, read_contents};
 pub use w4_availability::check_exit_cause;
 
 use crate::clients::{Answer, Query, Session};
@@ -77,10 +79,17 @@ pub struct Observations {
     /// Every entry of the model.
     written: VersionVector,
     compacted: e1_retention::CompactedEntries,
+    pub losses: s7_losses::Losses,
     /// The processes that started with an empty or partly filled disk and have not been ready since.
     empty_processes: BTreeSet<Incarnation>,
     member_changes: Vec<(MemberChange, OwnedEntry)>,
     drains: BTreeMap<Incarnation, m2_drain::Drain>,
+}
+
+impl Observations {
+    pub fn is_compacted(&self, entry: Entry<'_>) -> bool {
+        self.compacted.contains(entry)
+    }
 }
 
 /// Whether `held` contains a removal of `node`.
@@ -149,6 +158,7 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
     let mut frame_bytes = Vec::new();
     for entry in appends.iter().flat_map(|bytes| scan_entries(bytes)) {
         tracing::trace!(timestamp = %entry.timestamp(), "appended {entry:?}");
+        s7_losses::observe_stored_entry(simulation, entry);
         r1_sequences::check_append(simulation, node, entry);
         if simulation.model.find_entry(get_entry_id(entry)).is_none() {
             frame_bytes.extend_from_slice(entry.as_bytes());
@@ -168,13 +178,16 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
     let rewrites = std::mem::take(&mut simulation.nodes[node].disk.lock().log_rewrites);
     for entry in rewrites.iter().flat_map(|bytes| scan_entries(bytes)) {
         tracing::trace!(first = %entry.first_sequence(), is_bare = entry.is_bare(), "rewrote {entry:?}");
+        s7_losses::observe_stored_entry(simulation, entry);
         e1_retention::check_rewritten_entry(simulation, node, entry);
     }
 }
 
 fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
     let last = get_last_entry(frame);
-    if let Some(MemberRecord { change, .. }) = MemberRecord::from_entry(last) {
+    if s7_losses::is_repair_entry(simulation, node, last) {
+        s7_losses::observe_repair_frame(simulation, node, frame);
+    } else if let Some(MemberRecord { change, .. }) = MemberRecord::from_entry(last) {
         m2_drain::check_change(simulation, node, &change);
         simulation.observations.member_changes.push((change, last.to_owned_entry()));
         simulation.observations.written.advance_to(last.origin(), last.sequence());

@@ -3,6 +3,7 @@
 use recallstore_model::{Entry, VersionVector};
 
 use super::e1_retention::is_known_form;
+use super::s7_losses::is_repair_entry;
 use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::get_entry_id;
@@ -45,7 +46,8 @@ fn check_next_entry(
             "{entry:?} reuses the sequence of {known:?}"
         );
     } else {
-        let is_own = entry.incarnation() == simulation.get_process(node).incarnation;
+        let is_own = entry.incarnation() == simulation.get_process(node).incarnation
+            || is_repair_entry(simulation, node, entry);
         require!("R1", is_own, "node {node} logged {entry:?} before its origin did");
     }
     let previous = logged.get(entry.incarnation());

@@ -3,6 +3,7 @@
 use recallstore_model::{Sequence, VersionVector};
 use recallstore_replica::AuditReport;
 
+use super::s7_losses::is_loss_violation;
 use crate::Simulation;
 use crate::faults::list_recoverable_frames;
 use crate::model::holds_all;
@@ -37,7 +38,9 @@ pub fn check_recovered_entries(simulation: &Simulation, node: usize) {
 
 pub fn check_audit(simulation: &Simulation, node: usize, report: &AuditReport) {
     let expected_count = simulation.model.list_live(|_| true, &report.watermark).len() as u64;
-    let is_clean = report.violations.is_empty() && report.row_count == expected_count;
+    // S7 checks the reported losses.
+    let is_clean = report.violations.iter().all(|violation| is_loss_violation(violation))
+        && report.row_count == expected_count;
     require!(
         "R2",
         is_clean,

@@ -34,7 +34,10 @@ pub fn check_session_loss(
         let members = simulation.nodes.iter().filter(|other| {
             known.contains(&other.member) || !(other.is_retired || is_loss_accepted)
         });
-        for machine in members {
+        // S7 checks the loss of a corrupt entry, whose sequence the members hold as a skip.
+        let is_corrupt =
+            simulation.observations.losses.abandoned.contains(&(write.incarnation, write.sequence));
+        for machine in members.filter(|_| !is_corrupt) {
             let logged =
                 machine.process.as_ref().map_or(&machine.logged_at_exit, |process| &process.logged);
             require!(
@@ -56,7 +59,12 @@ pub fn check_session_loss(
 /// A converged replica must serve every session.
 pub fn check_tokens_are_served(simulation: &mut Simulation, node: usize) {
     for session in 0..simulation.clients.sessions.len() {
-        let result = simulation.get_text_in_session(session, node, "absent");
+        let mut result = simulation.get_text_in_session(session, node, "absent");
+        for _ in 0..simulation.observations.losses.abandoned.len() {
+            if result == Err(ErrorCode::SessionWriteLost) {
+                result = simulation.get_text_in_session(session, node, "absent");
+            }
+        }
         require!(
             "S3",
             result == Err(ErrorCode::NotFound),

@@ -46,7 +46,9 @@ pub fn find_remaining_damage(
         return Some(format!("has {} pending repairs", status.counters.damage_pending_count));
     }
     simulation.nodes[node].disk.lock().image.iter_files().find_map(|(directory, name, inode)| {
-        let (offset, length) = (inode.find_flipped_byte()?, inode.cached.len());
+        // That file only helps to detect a loss, and is replaced when it is next found corrupt.
+        let offset = inode.find_flipped_byte().filter(|_| name != "synced")?;
+        let length = inode.cached.len();
         Some(format!(
             "has a flipped bit in {}/{name} at byte {offset} of {length}",
             directory.as_str()

@@ -13,7 +13,8 @@ pub fn check_watermark(simulation: &Simulation, watermark: &VersionVector) {
         let last = simulation.model.find_entry((origin.incarnation, sequence));
         require!(
             "W3",
-            last.is_none_or(Entry::ends_frame),
+            last.is_none_or(Entry::ends_frame)
+                || simulation.model.dropped.contains(&(origin.incarnation, sequence)),
             "a watermark ends within a frame, at {last:?}"
         );
     }

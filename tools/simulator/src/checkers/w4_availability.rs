@@ -57,9 +57,11 @@ pub fn check_exit_cause(simulation: &Simulation, node: usize, error: &StorageErr
     let machine = &simulation.nodes[node];
     let disk = machine.disk.lock();
     let has_cause = match error {
-        StorageError::Io(_) => disk.has_failed_sync,
+        StorageError::Io(_) => {
+            disk.has_failed_sync || disk.has_failed_write && machine.process.is_some()
+        }
         StorageError::Damaged(_) => machine.has_had_bit_flip && machine.process.is_some(),
-        // Recovery needs space if it must derive rows or salvage frames.
+        // Recovery needs space if it must derive rows.
         StorageError::DiskFull => disk.faults.capacity_bytes.is_some() && machine.process.is_none(),
         _ => false,
     };

@@ -1,7 +1,7 @@
 //! The files of one disk, with synced and unsynced directory entries kept apart.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use fastrand::Rng;
@@ -9,6 +9,7 @@ use recallstore_model::Entry;
 use recallstore_replica::Directory;
 
 use super::inode::Inode;
+use crate::model::{EntryId, list_entry_ids};
 use crate::simulation::CLUSTER_ID;
 
 type Names = BTreeMap<String, usize>;
@@ -163,6 +164,22 @@ impl Image {
             .map(|(name, inode)| (name.as_str(), self.inodes[*inode].get_durable_bytes()))
     }
 
+    /// Lists the entries that are intact in some log file, but not in the same file of `after`.
+    pub(crate) fn list_destroyed_entries(&self, after: &Self) -> BTreeSet<EntryId> {
+        let list_ids = |bytes| BTreeSet::from_iter(scan_entries(bytes).flat_map(list_entry_ids));
+        let mut destroyed = BTreeSet::new();
+        for name in self.get_names(Directory::Log).keys() {
+            let [old, new] = [self, after].map(|image| {
+                let inode = image.get_names(Directory::Log).get(name);
+                inode.map_or(&[][..], |inode| image.inodes[*inode].get_durable_bytes())
+            });
+            if old != new {
+                destroyed.extend(&list_ids(old) - &list_ids(new));
+            }
+        }
+        destroyed
+    }
+
     fn change_name(&mut self, directory: Directory, change: NameChange) {
         let state = &mut self.directories[directory as usize];
         change.apply_to(&mut state.names);
@@ -180,15 +197,6 @@ fn parse_segment_name(name: &str) -> Option<(u64, Reverse<u64>, Reverse<u64>)> {
 }
 
 /// Yields the intact entries in `bytes`, and skips everything else.
-pub fn scan_entries(mut bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
-    std::iter::from_fn(move || {
-        loop {
-            bytes = &bytes[Entry::find_start(bytes, CLUSTER_ID)?..];
-            let entry = Entry::parse(bytes).ok();
-            bytes = &bytes[entry.map_or(1, Entry::byte_count)..];
-            if entry.is_some() {
-                return entry;
-            }
-        }
-    })
+pub fn scan_entries(bytes: &[u8]) -> impl Iterator<Item = Entry<'_>> {
+    Entry::scan_intact(bytes, CLUSTER_ID).map(|(_, entry)| entry)
 }

@@ -18,6 +18,7 @@ pub struct Inode {
     pub failed_sync_count: u64,
     /// The wrong value of each byte in which a bit was flipped.
     flipped_bytes: BTreeMap<usize, u8>,
+    unreadable_sectors: BTreeSet<usize>,
 }
 
 impl Inode {
@@ -44,6 +45,7 @@ impl Inode {
     pub fn set_length(&mut self, length: usize) {
         self.cached.resize(length, 0);
         self.reserved_bytes = 0;
+        self.unreadable_sectors.retain(|sector| sector * self.sector_bytes < length);
     }
 
     pub fn sync_sectors(&mut self) {
@@ -93,7 +95,27 @@ impl Inode {
         }
     }
 
+    /// Makes every later access to the sector at `offset` fail, unless it waits for a write-back.
+    pub fn make_unreadable(&mut self, offset: usize) {
+        let sector = offset / self.sector_bytes;
+        if !self.dirty_sectors.contains(&sector) {
+            // No process can see these bytes. They show the checkers that the content is gone.
+            let bytes = self.locate_sector(sector, self.device.len());
+            self.device[bytes.clone()].fill(0xaa);
+            self.evict_range(bytes);
+            self.unreadable_sectors.insert(sector);
+        }
+    }
+
+    pub fn is_readable(&self, range: Range<usize>) -> bool {
+        range.is_empty() || self.unreadable_sectors.range(self.list_sectors(range)).next().is_none()
+    }
+
+    /// Returns the offset of a flipped bit or of an unreadable sector.
     pub fn find_flipped_byte(&self) -> Option<usize> {
+        if let Some(sector) = self.unreadable_sectors.first() {
+            return Some(sector * self.sector_bytes);
+        }
         let mut flipped = self.flipped_bytes.iter();
         let durable = self.get_durable_bytes();
         flipped.find(|(offset, value)| durable.get(**offset) == Some(value)).map(|flip| *flip.0)

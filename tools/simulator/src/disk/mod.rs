@@ -4,6 +4,7 @@ mod image;
 mod inode;
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -13,7 +14,7 @@ use parking_lot::{Mutex, MutexGuard};
 use recallstore_replica::{Directory, Disk, File, ReadMode};
 
 pub use image::{Image, scan_entries};
-use inode::Inode;
+pub use inode::Inode;
 
 use crate::parameters::DiskParameters;
 use crate::random::Draw;
@@ -33,6 +34,8 @@ pub struct DiskState {
     pub faults: DiskFaults,
     /// Whether a sync failed since the process started.
     pub has_failed_sync: bool,
+    /// Whether a write met an unreadable sector since the process started.
+    pub has_failed_write: bool,
     /// Writes at the end of log segments that the checkers have not seen yet.
     pub log_appends: Vec<Vec<u8>>,
     /// The same for segments that are being rewritten.
@@ -44,7 +47,16 @@ pub struct DiskState {
 impl DiskState {
     pub fn new(parameters: DiskParameters, rng: Rng) -> Self {
         let (image, faults, has_failed_sync, log_appends, log_rewrites) = Default::default();
-        Self { image, faults, has_failed_sync, log_appends, log_rewrites, parameters, rng }
+        Self {
+            image,
+            faults,
+            has_failed_sync,
+            has_failed_write: false,
+            log_appends,
+            log_rewrites,
+            parameters,
+            rng,
+        }
     }
 
     pub fn count_used_bytes(&self) -> usize {
@@ -71,6 +83,15 @@ impl DiskState {
             _ => return None,
         };
         Some(delay + self.rng.draw_micros(50, self.parameters.max_latency_micros))
+    }
+
+    /// A file system must read a sector to change a part of it.
+    fn check_writable(&mut self, inode: usize, range: Range<usize>) -> io::Result<()> {
+        if self.image.inodes[inode].is_readable(range) {
+            return Ok(());
+        }
+        self.has_failed_write = true;
+        Err(io::Error::other("injected read error during a write"))
     }
 
     fn check_sync(&mut self) -> io::Result<()> {
@@ -118,6 +139,7 @@ pub struct ProcessDisk {
 impl ProcessDisk {
     pub fn new(state: Arc<Mutex<DiskState>>) -> Self {
         state.lock().has_failed_sync = false;
+        state.lock().has_failed_write = false;
         Self { state, has_crashed: Arc::default() }
     }
 
@@ -198,6 +220,10 @@ impl Disk for ProcessDisk {
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(self.begin_step(Step::Read)?.count_free_bytes() as u64)
     }
+
+    fn sector_bytes(&self) -> usize {
+        self.state.lock().parameters.sector_bytes
+    }
 }
 
 struct OpenFile {
@@ -215,7 +241,10 @@ impl File for OpenFile {
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
-        self.disk.begin_step(Step::Write)?.image.inodes[self.inode].set_length(length as usize);
+        let (mut state, length) = (self.disk.begin_step(Step::Write)?, length as usize);
+        let last_sector = length - length % state.parameters.sector_bytes..length;
+        state.check_writable(self.inode, last_sector)?;
+        state.image.inodes[self.inode].set_length(length);
         Ok(())
     }
 
@@ -226,6 +255,12 @@ impl File for OpenFile {
             tracing::debug!("disk: a read would block");
             return Err(io::ErrorKind::WouldBlock.into());
         }
+        if !state.image.inodes[self.inode]
+            .is_readable(offset as usize..offset as usize + buffer.len())
+        {
+            tracing::debug!("disk: failed a read");
+            return Err(io::Error::other("injected read error"));
+        }
         let cached = &state.image.inodes[self.inode].cached;
         io::Read::read_exact(&mut cached.get(offset as usize..).unwrap_or_default(), buffer)
     }
@@ -234,6 +269,7 @@ impl File for OpenFile {
         let mut state = self.disk.begin_step(Step::Write)?;
         let (mut bytes, offset) = (parts.concat(), offset as usize);
         let (end, max_length) = (offset + bytes.len(), state.get_max_length(self.inode));
+        state.check_writable(self.inode, offset..end)?;
         bytes.truncate(max_length.saturating_sub(offset));
         let inode = &mut state.image.inodes[self.inode];
         let is_append = offset >= inode.cached.len();

@@ -11,8 +11,24 @@ use recallstore_model::{Entry, Sequence};
 use recallstore_replica::Directory;
 
 use crate::Simulation;
-use crate::disk::{Image, scan_entries};
+use crate::disk::{Image, Inode, scan_entries};
 use crate::model::{EntryId, Model, list_entry_ids};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Corruption {
+    BitFlip,
+    /// A sector that fails with `EIO`.
+    ReadError,
+}
+
+impl Corruption {
+    pub(super) fn apply_to(self, inode: &mut Inode, offset: usize, bit: u8) {
+        match self {
+            Self::BitFlip => inode.flip_bit(offset, bit),
+            Self::ReadError => inode.make_unreadable(offset),
+        }
+    }
+}
 
 impl Simulation {
     /// Takes a snapshot of the device, as a backup does.
@@ -38,8 +54,6 @@ impl Simulation {
         }
     }
 
-    /// Flips a bit on the device. `file_index` counts the directory's files in name order, and a
-    /// negative `offset` counts from the end of the file.
     pub fn flip_bit(
         &mut self,
         node: usize,
@@ -47,25 +61,47 @@ impl Simulation {
         file_index: usize,
         offset: isize,
     ) {
+        self.corrupt_file(node, directory, file_index, offset, Corruption::BitFlip);
+    }
+
+    /// Corrupts the device. `file_index` counts the directory's files in name order, and a
+    /// negative `offset` counts from the end of the file.
+    pub fn corrupt_file(
+        &mut self,
+        node: usize,
+        directory: Directory,
+        file_index: usize,
+        offset: isize,
+        corruption: Corruption,
+    ) {
         let (bit, is_cached) = (self.rng.u8(..8), !self.is_fault_phase || self.rng.bool());
         let is_applied = self.damage_disk(node, |image| {
             let file = image.get_names(directory).iter().nth(file_index);
             let (name, &inode) = file.expect("file_index is in range");
-            tracing::trace!(name, offset, is_cached, "flipping a bit");
+            tracing::trace!(name, offset, is_cached, ?corruption, "corrupting a file");
             let inode = &mut image.inodes[inode];
             let offset = offset.rem_euclid(inode.get_durable_bytes().len() as isize) as usize;
-            inode.flip_bit(offset, bit);
+            corruption.apply_to(inode, offset, bit);
             if !is_cached {
                 inode.evict_range(offset..offset + 1);
             }
         });
         if is_applied {
-            tracing::debug!(node, "disk: flipped a bit in {directory:?}");
+            let action = match corruption {
+                Corruption::BitFlip => "flipped a bit",
+                Corruption::ReadError => "made a sector unreadable",
+            };
+            tracing::debug!(node, "disk: {action} in {directory:?}");
             self.nodes[node].has_had_bit_flip = true;
         }
     }
 
-    pub(super) fn flip_random_bit(&mut self, node: usize, directory: Directory) {
+    pub(super) fn corrupt_random_file(
+        &mut self,
+        node: usize,
+        directory: Directory,
+        corruption: Corruption,
+    ) {
         let disk = self.nodes[node].disk.lock();
         let inodes = disk.image.get_names(directory).values();
         let lengths = inodes.map(|inode| disk.image.inodes[*inode].get_durable_bytes().len());
@@ -73,7 +109,7 @@ impl Simulation {
         drop(disk);
         if let Some((file_index, length @ 1..)) = file {
             let offset = self.rng.isize(0..length as isize);
-            self.flip_bit(node, directory, file_index, offset);
+            self.corrupt_file(node, directory, file_index, offset, corruption);
         }
     }
 
@@ -119,8 +155,8 @@ impl Simulation {
         damage(&mut self.nodes[node].disk.lock().image);
         let destroyed =
             list_destroyed_frames(&self.model, &original, &self.nodes[node].disk.lock().image);
-        let lost = self.list_last_copies(node, destroyed.clone());
-        if self.was_any_replicated(node, &lost) {
+        let lost = self.list_last_copies(node, destroyed);
+        if self.was_any_replicated(node, &lost) || self.stores_dropped_entry(node) {
             tracing::debug!("disk: kept the last copy of a replicated write");
             self.nodes[node].disk.lock().image = original;
             return false;
@@ -128,8 +164,39 @@ impl Simulation {
         if !lost.is_empty() {
             tracing::debug!(?lost, "disk: destroyed the only copy of an unacknowledged write");
         }
-        self.nodes[node].destroyed_frames.extend(destroyed);
+        self.record_destroyed_data(node, &original);
         true
+    }
+
+    /// Tells the checkers what the disk of `node` has lost since it was `original`.
+    pub(super) fn record_destroyed_data(&mut self, node: usize, original: &Image) {
+        let disk = self.nodes[node].disk.clone();
+        let frames = list_destroyed_frames(&self.model, original, &disk.lock().image);
+        self.nodes[node].destroyed_frames.extend(frames);
+        let mut entries = original.list_destroyed_entries(&disk.lock().image);
+        for other in self.list_nodes().filter(|other| *other != node) {
+            if !entries.is_empty() && !self.nodes[other].is_departing {
+                entries = &entries - &self.list_intact_entries(other);
+            }
+        }
+        self.observations.losses.unrecoverable.extend(entries);
+    }
+
+    /// The model cannot take back an entry that it has dropped, so no old disk may bring one.
+    fn stores_dropped_entry(&self, node: usize) -> bool {
+        let dropped = &self.model.dropped;
+        !dropped.is_empty() && !self.list_intact_entries(node).is_disjoint(dropped)
+    }
+
+    fn list_intact_entries(&self, node: usize) -> BTreeSet<EntryId> {
+        let (image, losses) = (&self.nodes[node].disk.lock().image, &self.observations.losses);
+        let entries = image.iter_durable_logs().flat_map(|(_, bytes)| scan_entries(bytes));
+        entries
+            .flat_map(|entry| {
+                list_entry_ids(entry)
+                    .filter(move |id| !entry.is_skip() || !losses.abandoned.contains(id))
+            })
+            .collect()
     }
 }
 

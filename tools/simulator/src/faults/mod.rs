@@ -1,12 +1,14 @@
 //! Injects random faults, and ends them all for the heal.
 
 mod destructive;
+mod last_copy;
 
 use std::time::Duration;
 
 use recallstore_replica::{Directory, Replica, Worker};
 
-pub use destructive::list_recoverable_frames;
+pub use destructive::{Corruption, list_recoverable_frames};
+pub use last_copy::LastCopyFault;
 
 use crate::disk::{DiskFaults, Image};
 use crate::random::Draw;
@@ -49,6 +51,7 @@ define_faults!(
     LogBitFlip,
     RowBitFlip,
     IndexBitFlip,
+    ReadError,
     DeletedDirectory,
     RequestedRebuild,
     OldDisk,
@@ -234,9 +237,24 @@ impl Simulation {
                 let nodes = if self.rng.bool() { vec![node] } else { self.draw_side(node) };
                 nodes.into_iter().for_each(|node| self.fill_disk(node, free_bytes));
             }
-            Fault::LogBitFlip => self.flip_random_bit(node, Directory::Log),
-            Fault::RowBitFlip => self.flip_random_bit(node, Directory::Rows),
-            Fault::IndexBitFlip => self.flip_random_bit(node, Directory::Index),
+            Fault::LogBitFlip => {
+                self.corrupt_random_file(node, Directory::Log, Corruption::BitFlip)
+            }
+            Fault::RowBitFlip => {
+                self.corrupt_random_file(node, Directory::Rows, Corruption::BitFlip)
+            }
+            Fault::IndexBitFlip => {
+                self.corrupt_random_file(node, Directory::Index, Corruption::BitFlip)
+            }
+            Fault::ReadError => {
+                let directories =
+                    [Directory::Log, Directory::Log, Directory::Rows, Directory::Index];
+                let directory = self.rng.draw_item(&directories);
+                self.corrupt_random_file(node, directory, Corruption::ReadError);
+                if self.rng.bool() {
+                    self.crash_and_restart(node);
+                }
+            }
             Fault::DeletedDirectory => {
                 let derived = [Directory::Rows, Directory::Index];
                 let directories = self.rng.draw_item(&[&derived[..1], &derived[1..], &derived]);

@@ -4,7 +4,7 @@ pub mod fields;
 mod memory;
 mod record;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 pub use memory::Memory;
@@ -42,6 +42,8 @@ pub struct Model {
     frames: BTreeMap<EntryId, Entries>,
     /// By assistant and id, in descending rank. Erases have the empty id.
     versions: BTreeMap<String, BTreeMap<String, Vec<Rc<Record>>>>,
+    /// The lost entries that have no successor. They count for no answer.
+    pub dropped: BTreeSet<EntryId>,
 }
 
 impl Model {
@@ -94,6 +96,7 @@ impl Model {
         watermark: &'b VersionVector,
     ) -> impl Iterator<Item = &'a Record> + use<'a, 'b> {
         self.iter_written_versions(assistant, id)
+            .filter(|record| !self.dropped.contains(&record.get_id()))
             .filter(|record| holds_entry(watermark, record.entry.as_entry()))
     }
 
@@ -115,8 +118,10 @@ impl Model {
     ) -> Memory<'_> {
         let entry = record.entry.as_entry();
         let iter_included = |id| {
-            self.iter_written_versions(entry.assistant(), id)
-                .filter(|other| other.get_id() == record.get_id() || is_included(other))
+            self.iter_written_versions(entry.assistant(), id).filter(|other| {
+                other.get_id() == record.get_id()
+                    || !self.dropped.contains(&other.get_id()) && is_included(other)
+            })
         };
         Memory::from_versions(iter_included(entry.id()), iter_included("").next())
             .expect("the model has the record")

@@ -74,6 +74,16 @@ impl Record {
         }
     }
 
+    /// Returns the record of an update with which a repair restored this state.
+    pub fn restore_with(&self, entry: Entry<'_>) -> Self {
+        Self {
+            generation: entry.version().generation,
+            creation: entry.creation(),
+            fields: self.fields.clone(),
+            ..Self::from_header(entry)
+        }
+    }
+
     pub fn get_id(&self) -> EntryId {
         get_entry_id(self.entry.as_entry())
     }

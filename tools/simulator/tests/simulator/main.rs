@@ -8,6 +8,7 @@ mod conflicts;
 mod damage;
 mod digests;
 mod imports;
+mod losses;
 mod membership;
 mod merges;
 mod readiness;

@@ -1,0 +1,181 @@
+//! S7: only an entry without an intact copy is lost, and every replica reports what that changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use recallstore_model::{
+    Dependencies, Entries, Entry, KEY_ASSISTANT, Loss, LossRecord, OperationKind, Sequence, Token,
+    VersionVector,
+};
+use recallstore_replica::{ReadMode, Replica};
+
+use super::commit::ExecutionWindow;
+use crate::Simulation;
+use crate::model::{EntryId, Record, get_entry_id, list_entry_ids};
+
+/// The text, metadata and embedding of each live memory, by assistant and id.
+type Contents = BTreeMap<(String, String), (String, String, Vec<u8>)>;
+
+#[derive(Default)]
+pub struct Losses {
+    /// The entries whose last intact copy a fault has destroyed.
+    pub unrecoverable: BTreeSet<EntryId>,
+    /// The entries that a replica has given up. Other checkers accept any skip for them.
+    pub abandoned: BTreeSet<EntryId>,
+    /// The assistants that have an abandoned entry or a successor.
+    pub affected_assistants: BTreeSet<String>,
+    /// What the skips of the abandoned entries depend on.
+    dependencies: Dependencies,
+}
+
+impl Losses {
+    pub fn has_missing_dependency(&self, held: &VersionVector) -> bool {
+        self.dependencies.iter().any(|(origin, sequence)| !held.contains(origin, sequence))
+    }
+}
+
+/// Whether the process on `node` wrote `entry` for a repair.
+pub fn is_repair_entry(simulation: &Simulation, node: usize, entry: Entry<'_>) -> bool {
+    entry.incarnation().0 == !simulation.get_process(node).incarnation.0
+}
+
+pub fn is_loss_violation(violation: &str) -> bool {
+    violation.contains("no member has an intact copy")
+}
+
+/// Checks a loss record, and adds it and the successor of the lost entry to the model.
+pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
+    for entry in frame.iter() {
+        if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry) {
+            check_declared_loss(simulation, node, &loss);
+        }
+        let record = match entry.operation() {
+            OperationKind::Update => {
+                find_restored_state(simulation, node, entry).restore_with(entry)
+            }
+            _ => Record::from_header(entry),
+        };
+        simulation.model.insert_record(record);
+        simulation.observations.losses.affected_assistants.insert(entry.assistant().to_owned());
+        simulation.observations.written.advance_to(entry.origin(), entry.sequence());
+    }
+}
+
+/// Returns the earlier state of the memory that `successor` restores. No delete may have replaced it.
+fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_>) -> Record {
+    let (model, observations) = (&simulation.model, &simulation.observations);
+    let window = ExecutionWindow::new(simulation, node, Duration::ZERO);
+    for watermark in window.watermarks.iter().rev() {
+        let versions = model.iter_versions(successor.assistant(), successor.id(), watermark);
+        let versions = Vec::from_iter(
+            (versions.take_while(|record| record.get_operation().has_content()))
+                .filter(|record| !observations.losses.abandoned.contains(&record.get_id())),
+        );
+        // This replica may or may not have compacted what another one has.
+        for (index, includes_compacted) in
+            (0..versions.len()).flat_map(|index| [(index, true), (index, false)])
+        {
+            let is_included = |other: &Record| {
+                versions[index..].iter().any(|version| version.get_id() == other.get_id())
+                    && (includes_compacted || !observations.is_compacted(other.entry.as_entry()))
+                    && !observations.losses.unrecoverable.contains(&other.get_id())
+            };
+            let state = model.resolve_with(versions[index], is_included).to_record();
+            if state.fields.matches_entry(successor) {
+                return state;
+            }
+        }
+    }
+    panic!(
+        "violation S7: {successor:?} restores {:?}, which is no earlier state",
+        successor.to_content()
+    );
+}
+
+fn check_declared_loss(simulation: &mut Simulation, node: usize, loss: &Loss) {
+    for sequence in loss.id.first.0..=loss.id.last.0 {
+        let id = (loss.id.origin.incarnation, Sequence(sequence));
+        // Corruption within a torn write hides that it was never synced.
+        let may_be_torn = simulation.nodes[node].has_had_bit_flip
+            && !simulation.nodes.iter().any(|other| other.ever_held.contains(id.0, id.1));
+        let is_lost = simulation.observations.losses.unrecoverable.contains(&id);
+        require!(
+            "S7",
+            is_lost || may_be_torn,
+            "{id:?} has a copy, but node {node} reports: {loss}"
+        );
+        abandon_entry(simulation, id);
+        if !loss.operation.as_ref().is_some_and(|operation| operation.is_verified) {
+            simulation.model.dropped.insert(id);
+        }
+    }
+}
+
+/// Call for each entry that is written to a log. A superseded one is given up without a record.
+pub fn observe_stored_entry(simulation: &mut Simulation, entry: Entry<'_>) {
+    for id in list_entry_ids(entry).filter(|_| entry.is_skip()) {
+        let losses = &mut simulation.observations.losses;
+        if losses.unrecoverable.contains(&id) || losses.abandoned.contains(&id) {
+            losses.dependencies.extend(entry.iter_dependencies());
+            abandon_entry(simulation, id);
+        }
+    }
+}
+
+fn abandon_entry(simulation: &mut Simulation, id: EntryId) {
+    simulation.observations.losses.abandoned.insert(id);
+    simulation.observations.compacted.removed.insert(id);
+    let assistant = simulation.model.find_entry(id).map(|entry| entry.assistant().to_owned());
+    simulation.observations.losses.affected_assistants.extend(assistant);
+}
+
+/// Reads every memory that was ever written from a converged replica.
+pub fn read_contents(simulation: &Simulation, node: usize) -> Contents {
+    let entries = simulation.model.iter_records().map(|record| record.entry.as_entry());
+    let names = entries.map(|entry| (entry.assistant().to_owned(), entry.id().to_owned()));
+    let names = names.filter(|(assistant, id)| assistant != KEY_ASSISTANT && !id.is_empty());
+    let replica = simulation.get_replica(node);
+    let read_memory = |name: (String, String)| {
+        let result = replica.get_memory(&name.0, &name.1, &Token::default(), ReadMode::Blocking);
+        let memory =
+            result.unwrap_or_else(|error| panic!("violation S7: {name:?}: {error}")).value?;
+        let entry = memory.as_entry();
+        Some((name, (entry.text().into(), entry.metadata().into(), entry.embedding_bytes().into())))
+    };
+    BTreeSet::from_iter(names).into_iter().filter_map(read_memory).collect()
+}
+
+/// Compares a converged replica with the contents from `before` the corruption. A memory may
+/// differ only if one of its entries is in the list of losses, the status and the audit.
+pub fn check_reported_changes(simulation: &mut Simulation, node: usize, before: &Contents) {
+    let after = read_contents(simulation, node);
+    let reports =
+        simulation.call_replica(node, Replica::list_losses).expect("the replica is ready");
+    let audit = simulation.call_replica(node, Replica::run_audit).expect("the replica is ready");
+    let mut lost_entries = Vec::new();
+    for report in &reports {
+        let id = report.loss.id;
+        let is_audited = audit.violations.contains(&report.loss.to_string());
+        require!("S7", is_audited || report.is_superseded, "the audit of node {node} omits {id}");
+        let ids =
+            (id.first.0..=id.last.0).map(|sequence| (id.origin.incarnation, Sequence(sequence)));
+        lost_entries.extend(ids.filter_map(|id| simulation.model.find_entry(id)));
+    }
+    let count = simulation.get_replica(node).get_status().lost_entry_count;
+    require!("S7", count == lost_entries.len() as u64, "node {node} counts {count} of {reports:?}");
+    for name in before.keys().chain(after.keys()).filter(|name| before.get(name) != after.get(name))
+    {
+        let is_reported = lost_entries.iter().any(|entry| {
+            entry.assistant() == name.0
+                && [&*name.1, ""].contains(&entry.id())
+                && simulation.observations.losses.unrecoverable.contains(&get_entry_id(*entry))
+        });
+        let (old, new) = (before.get(name), after.get(name));
+        require!(
+            "S7",
+            is_reported,
+            "{name:?} changed silently from {old:?} to {new:?} on node {node}"
+        );
+        tracing::debug!("check: a lost write is reported");
+    }
+}

@@ -1,0 +1,106 @@
+//! Corrupts the last copy of a replicated entry, which the other faults never do.
+
+use std::collections::BTreeSet;
+
+use recallstore_model::{Entry, KEY_ASSISTANT};
+use recallstore_replica::Directory;
+
+use super::destructive::Corruption;
+use crate::checkers::{check_reported_changes, read_contents};
+use crate::disk::{Image, scan_entries};
+use crate::model::{EntryId, get_entry_id};
+use crate::random::Draw;
+use crate::simulation::CLUSTER_ID;
+use crate::{Crash, Simulation};
+
+/// How the copies of an entry are destroyed.
+#[derive(Clone, Copy, Debug)]
+pub struct LastCopyFault {
+    pub corruption: Corruption,
+    /// Whether the other members get an empty disk, instead of the same corruption.
+    pub wipes_others: bool,
+    /// Whether all replicas restart, so that recovery finds the corruption of an unflushed entry.
+    pub restarts: bool,
+}
+
+impl Simulation {
+    /// Applies a random [`LastCopyFault`] to a random entry of a converged cluster.
+    pub(crate) fn destroy_random_entry(&mut self) {
+        let node = self.draw_node();
+        let image = self.nodes[node].disk.lock().image.clone();
+        let entries = image.iter_durable_logs().flat_map(|(_, bytes)| scan_entries(bytes));
+        let ids = Vec::from_iter(entries.filter(|entry| !entry.is_skip()).map(get_entry_id));
+        // Only the last entries are unflushed.
+        let start = if self.rng.bool() { ids.len().saturating_sub(12) } else { 0 };
+        let id = self.rng.draw_item(&ids[start..]);
+        let corruption = self.rng.draw_item(&[Corruption::BitFlip, Corruption::ReadError]);
+        let fault =
+            LastCopyFault { corruption, wipes_others: self.rng.bool(), restarts: self.rng.bool() };
+        self.destroy_entry(node, id, fault);
+    }
+
+    /// Destroys every copy of entry `id` in a converged cluster, and checks the recovery. The disk
+    /// of `survivor` is never wiped. It does nothing if a change of members would be lost too.
+    pub fn destroy_entry(&mut self, survivor: usize, id: EntryId, fault: LastCopyFault) {
+        let contents = read_contents(self, survivor);
+        let (mut images, mut corrupt_ids) = (Vec::new(), BTreeSet::new());
+        for node in self.list_nodes() {
+            self.nodes[node].disk.lock().image.sync_all();
+            let original = self.nodes[node].disk.lock().image.clone();
+            let (mut image, is_wiped) = (original.clone(), fault.wipes_others && node != survivor);
+            if is_wiped {
+                image.replace_directories(&Image::default(), &Directory::ALL);
+            } else {
+                self.corrupt_entry(&mut image, id, fault.corruption);
+                corrupt_ids.extend(original.list_destroyed_entries(&image));
+            }
+            images.push((node, image, is_wiped));
+        }
+        let mut corrupt = corrupt_ids.iter().filter_map(|id| self.model.find_entry(*id));
+        if corrupt.clone().any(|entry| entry.assistant() == KEY_ASSISTANT) {
+            return;
+        }
+        // Without its row, a lost entry cannot be told from the versions that were purged for it.
+        let restarts = fault.restarts && !corrupt.any(|entry| self.has_compacted_history(entry));
+        tracing::debug!(
+            ?id,
+            ?fault,
+            restarts,
+            "disk: destroyed the last copy of a replicated write"
+        );
+        for (node, image, is_wiped) in images {
+            let original = std::mem::replace(&mut self.nodes[node].disk.lock().image, image);
+            self.record_destroyed_data(node, &original);
+            self.nodes[node].has_had_bit_flip |= !is_wiped;
+            if restarts || is_wiped {
+                self.crash_process(node, Crash::PowerLoss);
+            }
+        }
+        self.list_nodes().for_each(|node| self.start_process(node));
+        self.wait_for_convergence();
+        self.list_nodes().for_each(|node| check_reported_changes(self, node, &contents));
+        self.check_recovery();
+    }
+
+    fn corrupt_entry(&mut self, image: &mut Image, id: EntryId, corruption: Corruption) {
+        for inode in image.get_names(Directory::Log).clone().into_values() {
+            let inode = &mut image.inodes[inode];
+            let range = Entry::scan_intact(inode.get_durable_bytes(), CLUSTER_ID)
+                .find(|(_, entry)| get_entry_id(*entry) == id)
+                .map(|(offset, entry)| offset..offset + entry.byte_count());
+            if let Some(offset) = range.map(|range| self.rng.usize(range)) {
+                corruption.apply_to(inode, offset, self.rng.u8(..8));
+                inode.evict_range(offset..offset + 1);
+            }
+        }
+    }
+
+    /// Whether an entry of the same memory, or of the assistant of an erase, was compacted.
+    fn has_compacted_history(&self, entry: Entry<'_>) -> bool {
+        self.model.iter_records().map(|record| record.entry.as_entry()).any(|other| {
+            other.assistant() == entry.assistant()
+                && [other.id(), ""].contains(&entry.id())
+                && self.observations.is_compacted(other)
+        })
+    }
+}

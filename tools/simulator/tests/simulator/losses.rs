@@ -1,0 +1,135 @@
+//! S7: corruption of the last copy loses only that entry, and never silently.
+
+use recallstore_model::{ErrorCode, Incarnation, Sequence};
+use recallstore_replica::Directory;
+use recallstore_simulator::{Corruption, Crash, LastCopyFault, Simulation, get_count};
+
+use crate::{SECOND, UNTIL_HEALED, put_memories};
+
+const WIPE_AND_RESTART: LastCopyFault =
+    LastCopyFault { corruption: Corruption::BitFlip, wipes_others: true, restarts: true };
+
+/// Returns the latest entry that the process on node 0 wrote.
+fn get_latest_entry(cluster: &Simulation) -> (Incarnation, Sequence) {
+    let replica = cluster.get_replica(0);
+    let incarnation = replica.config().origin.incarnation;
+    (incarnation, replica.get_status().watermark.get(incarnation))
+}
+
+fn count_lost_entries(cluster: &Simulation) -> u64 {
+    cluster.get_replica(1).get_status().lost_entry_count
+}
+
+/// All later entries of the origin were discarded, and the audit passed.
+#[test]
+fn the_entries_after_a_lost_one_survive() {
+    // With more later writes, the lost entry is flushed. With none, no gap shows that it existed.
+    for later_count in [3, 30, 0] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        let session = cluster.create_session();
+        let write = cluster.begin_put_in_session(session, "lost", "likes coffee");
+        cluster.complete_write(write, 0).unwrap();
+        let id = get_latest_entry(&cluster);
+        put_memories(&mut cluster, 0, later_count);
+        cluster.wait_for_convergence();
+        cluster.destroy_entry(0, id, WIPE_AND_RESTART);
+        assert_eq!(cluster.get_text(1, "lost"), Err(ErrorCode::NotFound));
+        assert_eq!(count_lost_entries(&cluster), 1);
+        assert!(get_count("no member holds an acknowledged write") > 0);
+    }
+}
+
+#[test]
+fn a_lost_delete_or_erase_is_written_again() {
+    for is_erase in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        cluster.put_memory(0, "secret", "likes coffee").unwrap();
+        let write =
+            if is_erase { cluster.begin_erase() } else { cluster.begin_delete_by_filter("coffee") };
+        cluster.complete_write(write, 0).unwrap();
+        let id = get_latest_entry(&cluster);
+        put_memories(&mut cluster, 0, 30);
+        cluster.wait_for_convergence();
+        cluster.destroy_entry(0, id, WIPE_AND_RESTART);
+        assert_eq!(cluster.get_text(1, "secret"), Err(ErrorCode::NotFound));
+        assert_eq!(count_lost_entries(&cluster), 0);
+        cluster.check_full_compaction();
+    }
+}
+
+#[test]
+fn a_lost_put_leaves_the_previous_version_unless_that_was_purged() {
+    for (is_purged, expected) in [(false, Ok("tea".to_owned())), (true, Err(ErrorCode::NotFound))] {
+        let mut cluster = Simulation::start_cluster(&[3]);
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        cluster.put_memory(0, "drink", "coffee").unwrap();
+        cluster.wait_for_convergence();
+        if is_purged {
+            cluster.compact_nodes([0, 1, 2]);
+        }
+        let fault = LastCopyFault { wipes_others: false, restarts: false, ..WIPE_AND_RESTART };
+        cluster.destroy_entry(0, get_latest_entry(&cluster), fault);
+        assert_eq!(cluster.get_text(2, "drink"), expected);
+        assert_eq!(count_lost_entries(&cluster), 1);
+    }
+}
+
+#[test]
+fn nothing_is_declared_lost_while_a_member_is_unreachable() {
+    for later_count in [3, 30] {
+        let mut cluster = Simulation::start_cluster(&[2, 1]);
+        put_memories(&mut cluster, 0, 1 + later_count);
+        cluster.wait_for_convergence();
+        cluster.partition_nodes(&[2], UNTIL_HEALED);
+        cluster.flip_bit(0, Directory::Log, 0, 150);
+        [0, 1].into_iter().for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+        cluster.wipe_disk(1);
+        [0, 1].into_iter().for_each(|node| cluster.start_process(node));
+        cluster.run_for(45 * SECOND);
+        assert!(cluster.get_replica(0).get_status().counters.damage_pending_count > 0);
+        cluster.check_recovery();
+        assert_eq!(cluster.get_text(1, "m0").unwrap(), "likes tea");
+        assert_eq!(count_lost_entries(&cluster), 0);
+    }
+}
+
+/// Every start failed, because the salvage read the unreadable sector again.
+#[test]
+fn a_read_error_anywhere_is_repaired_with_and_without_a_restart() {
+    let cases =
+        [(Directory::Log, 4), (Directory::Log, 20), (Directory::Rows, 20), (Directory::Index, 20)];
+    for (directory, memory_count) in cases {
+        for (offset, restarts) in [(0, true), (300, true), (-1, true), (0, false), (-1, false)] {
+            let mut cluster = Simulation::start_cluster(&[2]);
+            put_memories(&mut cluster, 0, memory_count);
+            cluster.wait_for_convergence();
+            // The second round meets a rewritten segment, which ends with its map.
+            for _ in 0..2 {
+                cluster.corrupt_file(0, directory, 0, offset, Corruption::ReadError);
+                if restarts {
+                    cluster.crash_process(0, Crash::Kill);
+                    cluster.start_process(0);
+                }
+                cluster.wait_for_convergence();
+                cluster.run_for(SECOND / 2);
+            }
+            cluster.check_recovery();
+            assert!(get_count("disk: failed a read") > 0);
+            assert_eq!(get_count("process: exited after an error"), 0);
+        }
+    }
+}
+
+/// The start failed, because the salvage file did not fit.
+#[test]
+fn a_corrupt_log_opens_on_a_full_disk() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    put_memories(&mut cluster, 0, 4);
+    cluster.flip_bit(0, Directory::Log, 0, 300);
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.fill_disk(0, 0);
+    cluster.start_process(0);
+    cluster.run_for(2 * SECOND);
+    assert_eq!(get_count("process: exited after an error"), 0);
+    cluster.check_recovery();
+}
