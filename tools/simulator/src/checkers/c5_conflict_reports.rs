@@ -206,9 +206,11 @@ pub fn check_conflicts(
             !history.has_seen(winner, lost) || was_beaten || may_lack_recent_entry,
             "{conflict:?} are not concurrent"
         );
+        // A late update can also have lost some values before its entry was written.
+        let is_late = records[lost].0.request_timestamp < records[lost].0.revision;
         require!(
             "C5",
-            !is_complete || history.list_overriders(lost).contains(&winner),
+            !is_complete || is_late || history.list_overriders(lost).contains(&winner),
             "the winner of {conflict:?} is not the first write that overrode it"
         );
         tracing::debug!("check: a reported conflict");
