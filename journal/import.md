@@ -47,3 +47,15 @@ time. Fetching ranges of assistants in parallel is the next step, and was not tr
 
 On a quiet host, with 300,000 lines, grouped arrays gave 52,697 memories a second in the machine's first run and 122,972 in its second.
 Server CPU fell from 98 to 42 µs per memory, which suggests the cost of touching fresh memory. Interleaved base64 gave 108,757.
+
+## An import that undoes nothing
+
+A second run wrote every line again, which undid later updates, deletes and erases. Reading each id first would race, and would be wrong on a lagging replica.
+`POST A/import` instead writes only ids that its replica never held, as the lowest version, and reports the others.
+
+That alone makes the first line of an id win, where the last one is documented to win. Two passes over the input would restore that, but not for a pipe.
+So the CLI records, in a temporary hash table, the content hash of each id's latest stored line. A line that is `different` replaces the stored version only if that has this hash,
+with `If-Match`. Skipped lines are reported at the end, because on a second run the early lines of such an id differ although the last one is stored.
+The cost is one read and one write of the table for each line, and two more requests for each repeated id.
+
+Such a replacement is an ordinary update. During a partition it can beat an earlier update that its replica lacks, and is then listed as a conflict.

@@ -30,7 +30,6 @@ IDEMPOTENCY_KEYS = itertools.count(time.time_ns())
 MAX_IDEMPOTENCY_KEY_BYTES = 256
 # The body field that repeats the preceding path segment, by the last segment.
 TARGET_FIELDS = {"erase": "assistant", "revoke": "id"}
-TIMESTAMP_OFFSETS_S = {"Recall-Replay-After": -2, "Recall-After": -1, "Recall-Not-After": 9}
 
 
 def send_request(method, url, **options):
@@ -64,9 +63,6 @@ def substitute_values(request, *, is_stateful, is_valid):
     if headers.get("If-Match", "*") != "*" and not is_stateful:
         response = send_request("PUT", request.url, json={"text": "", "embedding": None})
         headers["If-Match"] = response.headers.get("ETag", '"0"')
-    for name, offset_s in TIMESTAMP_OFFSETS_S.items():
-        if re.fullmatch("[0-9]+", str(headers.get(name))):
-            headers[name] = str(time.time_ns() + offset_s * 10**9)
     return request
 
 

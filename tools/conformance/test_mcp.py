@@ -42,6 +42,7 @@ async def test_memories_are_added_searched_listed_and_deleted(cluster, mode):
             "delete_memory": False,
             "list_memories": True,
             "search_memories": True,
+            "update_memory": False,
         }
         assert all(tool.description and tool.output_schema for tool in tools)
 
@@ -60,6 +61,10 @@ async def test_memories_are_added_searched_listed_and_deleted(cluster, mode):
         last = await call_tool(client, "list_memories", cursor=first["next_cursor"])
         texts = [memory["text"] for memory in first["memories"] + last["memories"]]
         assert (texts, last["next_cursor"]) == (["Drinks tea", seat], None)
+
+        await call_tool(client, "update_memory", id=added["id"], metadata_patch={"kind": "fact"})
+        [updated] = (await call_tool(client, "list_memories", filter={"kind": "fact"}))["memories"]
+        assert (updated["text"], updated["metadata"]) == (seat, {**metadata, "kind": "fact"})
 
         await call_tool(client, "delete_memory", id=added["id"])
         assert await list_texts(client) == ["Drinks tea"]

@@ -39,6 +39,7 @@ pub struct MemberReport {
     /// The sum of the watermark.
     pub entry_count: u64,
     pub lag: u64,
+    pub clock_offset_seconds: f64,
     /// Entries that no other region is known to hold. Null if there is no other region.
     pub single_region_entry_count: Option<u64>,
     pub peers: Vec<PeerStatus>,

@@ -1,10 +1,11 @@
 //! The body of every failed request.
 
-use recallstore_model::{ErrorCode, StoreError};
+use recallstore_model::{ErrorCode, StoreError, Timestamp};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::ReadFields;
+use crate::serde_adapters::optional_text;
 
 /// It also has the read fields if a get or trace found no memory.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -21,6 +22,9 @@ pub struct ErrorDetail {
     pub message: String,
     pub outcome: Outcome,
     pub retryable: bool,
+    /// With `invalid_timestamp`: a time that the replica accepts in the key of this request.
+    #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
+    pub timestamp: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -33,8 +37,8 @@ pub enum Outcome {
 }
 
 impl From<StoreError> for ErrorDetail {
-    fn from(StoreError { code, message, .. }: StoreError) -> Self {
+    fn from(StoreError { code, message, timestamp }: StoreError) -> Self {
         let outcome = if code.is_refusal() { Outcome::Refused } else { Outcome::Unknown };
-        Self { code, message, outcome, retryable: code.is_retryable() }
+        Self { code, message, outcome, retryable: code.is_retryable(), timestamp }
     }
 }

@@ -4,15 +4,11 @@
 pub const TOKEN: &str = "recall-token";
 /// Request: identifies the attempts of one write.
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
-/// Request: the write's timestamp exceeds this, in decimal nanoseconds since the Unix epoch.
-pub const AFTER: &str = "recall-after";
-/// Request: the write is refused if its timestamp would exceed this.
-pub const NOT_AFTER: &str = "recall-not-after";
-/// Request: a stored attempt with a timestamp up to this is written again instead of replayed.
-pub const REPLAY_AFTER: &str = "recall-replay-after";
+/// Request: `true` if the timestamped key has never been sent before.
+pub const FIRST_ATTEMPT: &str = "recall-first-attempt";
 /// Request: `replica` or `region`.
 pub const DURABILITY: &str = "recall-durability";
 /// Request and response: identifies the request in the replica's log.
 pub const REQUEST_ID: &str = "x-request-id";
-/// Response: the replica's time, from which clients derive the timestamp bounds.
+/// Response: the replica's time, from which clients derive the time in their keys.
 pub const TIME: &str = "recall-time";

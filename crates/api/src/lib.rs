@@ -6,6 +6,7 @@
 
 mod backup;
 mod cluster;
+mod conflicts;
 mod embedding;
 mod error;
 pub mod headers;
@@ -19,6 +20,7 @@ mod render;
 pub mod schema;
 mod serde_adapters;
 mod status;
+mod transfer;
 mod url;
 mod write;
 
@@ -28,19 +30,21 @@ pub use cluster::{
     ClusterResponse, DEFAULT_AUDIT_BYTES_PER_SECOND, DEFAULT_MEMBER_TIMEOUT_SECONDS, MemberReport,
     MemberStatus, ReplicaGroup, RequestTotals, ResourceStatus, SkippedMember,
 };
+pub use conflicts::{Conflict, ConflictEntry, ConflictsResponse};
 pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
 pub use keys::{
     CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse, RevokeKeyRequest,
 };
 pub use members::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
-pub use memory::{LogEntry, Memory};
+pub use memory::{EntryId, FieldSources, LogEntry, Memory};
 pub use parse::parse_object;
 pub use read::{
     AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse, ListOrder,
     ListRequest, ListResponse, LogResponse, ReadFields, SearchRequest, SearchResponse,
     TraceResponse, Watermark,
 };
+pub use recallstore_model::ImportOutcome;
 pub use record::MemoryRecord;
 pub use render::MemoryRenderer;
 pub use serde_adapters::deserialize_optional_integer;
@@ -48,6 +52,7 @@ pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,
 };
+pub use transfer::{ExportHeader, ExportRequest, ImportRequest, ImportResponse, ImportedMemory};
 pub use url::{ReplicaUrl, is_loopback_host, strip_brackets};
 pub use write::{
     BatchOperation, BatchOperationKind, BatchRequest, BatchResponse, DeleteMatchingRequest,

@@ -1,6 +1,7 @@
 //! The two JSON forms of a log entry.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use recallstore_model::{
     DateTime, EntityTag, Entry, OperationKind, Origin, Sequence, Timestamp, VectorId,
@@ -69,6 +70,28 @@ pub struct LogEntry<'a> {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Metadata)]
     pub metadata: Option<Cow<'a, RawValue>>,
+    /// In a trace: the concurrent write that has overridden this one, or a field that it wrote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_to: Option<EntryId>,
+}
+
+/// The identity of a log entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct EntryId {
+    #[serde(with = "text")]
+    pub origin: Origin,
+    pub sequence: Sequence,
+}
+
+/// The entry that supplies each field of a live memory.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FieldSources {
+    pub text: EntryId,
+    pub embedding: EntryId,
+    /// It supplies the keys that are not in `metadata_keys`.
+    pub metadata: EntryId,
+    /// The keys that a `metadata_patch` has set.
+    pub metadata_keys: BTreeMap<String, EntryId>,
 }
 
 impl<'a> From<Entry<'a>> for LogEntry<'a> {
@@ -86,6 +109,7 @@ impl<'a> From<Entry<'a>> for LogEntry<'a> {
             id: (op != OperationKind::Erase).then(|| entry.id().into()),
             text: has_content.then(|| entry.text().into()),
             metadata: has_content.then(|| borrow_metadata(entry)),
+            lost_to: None,
         }
     }
 }

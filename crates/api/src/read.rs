@@ -14,7 +14,7 @@ use crate::schema::Filter;
 use crate::serde_adapters::{
     Integer, Text, deserialize_bounded, deserialize_optional_integer, is_false,
 };
-use crate::{Embedding, LogEntry, Memory};
+use crate::{Embedding, FieldSources, LogEntry, Memory};
 
 pub const DEFAULT_K: usize = 10;
 pub const DEFAULT_LIMIT: usize = 100;
@@ -231,6 +231,9 @@ pub struct AssistantsResponse {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceResponse<'a> {
     pub current: LogEntry<'a>,
+    /// Absent unless the memory is live.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fields: Option<FieldSources>,
     /// The other entries, greatest version first.
     pub history: Vec<LogEntry<'a>>,
     #[serde(default, skip_serializing_if = "is_false")]

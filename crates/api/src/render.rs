@@ -62,6 +62,20 @@ impl MemoryRenderer {
         self.finish_response(read)
     }
 
+    /// Returns one line for each memory.
+    pub fn render_lines<'a>(mut self, entries: impl Iterator<Item = Entry<'a>>) -> Vec<u8> {
+        for entry in entries {
+            let start = self.output.len();
+            self.write_open_memory(entry, None);
+            // Metadata is stored as it was written, and can have line breaks between its tokens.
+            for byte in &mut self.output[start..] {
+                *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
+            }
+            self.write_raw("}\n");
+        }
+        self.output
+    }
+
     fn write_memories<'a>(&mut self, memories: impl Iterator<Item = (Entry<'a>, Option<f64>)>) {
         self.write_raw("[");
         for (entry, score) in memories {

@@ -59,6 +59,9 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
     });
     let non_null_metadata =
         json!({"oneOf": null, "default": null, "$ref": build_reference("Metadata")["$ref"]});
+    let mut metadata_patch = non_null_metadata.clone();
+    metadata_patch["minProperties"] = 1.into();
+    let both_metadata_fields = json!({"required": ["metadata", "metadata_patch"]});
     let patch = json!({
         "AssistantSelection": {"oneOf": [{"type": "string", "enum": ["all"]}, names]},
         "Embedding": {"type": null, "items": null, "oneOf": list_embedding_forms(dimension)},
@@ -73,12 +76,17 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         "MemoryPatch": {
             "minProperties": 1,
             // A client that sent the derived default, null, would remove the embedding.
-            "properties": {"embedding": {"default": null}, "metadata": non_null_metadata},
+            "properties": {"embedding": {"default": null}, "metadata": non_null_metadata, "metadata_patch": metadata_patch},
+            "not": both_metadata_fields,
         },
+        "ImportRequest": {"properties": {"memories": {"minItems": 1, "maxItems": MAX_BATCH_OPERATIONS}}},
+        "ImportedMemory": {"properties": {"id": describe_string(1, MAX_ID_BYTES), "text": text}},
+        "ExportRequest": {"oneOf": list_scope_selectors(), "properties": {"assistant_prefix": name_limits}},
         "BatchRequest": {"properties": {"operations": {"minItems": 1, "maxItems": MAX_BATCH_OPERATIONS}}},
         "BatchOperation": {
             "description": null,
-            "properties": {"op": null, "id": describe_string(1, MAX_ID_BYTES), "text": text},
+            "properties": {"op": null, "id": describe_string(1, MAX_ID_BYTES), "text": text, "metadata_patch": metadata_patch},
+            "not": both_metadata_fields,
         },
         "DeleteMatchingRequest": {
             "properties": {"filter": {"minProperties": 1, "description": "Needs a condition."}},
@@ -114,7 +122,8 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
 /// Makes `BatchOperation` a choice of one schema for each `op`.
 fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
     let null_only = json!({"type": "null", "description": null, "oneOf": null, "minLength": null, "maxLength": null});
-    let changes = ["text", "metadata", "embedding"].map(|name| json!({"required": [name]}));
+    let changes =
+        ["text", "metadata", "metadata_patch", "embedding"].map(|name| json!({"required": [name]}));
     let variants = [
         (
             "Add",
@@ -140,6 +149,9 @@ fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
     let references = variants.map(|(kind, patch)| {
         let (name, mut schema) = (format!("Batch{kind}"), schemas["BatchOperation"].clone());
         merge_patch(&mut schema, patch);
+        if kind != "Update" {
+            merge_patch(&mut schema, json!({"not": null, "properties": {"metadata_patch": null}}));
+        }
         schema["properties"]["op"] = json!({"type": "string", "enum": [kind.to_lowercase()]});
         schemas[&name] = schema;
         build_reference(&name)
@@ -149,16 +161,19 @@ fn split_batch_operation(schemas: &mut Value, non_null_metadata: Value) {
 
 /// Keeps `name` for the route of one assistant, and adds `Wide{name}` for the route across them.
 fn split_by_scope(schemas: &mut Value, name: &str) {
-    let selectors = [
-        require_field("assistants", json!(["array", "string"])),
-        require_field("assistant_prefix", json!("string")),
-    ];
     let mut wide = schemas[name].clone();
-    wide["allOf"] = json!([{"oneOf": selectors}]);
+    wide["allOf"] = json!([{"oneOf": list_scope_selectors()}]);
     schemas[format!("Wide{name}")] = wide;
     for field in ["assistants", "assistant_prefix"] {
         schemas[name]["properties"][field] = json!({"type": "null"});
     }
+}
+
+fn list_scope_selectors() -> [Value; 2] {
+    [
+        require_field("assistants", json!(["array", "string"])),
+        require_field("assistant_prefix", json!("string")),
+    ]
 }
 
 fn list_embedding_forms(dimension: usize) -> Value {

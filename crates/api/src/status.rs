@@ -24,6 +24,9 @@ pub struct StatusResponse {
     pub certificate_expires_at: DateTime,
     /// Entries that peers hold and this replica lacks.
     pub lag: u64,
+    /// This host's clock minus the median of the members' clocks.
+    #[serde(default)]
+    pub clock_offset_seconds: f64,
     pub peers: Vec<PeerStatus>,
     pub rebuild: Option<Progress>,
     pub compaction: Option<Progress>,
@@ -83,6 +86,9 @@ pub struct Counters {
     pub log_bytes: u64,
     pub sent_frame_bytes: u64,
     pub received_frame_bytes: u64,
+    /// Writes that have lost to a concurrent write.
+    #[serde(default)]
+    pub conflict_count: u64,
     pub scrub_pass_count: u64,
     pub damage_found_count: u64,
     pub damage_pending_count: u64,

@@ -42,6 +42,11 @@ pub struct MemoryPatch {
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Metadata>)]
     pub metadata: Option<Box<RawValue>>,
+    /// Sets these top-level keys of `metadata`, and removes those that are null.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Metadata>)]
+    pub metadata_patch: Option<Box<RawValue>>,
     /// Null removes the embedding.
     #[serde(deserialize_with = "deserialize_present", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<Embedding>)]
@@ -77,6 +82,11 @@ pub struct BatchOperation {
     /// For an update: the value of an `If-Match` header. The default is `*`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub if_match: Option<String>,
+    /// For an update: sets these top-level keys of `metadata`, and removes those that are null.
+    #[serde(default, deserialize_with = "deserialize_present")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Metadata>)]
+    pub metadata_patch: Option<Box<RawValue>>,
     #[serde(default, deserialize_with = "deserialize_present")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
@@ -122,6 +132,9 @@ pub struct Receipt<'a> {
     /// Absent for an erase.
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub etag: Option<EntityTag>,
+    /// For an erase: the number of memories that were live on its replica.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub erased_count: Option<u64>,
     pub token: Cow<'a, str>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub replayed: bool,

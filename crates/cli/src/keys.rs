@@ -7,6 +7,7 @@ use recallstore_server::generate_root_key;
 
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_json, print_line, print_table};
+use crate::write::print_unknown_outcome;
 
 #[derive(clap::Subcommand)]
 pub enum KeysCommand {
@@ -75,7 +76,8 @@ async fn create_key(arguments: CreateArguments) -> Result<()> {
     let request = CreateKeyRequest { role, assistant, prefix, rate_limit, name };
     let options =
         WriteOptions { idempotency_key: idempotency_key.as_deref(), ..Default::default() };
-    let response = client.create_session()?.create_key(&request, options).await?;
+    let result = client.create_session()?.create_key(&request, options).await;
+    let response = result.inspect_err(|error| print_unknown_outcome(error, &client))?;
     warn_about_pending_replicas(&response.receipt, "may refuse the key");
     if client.json {
         return print_json(&response);

@@ -6,6 +6,7 @@ mod backup;
 mod cluster;
 mod cluster_audit;
 mod compact;
+mod conflicts;
 mod connection;
 mod export;
 mod import;
@@ -42,6 +43,8 @@ enum Command {
     Serve(serve::ServeArguments),
     /// Store a memory
     Add(write::AddArguments),
+    /// Change some fields of a memory
+    Update(write::UpdateArguments),
     /// Show one memory
     Get(read::GetArguments),
     /// Find the memories that are most similar to a text or an embedding
@@ -52,10 +55,14 @@ enum Command {
     Delete(write::DeleteArguments),
     /// Show a memory's log entries and the replicas that hold it
     Trace(read::MemoryArguments),
+    /// List the writes that lost to a concurrent write
+    Conflicts(conflicts::ConflictsArguments),
+    /// Print a timestamped key for --idempotency-key, so that a write can be repeated safely
+    IdempotencyKey(connection::ClientArguments),
     /// Create, list or revoke API keys
     #[command(subcommand)]
     Keys(keys::KeysCommand),
-    /// Store the memories of a JSON Lines file. Repeating it duplicates nothing
+    /// Store the memories of a JSON Lines file. Repeating it duplicates and undoes nothing
     Import(import::ImportArguments),
     /// Write memories to standard output as JSON Lines
     Export(export::ExportArguments),
@@ -114,6 +121,9 @@ fn run_command(command: Command) -> Result<()> {
         }
         Command::Serve(arguments) => serve::run_serve(&arguments),
         Command::Add(arguments) => block_on(write::run_add(arguments)),
+        Command::Update(arguments) => block_on(write::run_update(arguments)),
+        Command::Conflicts(arguments) => block_on(conflicts::run_conflicts(arguments)),
+        Command::IdempotencyKey(arguments) => block_on(write::print_idempotency_key(arguments)),
         Command::Get(arguments) => block_on(read::run_get(arguments)),
         Command::Search(arguments) => block_on(read::run_search(arguments)),
         Command::List(arguments) => block_on(read::run_list(arguments)),

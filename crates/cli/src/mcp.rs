@@ -3,8 +3,8 @@
 
 use anyhow::{Context, Result};
 use recallstore_client::api::{
-    ListOrder, ListRequest, Memory, MemoryBody, ReadFields, Receipt, SearchRequest,
-    deserialize_optional_integer,
+    BatchOperation, BatchOperationKind, BatchRequest, ListOrder, ListRequest, Memory, MemoryBody,
+    ReadFields, Receipt, SearchRequest, deserialize_optional_integer,
 };
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
@@ -49,6 +49,17 @@ struct AddInput {
     metadata: Option<JsonObject>,
     /// Creates or wholly replaces the memory with this id. By default a new id is generated.
     id: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct UpdateInput {
+    /// The id of an existing memory.
+    id: String,
+    /// The new text. By default the text stays.
+    text: Option<String>,
+    /// The metadata keys to set. A null value removes its key, and all other keys stay.
+    metadata_patch: Option<JsonObject>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -136,6 +147,24 @@ impl MemoryServer {
             Some(id) => session.put_memory(assistant, &id, &memory, WriteOptions::default()).await,
             None => session.add_memory(assistant, &memory, WriteOptions::default()).await,
         })
+    }
+
+    /// Change the text or some metadata keys of a memory, and keep its other fields.
+    #[tool(annotations(idempotent_hint = true, open_world_hint = false))]
+    async fn update_memory(
+        &self,
+        Parameters(input): Parameters<UpdateInput>,
+    ) -> Result<Json<MemoryId>, ToolError> {
+        let operation = BatchOperation {
+            op: BatchOperationKind::Update,
+            id: Some(input.id),
+            text: input.text,
+            metadata_patch: input.metadata_patch.filter(|keys| !keys.is_empty()).map(encode_object),
+            ..BatchOperation::default()
+        };
+        let batch = BatchRequest { operations: vec![operation] };
+        let result = self.session.write_batch(&self.assistant, &batch, WriteOptions::default());
+        convert_receipt(result.await.map(|mut response| response.receipts.remove(0)))
     }
 
     /// Find the memories whose words are most similar to a query, best first.

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use recallstore_client::DateTime;
 use recallstore_client::api::{
-    DEFAULT_K, Embedding, ListOrder, ListRequest, Memory, SearchRequest,
+    DEFAULT_K, Embedding, EntryId, FieldSources, ListOrder, ListRequest, Memory, SearchRequest,
 };
 use recallstore_model::ReplicaName;
 use serde_json::value::RawValue;
@@ -115,6 +115,7 @@ pub async fn run_get(arguments: GetArguments) -> Result<()> {
         ("origin", memory.origin.to_string()),
         ("sequence", memory.sequence.to_string()),
         ("vector_id", memory.vector_id.to_string()),
+        ("etag", memory.etag.to_string()),
     ];
     if let Some(embedding) = memory.embedding {
         fields.push(("embedding", serde_json::to_string(&embedding)?));
@@ -194,19 +195,39 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
     if response.history_truncated {
         print_diagnostic("warning: the history has older entries that are not shown");
     }
-    let history = response.history.iter().map(|entry| ("superseded", entry));
-    let rows = [("current", &response.current)].into_iter().chain(history).map(|(state, entry)| {
-        [
-            state.to_owned(),
-            format!("{:?}", entry.op).to_lowercase(),
-            entry.origin.to_string(),
-            entry.sequence.to_string(),
-            format!("{:.3}", DateTime::from(entry.timestamp)),
-            truncate_cell(entry.text.as_deref().unwrap_or("-")),
-        ]
-    });
-    print_table(["STATE", "OPERATION", "ORIGIN", "SEQUENCE", "TIMESTAMP", "TEXT"], rows)?;
+    let rows = [&response.current].into_iter().chain(&response.history).enumerate().map(
+        |(index, entry)| {
+            let id = EntryId { origin: entry.origin, sequence: entry.sequence };
+            let fields = response.fields.as_ref().map_or(Vec::new(), |all| list_fields(all, id));
+            let state = match entry.lost_to {
+                Some(EntryId { origin, sequence }) => format!("lost to {origin}:{sequence}"),
+                None if index == 0 => "current".to_owned(),
+                None if fields.is_empty() => "superseded".to_owned(),
+                None => "merged".to_owned(),
+            };
+            [
+                state,
+                format!("{:?}", entry.op).to_lowercase(),
+                entry.origin.to_string(),
+                entry.sequence.to_string(),
+                format!("{:.3}", DateTime::from(entry.timestamp)),
+                if fields.is_empty() { "-".to_owned() } else { truncate_cell(&fields.join(",")) },
+                truncate_cell(entry.text.as_deref().unwrap_or("-")),
+            ]
+        },
+    );
+    print_table(["STATE", "OPERATION", "ORIGIN", "SEQUENCE", "TIMESTAMP", "FIELDS", "TEXT"], rows)?;
     print_line(&format!("Held by at least {}", join_values(&response.held_by)))
+}
+
+/// Returns the names of the fields that the entry `id` supplies.
+fn list_fields(sources: &FieldSources, id: EntryId) -> Vec<String> {
+    let FieldSources { text, embedding, metadata, metadata_keys } = sources;
+    let fields = [("text", text), ("embedding", embedding), ("metadata", metadata)];
+    (fields.into_iter().map(|(name, source)| (name.to_owned(), source)))
+        .chain(metadata_keys.iter().map(|(key, source)| (format!("metadata.{key}"), source)))
+        .filter_map(|(name, source)| (*source == id).then_some(name))
+        .collect()
 }
 
 /// Prints a table whose first column is the value that the memories are ordered by.
@@ -234,7 +255,7 @@ fn truncate_cell(text: &str) -> String {
     }
 }
 
-fn print_cursor(cursor: Option<String>) {
+pub fn print_cursor(cursor: Option<String>) {
     if let Some(cursor) = cursor {
         print_diagnostic(&format!("For the next page, add: --cursor {cursor}"));
     }

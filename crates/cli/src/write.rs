@@ -1,20 +1,25 @@
-//! `add` and `delete`.
+//! `add`, `update`, `delete` and `idempotency-key`.
 
 use std::io;
 
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
-use recallstore_client::api::{DeleteMatchingRequest, Embedding, MemoryBody, Receipt};
-use recallstore_client::{Durability, Session, WriteOptions};
+use recallstore_client::api::{
+    BatchOperation, BatchOperationKind, BatchRequest, DeleteMatchingRequest, Embedding, MemoryBody,
+    Receipt,
+};
+use recallstore_client::{Durability, Error, Session, WriteOptions};
+use serde_json::json;
 use serde_json::value::RawValue;
 
 use crate::connection::ClientArguments;
-use crate::output::{print_fields, print_json};
+use crate::output::{join_values, print_diagnostic, print_fields, print_json, print_line};
 use crate::values::{parse_embedding, parse_json};
 
 #[derive(Args)]
 struct WriteArguments {
-    /// Repeating the command with the same key does not repeat the write
+    /// The key that an unknown outcome or `recallstore idempotency-key` printed. All commands with
+    /// that key are one write
     #[arg(long, value_name = "KEY")]
     idempotency_key: Option<String>,
     /// Where the second copy must be: on any other replica, or in another region
@@ -57,6 +62,33 @@ pub struct AddArguments {
 }
 
 #[derive(Args)]
+#[command(group = ArgGroup::new("changes").required(true).multiple(true))]
+pub struct UpdateArguments {
+    /// Name of the assistant
+    assistant: String,
+    /// Id of the memory, which must exist
+    id: String,
+    /// The new text
+    #[arg(long, group = "changes")]
+    text: Option<String>,
+    /// A JSON object of the metadata keys to set. A null value removes its key
+    #[arg(long, value_name = "JSON", value_parser = parse_json, group = "changes")]
+    metadata_patch: Option<Box<RawValue>>,
+    /// A JSON object that replaces all metadata
+    #[arg(long, value_name = "JSON", value_parser = parse_json, group = "changes")]
+    #[arg(conflicts_with = "metadata_patch")]
+    metadata: Option<Box<RawValue>>,
+    /// A JSON array or base64 of f32 values
+    #[arg(long, value_parser = parse_embedding, group = "changes")]
+    embedding: Option<Embedding>,
+    /// Update only if the memory still has this etag
+    #[arg(long, value_name = "ETAG")]
+    if_match: Option<String>,
+    #[command(flatten)]
+    write: WriteArguments,
+}
+
+#[derive(Args)]
 #[command(group = ArgGroup::new("selection").required(true))]
 #[command(override_usage = "recallstore delete [OPTIONS] <ASSISTANT> <ID|--filter <JSON>|--all>")]
 pub struct DeleteArguments {
@@ -67,7 +99,7 @@ pub struct DeleteArguments {
     id: Option<String>,
     /// Delete every memory that matches this filter
     #[arg(long, value_name = "JSON", value_parser = parse_json)]
-    #[arg(group = "selection", conflicts_with = "idempotency_key")]
+    #[arg(group = "selection")]
     filter: Option<Box<RawValue>>,
     /// Erase all of the assistant's memories
     #[arg(long, group = "selection")]
@@ -85,23 +117,55 @@ pub async fn run_add(arguments: AddArguments) -> Result<()> {
     }
     let embedding = if no_embedding { Some(None) } else { embedding.map(Some) };
     let memory = MemoryBody { text, metadata, embedding, ..MemoryBody::default() };
-    let receipt = match id {
-        Some(id) => session.put_memory(&assistant, &id, &memory, write.to_options()).await?,
-        None => session.add_memory(&assistant, &memory, write.to_options()).await?,
+    let result = match id {
+        Some(id) => session.put_memory(&assistant, &id, &memory, write.to_options()).await,
+        None => session.add_memory(&assistant, &memory, write.to_options()).await,
     };
-    print_receipt(&receipt, &write.client)
+    print_receipt(result, &write.client)
+}
+
+pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
+    let UpdateArguments {
+        assistant,
+        id,
+        text,
+        metadata_patch,
+        metadata,
+        embedding,
+        if_match,
+        write,
+    } = arguments;
+    let operation = BatchOperation {
+        op: BatchOperationKind::Update,
+        id: Some(id),
+        if_match,
+        text,
+        metadata,
+        metadata_patch,
+        embedding: embedding.map(Some),
+        ..BatchOperation::default()
+    };
+    let (session, batch) =
+        (write.client.create_session()?, BatchRequest { operations: vec![operation] });
+    let result = session.write_batch(&assistant, &batch, write.to_options()).await;
+    print_receipt(result.map(|mut response| response.receipts.remove(0)), &write.client)
 }
 
 pub async fn run_delete(arguments: DeleteArguments) -> Result<()> {
     let DeleteArguments { assistant, id, filter, all, write } = arguments;
     let session = write.client.create_session()?;
-    let receipt = match (id, filter, all) {
-        (Some(id), ..) => session.delete_memory(&assistant, &id, write.to_options()).await?,
+    let result = match (id, filter, all) {
+        (Some(id), ..) => session.delete_memory(&assistant, &id, write.to_options()).await,
         (_, Some(filter), _) => return delete_matches(&session, &assistant, filter, &write).await,
-        (.., true) => session.erase_assistant(&assistant, write.to_options()).await?,
+        (.., true) => session.erase_assistant(&assistant, write.to_options()).await,
         _ => unreachable!("the selection group is required"),
     };
-    print_receipt(&receipt, &write.client)
+    print_receipt(result, &write.client)
+}
+
+pub async fn print_idempotency_key(client: ClientArguments) -> Result<()> {
+    let key = client.create_session()?.generate_idempotency_key().await?;
+    if client.json { print_json(&json!({"idempotency_key": key})) } else { print_line(&key) }
 }
 
 /// Repeats the request, which deletes at most 10,000 memories, until no match is left.
@@ -112,25 +176,58 @@ async fn delete_matches(
     write: &WriteArguments,
 ) -> Result<()> {
     let request = DeleteMatchingRequest { filter };
-    let mut response = session.delete_matching(assistant, &request, write.to_options()).await?;
-    while response.has_more {
-        let deleted_count = response.deleted_count;
-        let result = session.delete_matching(assistant, &request, write.to_options()).await;
-        response = result.with_context(|| format!("failed after {deleted_count} deletes"))?;
-        response.deleted_count += deleted_count;
+    let (mut key, mut deleted_count) = (write.idempotency_key.clone(), 0);
+    let mut response = loop {
+        let options = WriteOptions { idempotency_key: key.as_deref(), ..write.to_options() };
+        let response = (session.delete_matching(assistant, &request, options).await)
+            .inspect_err(|error| print_unknown_outcome(error, &write.client))
+            .with_context(|| format!("failed after {deleted_count} deletes"))?;
+        deleted_count += response.deleted_count;
+        if !response.has_more || key.is_some() && response.deleted_count == 0 {
+            break response;
+        }
+        // A suffix keeps the key's timestamp, so no round deletes what was written since then.
+        key = write.idempotency_key.as_ref().map(|key| format!("{key}.{deleted_count}"));
+    };
+    response.deleted_count = deleted_count;
+    if response.has_more {
+        print_diagnostic(
+            "warning: matches that were updated after the time of --idempotency-key remain",
+        );
+    }
+    if !response.read.unreached_replicas.is_empty() {
+        print_diagnostic(&format!(
+            "warning: the delete does not cover {}, which {} cannot reach. Matches that were \
+             written there remain; run the command again when they are reachable",
+            join_values(&response.read.unreached_replicas),
+            response.read.replica
+        ));
     }
     if write.client.json {
         return print_json(&response);
     }
-    print_fields([("deleted", response.deleted_count.to_string()), ("token", response.read.token)])
+    print_fields([("deleted", deleted_count.to_string()), ("token", response.read.token)])
 }
 
-fn print_receipt(receipt: &Receipt<'_>, client: &ClientArguments) -> Result<()> {
+/// Prints the key with which the write can be repeated, if `error` leaves its outcome unknown.
+pub fn print_unknown_outcome(error: &Error, client: &ClientArguments) {
+    let Error::Unknown(unknown) = error else { return };
+    let key = &unknown.idempotency_key;
+    print_diagnostic(&format!("To repeat this write safely, use: --idempotency-key {key}"));
+    if client.json {
+        // A failure to print must not replace `error`, which decides the exit status.
+        let _ = print_json(&json!({"outcome": "unknown", "idempotency_key": key}));
+    }
+}
+
+fn print_receipt(result: Result<Receipt<'_>, Error>, client: &ClientArguments) -> Result<()> {
+    let receipt = &result.inspect_err(|error| print_unknown_outcome(error, client))?;
     if client.json {
         return print_json(receipt);
     }
     let fields = [
         ("id", receipt.id.as_deref().map(str::to_owned)),
+        ("erased", receipt.erased_count.map(|count| count.to_string())),
         ("origin", Some(receipt.origin.to_string())),
         ("sequence", Some(receipt.sequence.to_string())),
         ("token", Some(receipt.token.to_string())),

@@ -123,6 +123,6 @@ impl ReplicaClient {
     async fn fetch_body(&self, request: Request) -> Result<Bytes, Failure> {
         let pool = &self.cluster.endpoints[self.endpoint_index].pool;
         let connection = pool.acquire_connection().await?;
-        self.cluster.send_attempt(pool, connection, &request, None).await
+        self.cluster.send_attempt(self.endpoint_index, connection, &request, None).await
     }
 }

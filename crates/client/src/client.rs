@@ -13,13 +13,14 @@ use recallstore_model::Timestamp;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::attempts::Attempt;
+use crate::body::{FromBody, OpenBody};
 use crate::budget::AttemptBudget;
 use crate::concurrency::ConcurrencyLimit;
 use crate::connection::{Connection, ConnectionPool, build_tls_connector};
 use crate::dispatch::dispatch_request;
 use crate::health::{Health, RequestClass};
 use crate::request::Request;
-use crate::retry::{Attempt, TimeSample};
 use crate::routing::{FailoverOrder, compute_failover_order};
 use crate::{Error, Failure, ReplicaClient, Session, SessionToken};
 
@@ -119,7 +120,6 @@ impl Client {
             hedge_budget: AttemptBudget::new(options.hedge_burst_count),
             retry_budget: AttemptBudget::new(options.overload_retry_count),
             options,
-            created_at: Instant::now(),
             time_sample: Mutex::new(None),
             time_fetch_lock: tokio::sync::Mutex::new(()),
         };
@@ -144,7 +144,7 @@ impl Client {
 
     /// Returns the status of the first replica that answers.
     pub async fn get_status(&self) -> Result<StatusResponse, Error> {
-        let body = dispatch_request(self, &Request::for_status()).await?;
+        let body: Bytes = dispatch_request(self, &Request::for_status()).await?;
         parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)
     }
 
@@ -201,37 +201,40 @@ pub(crate) struct Cluster {
     /// The indexes in `endpoints` of each region.
     region_ranges: Vec<Range<usize>>,
     authorization: HeaderValue,
-    created_at: Instant,
-    time_sample: Mutex<Option<TimeSample>>,
+    /// The last `Recall-Time` and its arrival. The wall clock is never read, since it may be wrong.
+    time_sample: Mutex<Option<(Timestamp, Instant)>>,
 }
 
 impl Cluster {
-    pub fn estimate_server_time(&self) -> Option<Timestamp> {
-        self.time_sample.lock().map(|sample| sample.estimate_server_time(self.created_at.elapsed()))
+    pub fn estimate_server_time(&self) -> Timestamp {
+        let (server_time, received_at) =
+            self.time_sample.lock().expect("refresh_server_time has succeeded");
+        Timestamp(server_time.0.saturating_add(received_at.elapsed().as_nanos() as u64))
     }
 
     pub fn time_sample_age(&self) -> Option<Duration> {
-        self.time_sample.lock().map(|sample| (self.created_at + sample.received_at).elapsed())
+        self.time_sample.lock().map(|(_, received_at)| received_at.elapsed())
     }
 
     /// Performs one HTTP exchange and returns the body of a successful response.
-    pub async fn send_attempt(
+    pub async fn send_attempt<B: FromBody>(
         &self,
-        pool: &ConnectionPool,
-        connection: Connection,
+        endpoint_index: usize,
+        mut connection: Connection,
         request: &Request,
         attempt: Option<Attempt>,
-    ) -> Result<Bytes, Failure> {
+    ) -> Result<B, Failure> {
+        let pool = &self.endpoints[endpoint_index].pool;
         let http_request = request.to_http_request(&self.authorization, attempt);
-        let (head, body) = pool.send_request(connection, http_request).await?.into_parts();
+        let (head, frames) = pool.send_request(&mut connection, http_request).await?.into_parts();
         let time_header = head.headers.get(headers::TIME);
         if let Some(time) = time_header.and_then(|value| value.to_str().ok()?.parse().ok()) {
-            let (server_time, received_at) = (Timestamp(time), self.created_at.elapsed());
-            *self.time_sample.lock() = Some(TimeSample { server_time, received_at });
+            *self.time_sample.lock() = Some((Timestamp(time), Instant::now()));
         }
         if head.status.is_success() {
-            return Ok(body);
+            return B::from_body(self, OpenBody { endpoint_index, connection, frames }).await;
         }
+        let body = pool.read_body(connection, frames).await?;
         let ErrorResponse { error, read } = parse_body(head.status, &body)?;
         if let Some((session_token, read)) = request.session_token.as_ref().zip(read) {
             session_token.merge_response(request.token.as_ref(), &read.token);

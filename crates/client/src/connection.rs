@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{HeaderValue, Request, Response, header};
 use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
@@ -132,25 +133,44 @@ impl ConnectionPool {
         result.map_err(|cause| Failure::Connect { url: self.url.clone(), cause })
     }
 
-    /// Sends `request`, reads the whole response and returns `connection` to the pool.
+    /// Sends `request` and waits for the head of its response.
     pub async fn send_request(
         &self,
-        mut connection: Connection,
+        connection: &mut Connection,
         mut request: Request<Full<Bytes>>,
-    ) -> Result<Response<Bytes>, Failure> {
+    ) -> Result<Response<Incoming>, Failure> {
         request.headers_mut().insert(header::HOST, self.host_header.clone());
         let response = connection.sender.try_send_request(request);
-        let exchange = async {
-            let (head, body) = response
-                .await
-                .map_err(|error| self.build_failure(error.message().is_none(), error.into_error()))?
-                .into_parts();
-            let body = body.collect().await.map_err(|error| self.build_failure(true, error))?;
-            Ok(Response::from_parts(head, body.to_bytes()))
-        };
-        let response = connection.drive_until(exchange).await?;
+        let result = connection.drive_until(response).await;
+        result.map_err(|error| self.build_failure(error.message().is_none(), error.into_error()))
+    }
+
+    /// Reads all of `body` and returns `connection` to the pool.
+    pub async fn read_body(
+        &self,
+        mut connection: Connection,
+        body: Incoming,
+    ) -> Result<Bytes, Failure> {
+        let result = connection.drive_until(body.collect()).await;
+        let bytes = result.map_err(|error| self.build_failure(true, error))?.to_bytes();
         self.release_connection(connection);
-        Ok(response)
+        Ok(bytes)
+    }
+
+    /// Reads the next bytes of `body`, and fails at its end.
+    pub async fn read_chunk(
+        &self,
+        connection: &mut Connection,
+        body: &mut Incoming,
+    ) -> Result<Bytes, Failure> {
+        match connection.drive_until(body.frame()).await {
+            Some(Ok(frame)) => Ok(frame.into_data().unwrap_or_default()),
+            Some(Err(error)) => Err(self.build_failure(true, error)),
+            None => Err(Failure::ConnectionLost {
+                url: self.url.clone(),
+                cause: io::ErrorKind::UnexpectedEof.into(),
+            }),
+        }
     }
 
     fn build_failure(&self, was_sent: bool, error: hyper::Error) -> Failure {

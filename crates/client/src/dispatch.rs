@@ -1,21 +1,21 @@
 //! Decides when and where the attempts of a request are sent: failover, hedging and backoff.
-//! These choices affect only latency and load; [`crate::retry`] makes any of them safe.
+//! These choices affect only latency and load; [`crate::attempts`] makes any of them safe.
 
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use recallstore_model::{ErrorCode, StoreError};
 use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::body::FromBody;
 use crate::client::{Cluster, Endpoint};
 use crate::health::RequestClass;
 use crate::request::Request;
-use crate::retry::{AttemptOutcome, WriteAttempts};
 use crate::routing::FailoverOrder;
+use crate::token::decode_timestamp;
 use crate::{Client, Error, Failure};
 
 /// An attempt this old counts as lost, so the next one needs no budget. It exceeds the server's
@@ -24,33 +24,30 @@ const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 /// If a replica answers other requests, a late one is probably expensive and would be late on
 /// every replica. It is hedged only after this multiple of the hedge delay.
 const RESPONSIVE_DELAY_FACTOR: u32 = 5;
-/// `not_after_exceeded` refusals after which the replica, not the time estimate, is suspected.
-const MAX_EXPIRED_WINDOWS: u32 = 4;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// A logical clock that is ahead stands still, so an older sample could give a refused bound.
+/// Bounds the drift of the estimate, and the effect of a sample from a replica with a wrong clock.
 const MAX_TIME_SAMPLE_AGE: Duration = Duration::from_secs(5);
 
-type SharedAttempts = Mutex<WriteAttempts<Bytes>>;
-type AttemptResult = Result<Bytes, Failure>;
-
-/// Runs `request` to its end and returns the body of the response that counts.
-pub(crate) async fn dispatch_request(client: &Client, request: &Request) -> Result<Bytes, Error> {
+/// Runs `request` to its end and returns the body of its first successful response.
+pub(crate) async fn dispatch_request<B: FromBody>(
+    client: &Client,
+    request: &Request,
+) -> Result<B, Error> {
     let deadline = Instant::now() + client.cluster.options.timeout;
     client.cluster.hedge_budget.record_request();
     client.cluster.retry_budget.record_request();
-    if request.is_write() && needs_server_time(&client.cluster) {
-        Box::pin(fetch_server_time(client, deadline)).await?;
+    if request.attempts.is_some() && needs_server_time(&client.cluster) {
+        Box::pin(refresh_server_time(client, deadline)).await?;
     }
-    let write_attempts = request.is_write().then(SharedAttempts::default);
-    Dispatch::new(client, request, write_attempts.as_ref()).run_until(deadline).await
+    Dispatch::new(client, request).run_until(deadline).await
 }
 
 fn needs_server_time(cluster: &Cluster) -> bool {
     cluster.time_sample_age().is_none_or(|age| age > MAX_TIME_SAMPLE_AGE)
 }
 
-async fn fetch_server_time(client: &Client, deadline: Instant) -> Result<(), Error> {
+pub(crate) async fn refresh_server_time(client: &Client, deadline: Instant) -> Result<(), Error> {
     let cluster = &client.cluster;
     let _guard = timeout_at(deadline, cluster.time_fetch_lock.lock())
         .await
@@ -58,7 +55,7 @@ async fn fetch_server_time(client: &Client, deadline: Instant) -> Result<(), Err
     if !needs_server_time(cluster) {
         return Ok(());
     }
-    let result = Dispatch::new(client, &Request::for_status(), None).run_until(deadline).await;
+    let result = Dispatch::<Bytes>::new(client, &Request::for_status()).run_until(deadline).await;
     // A refusal carries the time too, so a key that may not read the status can still write.
     if !needs_server_time(cluster) {
         return Ok(());
@@ -68,13 +65,13 @@ async fn fetch_server_time(client: &Client, deadline: Instant) -> Result<(), Err
     Err(Error::Unavailable(Failure::InvalidResponse { status: 200, cause }))
 }
 
-async fn run_attempt(
+async fn run_attempt<B: FromBody>(
     cluster: &Cluster,
-    endpoint: &Endpoint,
+    endpoint_index: usize,
     request: &Request,
-    write_attempts: Option<&SharedAttempts>,
     is_displaced: bool,
-) -> AttemptResult {
+) -> Result<B, Failure> {
+    let endpoint = &cluster.endpoints[endpoint_index];
     let permit = endpoint.concurrency_limits[request.class as usize]
         .try_acquire(is_displaced)
         .ok_or_else(|| {
@@ -82,45 +79,37 @@ async fn run_attempt(
                 format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
             Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
         })?;
-    // Connecting comes first: it must not put a write in doubt or use up its timestamp window.
+    // Connecting comes first: it must not put a write in doubt or outdate its timestamp.
     let connection = endpoint.pool.acquire_connection().await?;
-    let estimate_time = || cluster.estimate_server_time().expect("fetched before the first write");
-    let delay = write_attempts.map(|attempts| attempts.lock().compute_start_delay(estimate_time()));
-    if let Some(delay) = delay.filter(|delay| !delay.is_zero()) {
-        tokio::time::sleep(delay).await;
-    }
-    let attempt = write_attempts.map(|attempts| attempts.lock().start_attempt(estimate_time()));
-    let result = cluster.send_attempt(&endpoint.pool, connection, request, attempt).await;
+    let attempt = request.attempts.as_ref().map(|attempts| {
+        attempts
+            .lock()
+            .start_attempt(cluster.estimate_server_time(), decode_timestamp(request.token.as_ref()))
+    });
+    let result = cluster.send_attempt(endpoint_index, connection, request, attempt).await;
     match result.as_ref().map_err(Failure::error_code) {
         Ok(_) => permit.record_answer(),
         Err(Some(ErrorCode::Overloaded)) => permit.record_refusal(),
         Err(_) => {}
     }
-    if let Some((attempts, attempt)) = write_attempts.zip(attempt) {
-        let outcome = match &result {
-            Ok(body) => AttemptOutcome::Acknowledged(body.clone()),
-            Err(Failure::Response(detail)) => AttemptOutcome::Failed(detail.code),
-            Err(Failure::Connect { .. }) => AttemptOutcome::NotSent,
-            Err(_) => AttemptOutcome::Lost,
-        };
-        attempts.lock().record_outcome(attempt.id, outcome);
+    if let (Some(attempts), Err(failure)) = (&request.attempts, &result) {
+        attempts.lock().record_failure(failure);
     }
     result
 }
 
-struct PendingAttempt<'a> {
+struct PendingAttempt<'a, B> {
     endpoint_index: usize,
     started_at: Instant,
-    future: Pin<Box<dyn Future<Output = AttemptResult> + Send + 'a>>,
+    future: Pin<Box<dyn Future<Output = Result<B, Failure>> + Send + 'a>>,
 }
 
-struct Dispatch<'a> {
+struct Dispatch<'a, B> {
     client: &'a Client,
     request: &'a Request,
-    write_attempts: Option<&'a SharedAttempts>,
     failover_order: FailoverOrder,
     /// Oldest first, and at most one for each endpoint.
-    pending: SmallVec<[PendingAttempt<'a>; 2]>,
+    pending: SmallVec<[PendingAttempt<'a, B>; 2]>,
     /// Endpoints that failed in the current round.
     failed_indexes: Vec<usize>,
     /// Whether one of those was overloaded or had an index backlog.
@@ -131,22 +120,20 @@ struct Dispatch<'a> {
     /// Whether the next attempt replaces one that ended, as opposed to being a hedge.
     is_retry_due: bool,
     hedge_count: u32,
-    expired_window_count: u32,
+    /// False after a refusal that every replica would repeat.
+    can_retry: bool,
+    /// The endpoint that has required another timestamp, and gets the next attempt.
+    required_index: Option<usize>,
     backoff: Duration,
     /// The most informative failure so far.
     failure: Option<Failure>,
 }
 
-impl<'a> Dispatch<'a> {
-    fn new(
-        client: &'a Client,
-        request: &'a Request,
-        write_attempts: Option<&'a SharedAttempts>,
-    ) -> Self {
+impl<'a, B: FromBody> Dispatch<'a, B> {
+    fn new(client: &'a Client, request: &'a Request) -> Self {
         Self {
             client,
             request,
-            write_attempts,
             failover_order: client.compute_failover_order(request.assistant_hash),
             pending: SmallVec::new(),
             failed_indexes: Vec::new(),
@@ -155,13 +142,14 @@ impl<'a> Dispatch<'a> {
             next_attempt_at: None,
             is_retry_due: true,
             hedge_count: 0,
-            expired_window_count: 0,
+            can_retry: true,
+            required_index: None,
             backoff: INITIAL_BACKOFF,
             failure: None,
         }
     }
 
-    async fn run_until(&mut self, deadline: Instant) -> Result<Bytes, Error> {
+    async fn run_until(&mut self, deadline: Instant) -> Result<B, Error> {
         self.handle_timer(Instant::now());
         let mut timer = pin!(sleep_until(deadline));
         while !self.pending.is_empty() || self.next_attempt_at.is_some() {
@@ -175,27 +163,26 @@ impl<'a> Dispatch<'a> {
             };
             let now = Instant::now();
             match completion {
-                Some((attempt, result)) => {
-                    if let Some(body) = self.handle_result(&attempt, result, now) {
-                        return Ok(body);
-                    }
+                Some((attempt, Ok(body))) => {
+                    let endpoint = self.get_endpoint(attempt.endpoint_index);
+                    endpoint
+                        .lock_health(self.request.class)
+                        .record_answer(now - attempt.started_at, now);
+                    return Ok(body);
                 }
+                Some((attempt, Err(failure))) => self.handle_failure(&attempt, failure, now),
                 None if now >= deadline => break,
                 None => self.handle_timer(now),
             }
         }
         let timeout = Failure::Timeout(self.client.cluster.options.timeout);
-        let failure = self.failure.take().unwrap_or(timeout);
-        if self.write_attempts.is_some_and(|attempts| attempts.lock().is_in_doubt()) {
-            return Err(Error::Unknown(failure));
-        }
-        Err(Error::from_definite_failure(failure))
+        Err(self.request.build_error(self.failure.take().unwrap_or(timeout)))
     }
 
     fn poll_pending(
         &mut self,
         context: &mut Context<'_>,
-    ) -> Poll<(PendingAttempt<'a>, AttemptResult)> {
+    ) -> Poll<(PendingAttempt<'a, B>, Result<B, Failure>)> {
         for index in 0..self.pending.len() {
             if let Poll::Ready(result) = self.pending[index].future.as_mut().poll(context) {
                 return Poll::Ready((self.pending.remove(index), result));
@@ -228,27 +215,21 @@ impl<'a> Dispatch<'a> {
             }
             self.hedge_count += 1;
         }
-        let class = self.request.class;
-        let endpoint_index = self
-            .iter_candidates()
-            .find(|index| self.get_endpoint(*index).lock_health(class).try_admit_request(now))
+        let (cluster, class) = (&self.client.cluster, self.request.class);
+        let is_admitted =
+            |index: &usize| cluster.endpoints[*index].lock_health(class).try_admit_request(now);
+        let endpoint_index = (self.required_index.take())
+            .or_else(|| self.iter_candidates().find(is_admitted))
             .unwrap_or(first_candidate);
         let endpoint = self.get_endpoint(endpoint_index);
-        let attempt = run_attempt(
-            &self.client.cluster,
-            endpoint,
-            self.request,
-            self.write_attempts,
-            self.has_met_overload,
-        );
+        let attempt = run_attempt(cluster, endpoint_index, self.request, self.has_met_overload);
         let future = Box::pin(attempt);
         self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
         self.is_retry_due = false;
         let health = endpoint.lock_health(class);
         let delay = match self.hedge_count {
             0 => health.compute_remaining_delay(now, now),
-            // A hedge invalidates the receipts of earlier attempts, so the delay has to grow for a
-            // write to finish on a uniformly slow cluster.
+            // The delay grows, so that a uniformly slow cluster gets few additional requests.
             count => health.hedge_delay() * (1 << count.min(8)),
         };
         self.next_attempt_at = Some(now + delay);
@@ -269,7 +250,7 @@ impl<'a> Dispatch<'a> {
     /// outcome becomes known.
     fn try_withdraw_round(&mut self) -> bool {
         !std::mem::take(&mut self.has_met_overload)
-            || self.write_attempts.is_some_and(|attempts| attempts.lock().is_in_doubt())
+            || self.request.is_in_doubt()
             || self.client.cluster.retry_budget.try_withdraw_attempt()
     }
 
@@ -304,74 +285,48 @@ impl<'a> Dispatch<'a> {
         None
     }
 
-    /// Returns the body that ends the request, or schedules the next attempt.
-    fn handle_result(
-        &mut self,
-        attempt: &PendingAttempt<'_>,
-        result: AttemptResult,
-        now: Instant,
-    ) -> Option<Bytes> {
-        let latency = now - attempt.started_at;
-        // A receipt shows how long a pending hedge may need, which can far exceed the hedge delay.
-        let hedge_timeout =
-            if result.is_ok() { (2 * latency).min(ATTEMPT_TIMEOUT) } else { Duration::ZERO };
-        match result {
-            Ok(body) => {
-                let endpoint = self.get_endpoint(attempt.endpoint_index);
-                endpoint.lock_health(self.request.class).record_answer(latency, now);
-                if self.write_attempts.is_none() {
-                    return Some(body);
-                }
-            }
-            Err(failure) if !failure.is_retryable() => {
-                // A pending attempt of a write may still be acknowledged, so it is awaited.
-                if self.write_attempts.is_none_or(|attempts| !attempts.lock().is_in_doubt()) {
-                    self.pending.clear();
-                }
+    /// Schedules the next attempt, if one can succeed.
+    fn handle_failure(&mut self, attempt: &PendingAttempt<'_, B>, failure: Failure, now: Instant) {
+        let is_in_doubt = self.request.is_in_doubt();
+        let is_invalid_timestamp =
+            |failure: &Failure| failure.error_code() == Some(ErrorCode::InvalidTimestamp);
+        // The replica that holds an attempt in doubt returns its receipt, whatever its timestamp.
+        let is_retryable = |failure: &Failure| {
+            failure.is_retryable() || is_in_doubt && is_invalid_timestamp(failure)
+        };
+        if is_invalid_timestamp(&failure) && self.request.can_replace_key() {
+            self.required_index = Some(attempt.endpoint_index);
+        } else if is_retryable(&failure) {
+            self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
+            // A replica's explanation is more useful than another's connection error.
+            let get_rank = |failure: &Failure| failure.error_code().is_some();
+            if self.failure.as_ref().map(get_rank) < Some(get_rank(&failure)) {
                 self.failure = Some(failure);
             }
-            Err(failure) => {
-                self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
-
-                // A replica's explanation is more useful than another's connection error.
-                let get_rank =
-                    |failure: &Failure| (!failure.is_retryable(), failure.error_code().is_some());
-                if self.failure.as_ref().is_none_or(|kept| {
-                    get_rank(kept) < get_rank(&failure)
-                        || kept.error_code() == Some(ErrorCode::NotAfterExceeded)
-                            && failure.error_code().is_some()
-                }) {
-                    self.failure = Some(failure);
-                }
+        } else {
+            // A pending attempt of a write may still be acknowledged, so it is awaited.
+            if !is_in_doubt {
+                self.pending.clear();
             }
+            (self.failure, self.can_retry) = (Some(failure), false);
         }
-        let can_retry = self.failure.as_ref().is_none_or(Failure::is_retryable);
-        // A new attempt would invalidate the receipt of a pending hedge, whose answer would start another.
-        let hedge = self.pending.last().filter(|last| last.started_at > attempt.started_at);
-        let retry_at = hedge.map_or(now, |hedge| {
-            self.next_attempt_at.unwrap_or(now).max(hedge.started_at + hedge_timeout)
-        });
-        (self.is_retry_due, self.next_attempt_at) = (true, can_retry.then_some(retry_at));
-        self.write_attempts?.lock().take_final_receipt()
+        // A pending hedge has already replaced the attempt.
+        let has_hedge =
+            self.pending.last().is_some_and(|last| last.started_at > attempt.started_at);
+        let retry_at = self.next_attempt_at.filter(|_| has_hedge).unwrap_or(now);
+        (self.is_retry_due, self.next_attempt_at) = (true, self.can_retry.then_some(retry_at));
     }
 
     /// Records what `failure` says about the endpoint.
     fn handle_retryable_failure(&mut self, endpoint_index: usize, failure: &Failure, now: Instant) {
         let endpoint = self.get_endpoint(endpoint_index);
         match failure.error_code() {
-            // The answer corrected the time estimate, so the same replica should now accept.
-            Some(ErrorCode::NotAfterExceeded)
-                if self.expired_window_count < MAX_EXPIRED_WINDOWS =>
-            {
-                self.expired_window_count += 1;
-                return;
-            }
             // The limit is meant for this key, so the round ends instead of moving its load.
             Some(ErrorCode::RateLimited) => {
                 self.failed_indexes.extend(&self.failover_order);
             }
             // These concern one session or one assistant.
-            Some(ErrorCode::BehindToken | ErrorCode::Repairing) => {}
+            Some(ErrorCode::BehindToken | ErrorCode::InvalidTimestamp | ErrorCode::Repairing) => {}
             // The replica still serves most requests, and all of them would overload the next one.
             Some(ErrorCode::Overloaded) => {}
             Some(_) => endpoint.lock_health(self.request.class).record_failure(now),

@@ -19,8 +19,16 @@ pub enum Error {
     #[error("{0}")]
     Unavailable(Failure),
     /// The write may be committed. It ends up on all replicas or on none.
-    #[error("the outcome of the write is unknown: {0}")]
-    Unknown(Failure),
+    #[error("the outcome of the write is unknown: {}", .0.cause)]
+    Unknown(UnknownOutcome),
+}
+
+/// A write that may be committed.
+#[derive(Debug)]
+pub struct UnknownOutcome {
+    /// Repeating the request with this key, from any process, is the same write.
+    pub idempotency_key: String,
+    pub cause: Failure,
 }
 
 impl Error {

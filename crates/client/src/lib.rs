@@ -1,12 +1,15 @@
 #![doc = include_str!("../../../docs/rust-client.md")]
 
 mod admin;
+mod attempts;
+mod body;
 mod budget;
 mod client;
 mod concurrency;
 mod connection;
 mod dispatch;
 mod error;
+mod export;
 mod health;
 mod keys;
 mod members;
@@ -18,9 +21,9 @@ mod token;
 
 pub use admin::ReplicaClient;
 pub use client::{Client, ClientOptions};
-pub use error::{Error, Failure};
+pub use error::{Error, Failure, UnknownOutcome};
+pub use export::ExportPage;
 pub use recallstore_api as api;
-pub use recallstore_model::retry;
 pub use recallstore_model::{
     DateTime, EntityTag, ErrorCode, KeyId, Origin, ReplicaName, Role, Sequence,
 };

@@ -1,5 +1,6 @@
 //! The operations on the membership. Repeating a change has no further effect.
 
+use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
 use recallstore_model::ReplicaName;
@@ -34,7 +35,7 @@ impl Client {
 
     async fn send_member_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
         let request = request.mark_long_if(true);
-        let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };
-        parse_body(StatusCode::OK, &dispatch_request(self, &request).await?).map_err(wrap_failure)
+        let body: Bytes = dispatch_request(self, &request).await?;
+        parse_body(StatusCode::OK, &body).map_err(|failure| request.build_error(failure))
     }
 }

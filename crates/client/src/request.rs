@@ -3,14 +3,15 @@
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use http_body_util::Full;
+use parking_lot::Mutex;
 use recallstore_api::headers;
 use recallstore_model::EntityTag;
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
 use serde::Serialize;
 
-use crate::Error;
+use crate::attempts::{Attempt, WriteAttempts};
 use crate::health::RequestClass;
-use crate::retry::Attempt;
+use crate::{Error, Failure};
 
 const LONG_REQUEST_BODY_BYTES: usize = 64 << 10;
 
@@ -33,7 +34,7 @@ pub enum Precondition {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct WriteOptions<'a> {
-    /// Identifies the write across calls. By default each call draws a random key.
+    /// Identifies the write across calls. By default each call generates a timestamped key.
     pub idempotency_key: Option<&'a str>,
     pub durability: Durability,
 }
@@ -48,7 +49,8 @@ pub(crate) struct Request {
     pub token: Option<HeaderValue>,
     /// Receives the token of a 404, which is a read of the memory's tombstone.
     pub session_token: Option<crate::SessionToken>,
-    idempotency_key: Option<HeaderValue>,
+    /// `None` for a read.
+    pub attempts: Option<Mutex<WriteAttempts>>,
     durability: Option<HeaderValue>,
     if_match: Option<HeaderValue>,
 }
@@ -67,7 +69,7 @@ impl Request {
             assistant_hash: 0,
             token: None,
             session_token: None,
-            idempotency_key: None,
+            attempts: None,
             durability: None,
             if_match: None,
         })
@@ -108,10 +110,13 @@ impl Request {
     }
 
     pub fn into_write(mut self, options: WriteOptions<'_>) -> Result<Self, Error> {
-        let key = options.idempotency_key.map_or_else(generate_idempotency_key, str::to_owned);
-        self.idempotency_key = Some(HeaderValue::from_str(&key).map_err(|_| {
-            Error::InvalidArgument(format!("idempotency key {key:?} has a control character"))
-        })?);
+        let parse_key = |key| {
+            HeaderValue::from_str(key).map_err(|_| {
+                Error::InvalidArgument(format!("idempotency key {key:?} has a control character"))
+            })
+        };
+        let key = options.idempotency_key.map(parse_key).transpose()?;
+        self.attempts = Some(Mutex::new(WriteAttempts::new(key)));
         if self.class == RequestClass::Read {
             self.class = RequestClass::Write;
         }
@@ -120,8 +125,23 @@ impl Request {
         Ok(self.mark_long_if(is_cross_region))
     }
 
-    pub fn is_write(&self) -> bool {
-        self.idempotency_key.is_some()
+    pub fn is_in_doubt(&self) -> bool {
+        self.attempts.as_ref().is_some_and(|attempts| attempts.lock().is_in_doubt())
+    }
+
+    pub fn can_replace_key(&self) -> bool {
+        self.attempts.as_ref().is_some_and(|attempts| attempts.lock().can_replace_key())
+    }
+
+    /// Returns the error of a call that ends with `cause`.
+    pub fn build_error(&self, cause: Failure) -> Error {
+        match &self.attempts {
+            Some(attempts) if self.is_in_doubt() => {
+                let idempotency_key = attempts.lock().get_key();
+                Error::Unknown(crate::UnknownOutcome { idempotency_key, cause })
+            }
+            _ => Error::from_definite_failure(cause),
+        }
     }
 
     pub fn to_http_request(
@@ -130,19 +150,16 @@ impl Request {
         attempt: Option<Attempt>,
     ) -> http::Request<Full<Bytes>> {
         const JSON: HeaderValue = HeaderValue::from_static("application/json");
-        let after = attempt.and_then(|attempt| Some(attempt.after?.0.into()));
-        let not_after = attempt.map(|attempt| attempt.not_after.0.into());
-        let replay_after = attempt.and_then(|attempt| Some(attempt.replay_after?.0.into()));
+        const TRUE: HeaderValue = HeaderValue::from_static("true");
+        let is_first = attempt.as_ref().is_some_and(|attempt| attempt.is_first);
         let optional_headers = [
             (header::AUTHORIZATION, Some(authorization.clone())),
             (header::CONTENT_TYPE, (!self.body.is_empty()).then_some(JSON)),
             (header::IF_MATCH, self.if_match.clone()),
             (HeaderName::from_static(headers::TOKEN), self.token.clone()),
-            (HeaderName::from_static(headers::IDEMPOTENCY_KEY), self.idempotency_key.clone()),
+            (HeaderName::from_static(headers::IDEMPOTENCY_KEY), attempt.map(|attempt| attempt.key)),
             (HeaderName::from_static(headers::DURABILITY), self.durability.clone()),
-            (HeaderName::from_static(headers::AFTER), after),
-            (HeaderName::from_static(headers::NOT_AFTER), not_after),
-            (HeaderName::from_static(headers::REPLAY_AFTER), replay_after),
+            (HeaderName::from_static(headers::FIRST_ATTEMPT), is_first.then_some(TRUE)),
         ];
         let mut header_map = HeaderMap::with_capacity(optional_headers.len() + 1);
         header_map
@@ -154,12 +171,4 @@ impl Request {
         *request.headers_mut() = header_map;
         request
     }
-}
-
-/// Returns 128 random bits. An add's id derives from its key, so keys must never collide.
-fn generate_idempotency_key() -> String {
-    // A generator with state in this process would repeat its keys after a fork.
-    let mut bytes = [0; 16];
-    getrandom::fill(&mut bytes).expect("the operating system provides random numbers");
-    format!("{:032x}", u128::from_le_bytes(bytes))
 }

@@ -1,19 +1,25 @@
 //! The typed operations on memories.
 
+use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
-    AssistantSelection, AssistantsResponse, BatchRequest, BatchResponse, DeleteMatchingRequest,
-    DeleteMatchingResponse, EraseRequest, GetResponse, ListRequest, ListResponse, MemoryBody,
-    MemoryPatch, Receipt, SearchRequest, SearchResponse, TraceResponse,
+    AssistantSelection, AssistantsResponse, BatchRequest, BatchResponse, ConflictsResponse,
+    DeleteMatchingRequest, DeleteMatchingResponse, EraseRequest, GetResponse, ImportRequest,
+    ImportResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch, Receipt, SearchRequest,
+    SearchResponse, TraceResponse,
 };
-use recallstore_model::{EntityTag, ErrorCode, limits};
+use recallstore_model::{EntityTag, ErrorCode, choose_request_timestamp, limits};
 use serde::de::DeserializeOwned;
+use serde_json::value::RawValue;
 
+use crate::attempts::generate_key;
+use crate::body::FromBody;
 use crate::client::parse_body;
-use crate::dispatch::dispatch_request;
+use crate::dispatch::{dispatch_request, refresh_server_time};
 use crate::request::Request;
 use crate::routing::hash_assistant;
 use crate::target::Target;
+use crate::token::decode_timestamp;
 use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
 
 /// A sequence of requests that sees its own acknowledged writes on every replica.
@@ -31,6 +37,20 @@ impl Session {
 
     pub fn token(&self) -> &SessionToken {
         &self.token
+    }
+
+    pub(crate) fn client(&self) -> &Client {
+        &self.client
+    }
+
+    /// Returns a timestamped key for [`WriteOptions`]. Store it before the write, so that the write
+    /// can be repeated safely after a crash. The write is ordered at the time of this call.
+    pub async fn generate_idempotency_key(&self) -> Result<String, Error> {
+        let deadline = tokio::time::Instant::now() + self.client.cluster.options.timeout;
+        refresh_server_time(&self.client, deadline).await?;
+        let server_time = self.client.cluster.estimate_server_time();
+        let token_timestamp = decode_timestamp(self.token.to_header().as_ref());
+        Ok(generate_key(choose_request_timestamp(server_time, token_timestamp)))
     }
 
     /// Stores a memory under a generated id.
@@ -83,6 +103,19 @@ impl Session {
         self.send_request(request.into_write(options)?).await
     }
 
+    /// Sets the top-level metadata keys of the object `changes`, and removes those that are null.
+    pub async fn patch_metadata(
+        &self,
+        assistant: &str,
+        id: &str,
+        changes: &RawValue,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        let patch = MemoryPatch { metadata_patch: Some(changes.to_owned()), ..Default::default() };
+        let request = build_memory_request(Method::PATCH, assistant, id)?.with_body(&patch)?;
+        self.send_request(request.into_write(options)?).await
+    }
+
     /// Succeeds also if the memory is absent.
     pub async fn delete_memory(
         &self,
@@ -103,6 +136,17 @@ impl Session {
     ) -> Result<BatchResponse<'static>, Error> {
         let request = build_assistant_request(assistant, "/batch")?;
         self.send_request(request.with_body(batch)?.into_write(options)?).await
+    }
+
+    /// Creates the memories whose ids were never written, and reports the state of the others.
+    pub async fn import_memories(
+        &self,
+        assistant: &str,
+        import: &ImportRequest,
+        options: WriteOptions<'_>,
+    ) -> Result<ImportResponse, Error> {
+        let request = build_assistant_request(assistant, "/import")?;
+        self.send_request(request.with_body(import)?.into_write(options)?).await
     }
 
     /// Deletes up to 10,000 matches atomically. Repeat it while `has_more` is set.
@@ -204,6 +248,20 @@ impl Session {
         self.send_request(Request::new(Method::GET, target.into())?.mark_long_if(true)).await
     }
 
+    /// Returns a page of the writes that lost to a concurrent one, of one assistant or of all.
+    /// A page can be empty although `next_cursor` is set.
+    pub async fn list_conflicts(
+        &self,
+        assistant: Option<&str>,
+        cursor: Option<&str>,
+    ) -> Result<ConflictsResponse, Error> {
+        assistant.map_or(Ok(()), limits::check_assistant).map_err(Error::from_limit)?;
+        let target = Target::new("/v1/conflicts")
+            .with_parameter("assistant", assistant.unwrap_or_default())
+            .with_parameter("cursor", cursor.unwrap_or_default());
+        self.send_request(Request::new(Method::GET, target.into())?.mark_long_if(true)).await
+    }
+
     async fn get_optional<T: SessionResponse>(
         &self,
         assistant: &str,
@@ -219,13 +277,20 @@ impl Session {
         &self,
         mut request: Request,
     ) -> Result<T, Error> {
-        request.token = self.token.to_header();
-        request.session_token = Some(self.token.clone());
-        let body = dispatch_request(&self.client, &request).await?;
-        let wrap_failure = if request.is_write() { Error::Unknown } else { Error::Unavailable };
-        let response: T = parse_body(StatusCode::OK, &body).map_err(wrap_failure)?;
+        let body: Bytes = self.dispatch_with_token(&mut request).await?;
+        let response: T =
+            parse_body(StatusCode::OK, &body).map_err(|failure| request.build_error(failure))?;
         self.token.merge_response(request.token.as_ref(), response.token());
         Ok(response)
+    }
+
+    pub(crate) async fn dispatch_with_token<B: FromBody>(
+        &self,
+        request: &mut Request,
+    ) -> Result<B, Error> {
+        request.token = self.token.to_header();
+        request.session_token = Some(self.token.clone());
+        dispatch_request(&self.client, request).await
     }
 }
 
@@ -277,6 +342,8 @@ implement_session_response! {
     SearchResponse<'static> => read.token,
     ListResponse<'static> => read.token,
     AssistantsResponse => read.token,
+    ConflictsResponse => read.token,
+    ImportResponse => token,
     recallstore_api::CreateKeyResponse => receipt.token,
     recallstore_api::KeyReceipt => token,
     recallstore_api::KeysResponse => read.token,

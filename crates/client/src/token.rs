@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use http::HeaderValue;
 use parking_lot::Mutex;
-use recallstore_model::Token;
+use recallstore_model::{Timestamp, Token};
 
 use crate::Error;
 
@@ -48,6 +48,16 @@ impl SessionToken {
             *current = merged;
         }
     }
+}
+
+/// Returns the newest timestamp that the session with the token `header` has written or read.
+pub(crate) fn decode_timestamp(header: Option<&HeaderValue>) -> Timestamp {
+    let tokens = as_text(header).split_terminator(',').map(str::trim);
+    tokens
+        .filter_map(Token::decode_unverified)
+        .map(|token| token.timestamp)
+        .max()
+        .unwrap_or_default()
 }
 
 /// Leaves out tokens that others include, so that the list does not grow with the concurrency.

@@ -42,8 +42,6 @@ pub enum ErrorCode {
     DiskFull,
     CatchingUp,
     BehindToken,
-    /// The write's timestamp would exceed `Recall-Not-After`.
-    NotAfterExceeded,
     /// The process was suspended while the request may have been waiting.
     Stalled,
     /// The request needs stored data that is unreadable and is being repaired.
@@ -72,7 +70,6 @@ impl ErrorCode {
             | Self::DiskFull
             | Self::CatchingUp
             | Self::BehindToken
-            | Self::NotAfterExceeded
             | Self::Stalled
             | Self::Repairing => 503,
             Self::ReplicationTimeout => 504,

@@ -12,7 +12,6 @@ pub mod limits;
 mod loss;
 mod member;
 pub mod metadata;
-pub mod retry;
 mod schema;
 mod state;
 mod timestamped_key;

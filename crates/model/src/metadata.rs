@@ -1,5 +1,6 @@
 //! Validates and patches a memory's metadata, which is stored as the JSON text that the client sent.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -57,7 +58,10 @@ pub(crate) fn join_members<'a>(members: impl Iterator<Item = (String, &'a str)>)
 
 /// Whether two validated objects have the same values, whatever their key order and spacing.
 pub fn is_equal_metadata(left: &str, right: &str) -> bool {
-    let parse_object = |json| serde_json::from_str::<serde_json::Value>(json).ok();
+    // A write without metadata stores an empty string.
+    let parse_object = |json: &str| {
+        serde_json::from_str::<serde_json::Value>(if json.is_empty() { "{}" } else { json }).ok()
+    };
     left == right || parse_object(left).is_some_and(|left| Some(left) == parse_object(right))
 }
 
@@ -97,6 +101,13 @@ pub(crate) fn abbreviate_text(text: &[u8]) -> String {
     format!("{}{ellipsis}", String::from_utf8_lossy(&text[..text.len().min(MAX_BYTES)]))
 }
 
+/// serde_json cannot decode an object that starts with this key, and a patch or merge can move any
+/// key to the start.
+const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+
+#[derive(serde::Deserialize)]
+struct Key<'a>(#[serde(borrow)] Cow<'a, str>);
+
 struct Depth(usize);
 
 impl<'de> Deserialize<'de> for Depth {
@@ -135,7 +146,10 @@ impl<'de> Visitor<'de> for DepthVisitor {
 
     fn visit_map<A: MapAccess<'de>>(self, mut members: A) -> Result<Depth, A::Error> {
         let mut max_depth = 0;
-        while let Some((Depth(_), Depth(depth))) = members.next_entry()? {
+        while let Some((Key(key), Depth(depth))) = members.next_entry()? {
+            if key == RESERVED_KEY {
+                return Err(serde::de::Error::custom(format!("the key {key:?} is reserved")));
+            }
             max_depth = max_depth.max(depth);
         }
         Ok(Depth(max_depth + 1))

@@ -204,6 +204,12 @@ impl Replica {
         self.get_physical_time()
     }
 
+    /// Returns the seconds by which the wall clock is ahead of the median of the members' clocks.
+    pub fn get_clock_offset_seconds(&self) -> f64 {
+        let (wall_time, now) = (self.host.get_wall_time(), self.host.get_monotonic_time());
+        self.snapshot.load().cluster.clocks.measure_error(wall_time, now) as f64 / 1e9
+    }
+
     pub fn check_ready(&self) -> Result<(), StoreError> {
         self.load_ready_snapshot().map(drop)
     }

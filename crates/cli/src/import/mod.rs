@@ -1,31 +1,39 @@
 //! `import`: one thread reads, a pool parses, and this thread assigns ids and schedules batches.
 
+mod disk_map;
+mod history;
 mod ids;
 mod parser;
 mod reader;
 mod scheduler;
+mod writer;
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{Stream, StreamExt};
 use indicatif::ProgressBar;
+use recallstore_client::api::ImportOutcome;
 use recallstore_client::{Error, ErrorCode, Session};
 use serde_json::json;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use self::history::{History, SkippedLine};
 use self::ids::IdGenerator;
 use self::parser::{Line, parse_chunk};
 use self::scheduler::{Batch, Scheduler};
+use self::writer::BatchWriter;
 use crate::connection::ClientArguments;
 use crate::output::{print_diagnostic, print_fields, print_json};
 use crate::transfer::{TransferArguments, count_worker_threads, create_progress_bar};
 
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
+const TEMPORARY_FILE_ERROR: &str = "cannot use a temporary file in TMPDIR";
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -35,6 +43,9 @@ pub struct ImportArguments {
     /// Report every invalid line and import the others, instead of stopping at the first
     #[arg(long)]
     skip_invalid: bool,
+    /// Also replace memories that differ from their line, and restore deleted and erased ones
+    #[arg(long)]
+    overwrite: bool,
     #[command(flatten)]
     transfer: TransferArguments,
 }
@@ -43,7 +54,7 @@ pub struct ImportArguments {
 type ParsedChunk = (usize, Vec<Result<Line>>);
 
 pub async fn run_import(arguments: ImportArguments) -> Result<()> {
-    let ImportArguments { file, skip_invalid, transfer } = arguments;
+    let ImportArguments { file, skip_invalid, overwrite, transfer } = arguments;
     let (input, total_bytes) =
         open_input(&file).with_context(|| format!("cannot open {}", file.display()))?;
     let (session, dimension) = transfer.connect_to_cluster().await?;
@@ -57,13 +68,17 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         ids: IdGenerator::default(),
         progress: create_progress_bar(total_bytes),
         skip_invalid,
-        imported_count: 0,
+        line_count: 0,
         invalid_count: 0,
         last_assistant: None,
     };
-    let result = importer.import_chunks(&session, chunks).await;
-    let Importer { imported_count, invalid_count, last_assistant, progress, .. } = importer;
+    let history = History::new().into();
+    let writer = Arc::new(BatchWriter { session: session.clone(), history, overwrite });
+    let result = importer.import_chunks(&writer, chunks).await;
+    let Importer { line_count, invalid_count, last_assistant, progress, .. } = importer;
     progress.finish_and_clear();
+    let skipped_count = report_skipped_lines(&mut *writer.history.lock().await)?;
+    let imported_count = line_count.saturating_sub(skipped_count);
     if result.is_err() {
         print_diagnostic(&format!(
             "Stopped after {imported_count} memories. Running the import again duplicates nothing."
@@ -76,13 +91,39 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
     let token = session.token().export();
     if transfer.client.json {
         print_json(
-            &json!({"imported_count": imported_count, "invalid_count": invalid_count, "token": token}),
+            &json!({"imported_count": imported_count, "skipped_count": skipped_count, "invalid_count": invalid_count, "token": token}),
         )?;
     } else {
-        print_fields([("imported", imported_count.to_string()), ("token", token)])?;
+        print_fields([
+            ("imported", imported_count.to_string()),
+            ("skipped", skipped_count.to_string()),
+            ("token", token),
+        ])?;
     }
     ensure!(invalid_count == 0, "invalid lines were skipped: {invalid_count}");
+    ensure!(
+        skipped_count == 0,
+        "lines were skipped to keep other writes: {skipped_count}; --overwrite imports them"
+    );
     Ok(())
+}
+
+/// Prints each line that was not stored, and returns their number.
+fn report_skipped_lines(history: &mut History) -> Result<usize> {
+    let mut skipped_count = 0;
+    let report_line = |SkippedLine { number, assistant, id, outcome }| {
+        let cause = match outcome {
+            ImportOutcome::Deleted => "was deleted",
+            ImportOutcome::Erased => "was erased",
+            _ => "has a different stored version",
+        };
+        print_diagnostic(&format!(
+            "line {number}: memory {id:?} of assistant {assistant:?} {cause}"
+        ));
+        skipped_count += 1;
+    };
+    history.visit_skipped_lines(report_line).context(TEMPORARY_FILE_ERROR)?;
+    Ok(skipped_count)
 }
 
 /// Backpressure moves batches to other replicas, but a later command without the token reads the
@@ -117,7 +158,8 @@ struct Importer {
     ids: IdGenerator,
     progress: ProgressBar,
     skip_invalid: bool,
-    imported_count: usize,
+    /// The valid lines whose batches have finished.
+    line_count: usize,
     invalid_count: usize,
     last_assistant: Option<String>,
 }
@@ -126,23 +168,23 @@ impl Importer {
     /// After an error in the input, it still writes all lines that precede the error.
     async fn import_chunks(
         &mut self,
-        session: &Session,
+        writer: &Arc<BatchWriter>,
         chunks: impl Stream<Item = Result<ParsedChunk>>,
     ) -> Result<()> {
         let (mut chunks, mut requests) = (pin!(chunks), JoinSet::new());
         let mut input_result = None;
         loop {
             while let Some(batch) = self.scheduler.start_batch() {
-                requests.spawn(write_batch(session.clone(), batch));
+                requests.spawn(write_batch(writer.clone(), batch));
             }
             tokio::select! {
                 biased;
                 Some(result) = requests.join_next() => {
                     let (batch, latency) = result??;
                     self.scheduler.finish_batch(&batch, latency);
-                    self.imported_count += batch.memory_count();
+                    self.line_count += batch.memory_count();
                     self.last_assistant = Some(batch.assistant);
-                    self.progress.set_message(self.imported_count.to_string());
+                    self.progress.set_message(self.line_count.to_string());
                 }
                 chunk = chunks.next(), if input_result.is_none() && self.scheduler.has_capacity() => {
                     input_result = match chunk {
@@ -161,7 +203,7 @@ impl Importer {
                 Ok(Line { number, mut record, content_hash }) => {
                     if let Some(content_hash) = content_hash {
                         let id = self.ids.generate_id(content_hash);
-                        record.id = Some(id.context("cannot use a temporary file in TMPDIR")?);
+                        record.id = Some(id.context(TEMPORARY_FILE_ERROR)?);
                     }
                     self.scheduler.push_record(number, record);
                 }
@@ -177,13 +219,13 @@ impl Importer {
     }
 }
 
-async fn write_batch(session: Session, mut batch: Batch) -> Result<(Batch, Duration)> {
-    // Taken, so that its memory is freed here and not on the scheduler's thread.
-    let request = std::mem::take(&mut batch.request);
-    let Batch { assistant, first_line_number, .. } = &batch;
+async fn write_batch(writer: Arc<BatchWriter>, mut batch: Batch) -> Result<(Batch, Duration)> {
+    // Taken, so that their memory is freed here and not on the scheduler's thread.
+    let memories = std::mem::take(&mut batch.memories);
+    let Batch { assistant, line_numbers, .. } = &batch;
     let start = Instant::now();
-    session.write_batch(assistant, &request, Default::default()).await.with_context(|| {
-        format!("line {first_line_number}: cannot write a batch of assistant {assistant:?}")
+    writer.write_lines(assistant, line_numbers, memories).await.with_context(|| {
+        format!("line {}: cannot write a batch of assistant {assistant:?}", line_numbers[0])
     })?;
     Ok((batch, start.elapsed()))
 }

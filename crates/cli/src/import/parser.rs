@@ -4,11 +4,12 @@
 use anyhow::{Result, anyhow};
 use recallstore_client::api::{MemoryRecord, parse_object};
 use recallstore_model::limits::{
-    MAX_TEXT_BYTES, check_assistant, check_embedding, check_id, check_range,
+    MAX_METADATA_BYTES, MAX_TEXT_BYTES, check_assistant, check_embedding, check_id, check_range,
 };
 use recallstore_model::metadata::validate_metadata;
 use recallstore_model::{StoreError, hash_parts};
 use serde_json::Value;
+use serde_json::value::RawValue;
 
 use super::reader::Chunk;
 
@@ -47,6 +48,11 @@ fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, Store
     check_assistant(&record.assistant)?;
     record.id.as_deref().map_or(Ok(()), check_id)?;
     check_range("text length in bytes", record.text.len(), 0, MAX_TEXT_BYTES)?;
+    if let Some(json) =
+        record.metadata.as_mut().filter(|json| json.get().len() > MAX_METADATA_BYTES)
+    {
+        *json = remove_optional_escapes(json);
+    }
     record.metadata.as_ref().map_or(Ok(()), |json| validate_metadata(json.get()))?;
     if let Some(Some(embedding)) = &mut record.embedding {
         check_embedding(&embedding.0, dimension)?;
@@ -55,6 +61,25 @@ fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, Store
     }
     let content_hash = record.id.is_none().then(|| hash_content(&record));
     Ok(Line { number, record, content_hash })
+}
+
+/// Replaces each `\uXXXX` from U+007F on with its character. An export adds such escapes, with
+/// which valid metadata can exceed the size limit.
+fn remove_optional_escapes(json: &RawValue) -> Box<RawValue> {
+    let (mut output, mut remainder) = (String::new(), json.get());
+    while let Some((literal, escape)) = remainder.split_once('\\') {
+        output += literal;
+        let code =
+            escape.strip_prefix('u').and_then(|rest| u32::from_str_radix(rest.get(..4)?, 16).ok());
+        if let Some(character) = code.filter(|code| *code >= 0x7f).and_then(char::from_u32) {
+            output.push(character);
+            remainder = &escape[5..];
+        } else {
+            output.extend(["\\", &escape[..1]]);
+            remainder = &escape[1..];
+        }
+    }
+    RawValue::from_string(output + remainder).expect("the value is unchanged")
 }
 
 /// Ignores spacing, key order and the embedding's encoding, which tools change when they rewrite a

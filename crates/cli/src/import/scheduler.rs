@@ -7,11 +7,11 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
-use recallstore_client::api::{BatchOperation, BatchOperationKind, BatchRequest, MemoryRecord};
+use recallstore_client::api::{ImportedMemory, MemoryRecord};
 use recallstore_model::limits::MAX_BATCH_OPERATIONS;
 
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// A replica refuses a write that is 250 ms old, so a batch must cross a slow link sooner.
+/// A write that takes over 500 ms to cross a slow link is sent twice, for a new timestamp.
 const MAX_BATCH_BYTES: usize = 128 << 10;
 /// Each request needs a socket, and macOS allows 256 open files by default.
 const MAX_REQUEST_COUNT: usize = 200;
@@ -29,9 +29,9 @@ const TARGET_QUEUING_DELAY: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Batch {
     pub assistant: String,
-    pub first_line_number: u64,
-    pub request: BatchRequest,
-    /// For each operation, the hash of its assistant and id.
+    pub line_numbers: Vec<u64>,
+    pub memories: Vec<ImportedMemory>,
+    /// For each memory, the hash of its assistant and id.
     keys: Vec<u64>,
     byte_count: usize,
 }
@@ -77,8 +77,7 @@ impl Scheduler {
         let batch_number = self.open_batch_numbers.get(&assistant).copied().unwrap_or_else(|| {
             let batch_number = self.started_count + self.queue.len();
             self.open_batch_numbers.insert(assistant.clone(), batch_number);
-            let (assistant, first_line_number) = (assistant.clone(), line_number);
-            self.queue.push_back(Batch { assistant, first_line_number, ..Batch::default() });
+            self.queue.push_back(Batch { assistant: assistant.clone(), ..Batch::default() });
             batch_number
         });
         // A built-in embedding is counted too, because the replicas store it.
@@ -92,10 +91,16 @@ impl Scheduler {
         let batch = &mut self.queue[batch_number - self.started_count];
         batch.byte_count += byte_count;
         batch.keys.push(self.key_hasher.hash_one((&assistant, &id)));
-        let (op, if_match, text) = (BatchOperationKind::Put, None, Some(text));
-        let operation =
-            BatchOperation { op, id, if_match, text, metadata, embedding, created_at, updated_at };
-        batch.request.operations.push(operation);
+        batch.line_numbers.push(line_number);
+        let id = id.unwrap_or_default();
+        batch.memories.push(ImportedMemory {
+            id,
+            text,
+            metadata,
+            embedding,
+            created_at,
+            updated_at,
+        });
         if batch.byte_count >= MAX_BATCH_BYTES || batch.memory_count() == MAX_BATCH_OPERATIONS {
             self.open_batch_numbers.remove(&assistant);
         }
@@ -168,8 +173,8 @@ mod tests {
                 if !in_flight.is_empty() && rng.bool() {
                     let batch = in_flight.swap_remove(rng.usize(..in_flight.len()));
                     scheduler.finish_batch(&batch, Duration::ZERO);
-                    for BatchOperation { id, text, .. } in batch.request.operations {
-                        let number: u64 = text.unwrap().parse().unwrap();
+                    for ImportedMemory { id, text, .. } in batch.memories {
+                        let number: u64 = text.parse().unwrap();
                         assert!(
                             stored.insert((batch.assistant.clone(), id), number) < Some(number)
                         );

@@ -18,6 +18,13 @@ const INVALID_REQUESTS: &[(&str, &str, &str)] = &[
     ("POST A/memories", r#"{"text": "x", "colour": 1}"#, "colour"),
     ("POST A/memories", r#"{"text": "x", "metadata": [1]}"#, "metadata"),
     ("POST A/memories", r#"{"text": "x", "created_at": "yesterday"}"#, "yesterday"),
+    (
+        "POST A/memories",
+        r#"{"text": "", "metadata": {"a": 1, "$serde_json::private::RawValue": 1}}"#,
+        "reserved",
+    ),
+    ("PATCH A/memories/m", r#"{"metadata_patch": []}"#, "must be an object"),
+    ("POST A/import", r#"{"memories": []}"#, "is 0"),
     ("POST A/memories", r#"{"text": "x", "created_at": "0001-01-01T00:00:00+01:00"}"#, "from 0001"),
     ("POST A/memories", r#"{"text": "x", "updated_at": "9999-12-31T23:00:00-02:00"}"#, "to 9999"),
     ("POST A/memories", r#"{"text": "x", "embedding": [1, 2, 3]}"#, "--dimension"),
@@ -61,14 +68,7 @@ fn invalid_requests_are_refused_and_write_nothing() {
     for (route, body, fragment) in INVALID_REQUESTS {
         assert_error(&replica.send_json(route, body), 400, "invalid_request", fragment);
     }
-    for header in [
-        "Recall-After",
-        "Recall-Not-After",
-        "Recall-Replay-After",
-        "Recall-Durability",
-        "If-Match",
-        "If-None-Match",
-    ] {
+    for header in ["Recall-First-Attempt", "Recall-Durability", "If-Match", "If-None-Match"] {
         let response =
             replica.build_route("DELETE A/memories/m").with_header(header, "wrong").send();
         assert_error(&response, 400, "invalid_request", &format!("{header} is \"wrong\""));

@@ -3,6 +3,7 @@
 mod access;
 mod certificates;
 mod cluster_audit;
+mod conflicts;
 mod erasure;
 mod errors;
 mod faults;
@@ -12,7 +13,9 @@ mod maintenance;
 mod monitoring;
 mod paths;
 mod reads;
+mod retries;
 mod support;
 mod timeouts;
+mod traces;
 mod transport;
 mod writes;

@@ -133,35 +133,3 @@ fn attempts_with_one_idempotency_key_end_as_one_memory() {
     assert_error(&send_add("r1-1", "different"), 409, "idempotency_conflict", "Idempotency-Key");
     assert_converged(&cluster, 1);
 }
-
-#[test]
-fn timestamp_headers_bound_a_write() {
-    const SECOND: u64 = 1_000_000_000;
-    let cluster = start_pair();
-    let replica = &cluster["r1-1"];
-    let send_put = |header: &str, timestamp: u64| {
-        let request = replica.build_put("m", "note").with_header("idempotency-key", "key");
-        request.with_header(header, &timestamp.to_string()).send()
-    };
-    let now: u64 =
-        replica.send_empty("GET /v1/status").get_header("recall-time").unwrap().parse().unwrap();
-    assert_error(
-        &send_put("recall-not-after", now - SECOND),
-        503,
-        "not_after_exceeded",
-        "Recall-Not-After",
-    );
-    assert_error(
-        &send_put("recall-after", now + 3600 * SECOND),
-        400,
-        "invalid_request",
-        "Recall-After",
-    );
-
-    send_put("recall-after", now + SECOND).expect_ok();
-    let trace = replica.send_empty("GET A/memories/m/trace").expect_ok();
-    let timestamp: u64 = get_string(&trace["current"], "revision").parse().unwrap();
-    assert!(timestamp > now + SECOND);
-    assert_eq!(send_put("recall-replay-after", timestamp - 1).expect_ok()["sequence"], 1);
-    assert_eq!(send_put("recall-replay-after", timestamp).expect_ok()["sequence"], 2);
-}

@@ -8,5 +8,7 @@ mod inspection;
 mod keys;
 mod members;
 mod memories;
+mod relay;
+mod retries;
 mod support;
 mod transfer;

@@ -29,6 +29,26 @@ fn memory_is_added_found_in_another_region_traced_and_deleted() {
 }
 
 #[test]
+fn update_keeps_the_other_fields_of_a_memory_with_any_name() {
+    let cluster = build_pair().start().unwrap();
+    for (assistant, id) in [(".", ".."), ("a/../b", "x y+&?#%2F"), ("-", "-")] {
+        let run_on_memory = |command, options: &[&str]| {
+            let arguments = [command, assistant, id, "--json", "--replica", "r1-1"];
+            run_command(cluster.directory(), &[&arguments, options].concat())
+        };
+        let add = ["add", assistant, "old", "--id", id, "--metadata", r#"{"a": 1, "b": 2}"#];
+        run_command(cluster.directory(), &add).expect_success();
+        let receipt = run_on_memory("update", &["--text", "new"]).expect_json();
+        run_on_memory("update", &["--metadata-patch", r#"{"b": null, "c": 3}"#]).expect_success();
+        let outdated = ["--text", "refused", "--if-match", receipt["etag"].as_str().unwrap()];
+        run_on_memory("update", &outdated).expect_failure(1, "If-Match");
+        let memory = run_on_memory("get", &[]).expect_json();
+        let actual = ["assistant", "id", "text", "metadata"].map(|name| &memory[name]);
+        assert_eq!(json!(actual), json!([assistant, id, "new", {"a": 1, "c": 3}]));
+    }
+}
+
+#[test]
 fn delete_needs_an_explicit_selection() {
     let cluster = build_pair().with_dimension(2).start().unwrap();
     let run_pinned = |arguments: &[&str]| {
@@ -42,7 +62,8 @@ fn delete_needs_an_explicit_selection() {
     let response = run_pinned(&["delete", "a", "--filter", r#"{"n": 1}"#]).expect_json();
     assert_eq!(response["deleted_count"], 1);
     assert_eq!(run_pinned(&["list", "a"]).expect_json()["memories"][0]["text"], "y");
-    run_pinned(&["delete", "a", "--all"]).expect_json();
+    assert_eq!(run_pinned(&["delete", "mistyped", "--all"]).expect_json()["erased_count"], 0);
+    assert_eq!(run_pinned(&["delete", "a", "--all"]).expect_json()["erased_count"], 1);
     assert_eq!(run_pinned(&["list", "a"]).expect_json()["memories"], json!([]));
 }
 

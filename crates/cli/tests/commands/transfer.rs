@@ -1,9 +1,11 @@
 use std::io::Write;
 use std::process::{Child, Stdio};
+use std::sync::Once;
 
 use recallstore_testkit::{Cluster, wait_until};
 use serde_json::{Value, json};
 
+use crate::relay::run_through_relay;
 use crate::support::*;
 
 fn start_cluster() -> Cluster {
@@ -156,4 +158,112 @@ fn saved_forms_give_the_same_memories_and_invalid_lines_name_their_cause() {
     import_file(&cluster, b"\xff\xfe{\0", &[]).expect_failure(1, "line 1: record is not UTF-8");
     import_file(&cluster, "x".repeat(5 << 20), &[]).expect_failure(1, "line 1 has more than");
     assert_eq!(export_text(&cluster, &[]).lines().count(), 2);
+}
+
+#[test]
+fn repeated_import_undoes_no_update_delete_or_erase_without_overwrite() {
+    let cluster = start_cluster();
+    let content = [("a", "kept"), ("a", "updated"), ("a", "deleted"), ("b", "erased")]
+        .map(|(assistant, id)| json!({"assistant": assistant, "id": id, "text": "old"}).to_string())
+        .join("\n");
+    import_file(&cluster, &content, &[]).expect_success();
+    let changes: [&[&str]; 3] = [
+        &["update", "a", "updated", "--text", "new"],
+        &["delete", "a", "deleted"],
+        &["delete", "b", "--all"],
+    ];
+    for arguments in changes {
+        run_command(cluster.directory(), arguments).expect_success();
+    }
+    let expected = export_text(&cluster, &[]);
+    for is_compacted in [false, true] {
+        if is_compacted {
+            run_command(cluster.directory(), &["compact", "--wait"]).expect_success();
+        }
+        let output = import_file(&cluster, &content, &[]);
+        for message in [
+            r#"line 2: memory "updated" of assistant "a" has a different stored version"#,
+            r#"line 3: memory "deleted" of assistant "a" was deleted"#,
+            r#"line 4: memory "erased" of assistant "b" was erased"#,
+        ] {
+            output.expect_failure(1, message);
+        }
+        let report: Value = output.stdout.parse().unwrap();
+        assert_eq!([&report["imported_count"], &report["skipped_count"]], [1, 3]);
+        assert_eq!(export_text(&cluster, &[]), expected);
+    }
+    import_file(&cluster, &content, &["--overwrite"]).expect_success();
+    assert_eq!(export_text(&cluster, &[]).matches(r#""text":"old""#).count(), 4);
+}
+
+#[test]
+fn a_line_replaces_only_the_version_of_an_earlier_line() {
+    let cluster = start_cluster();
+    let import_texts = |texts: &[&str]| {
+        let format_line =
+            |text| format!("{}\n", json!({"assistant": "a", "id": "m", "text": text}));
+        let output = import_file(&cluster, texts.iter().map(format_line).collect::<String>(), &[]);
+        (output.exit_code.unwrap(), export_records(&cluster, "a")[0]["text"].take())
+    };
+    assert_eq!(import_texts(&["1", "2"]), (0, json!("2")));
+    assert_eq!(import_texts(&["1", "2", "3", "2"]), (0, json!("2")));
+    assert_eq!(import_texts(&["1", "2", "3", "4"]), (0, json!("4")));
+    assert_eq!(import_texts(&["1", "2"]), (1, json!("4")));
+}
+
+#[test]
+fn metadata_that_grows_by_the_escapes_of_an_export_is_imported() {
+    let cluster = start_cluster();
+    let metadata = json!({"a": "\u{7f}\u{2028}".repeat(16_000), "b": "\\u007f\n\u{1}"});
+    let line = json!({"assistant": "a", "text": "", "metadata": metadata});
+    import_file(&cluster, line.to_string(), &[]).expect_success();
+    import_file(&cluster, export_text(&cluster, &[]), &["--overwrite"]).expect_success();
+    assert!(export_records(&cluster, "a")[0]["metadata"] == metadata);
+}
+
+#[test]
+fn export_has_exactly_one_id_of_a_memory_that_is_renamed_meanwhile() {
+    // The assistant is larger than a page and than the buffers of the sockets.
+    const MEMORY_COUNT: usize = 300;
+    let cluster = start_cluster();
+    let format_line = |assistant, id: &str, text: &str| {
+        format!("{}\n", json!({"assistant": assistant, "id": id, "text": text, "embedding": null}))
+    };
+    let content: String = (0..MEMORY_COUNT)
+        .map(|index| format_line("b", &format!("m{index}"), &"x".repeat(40_000)))
+        .chain(["a", "b", "b\0", "c"].map(|assistant| format_line(assistant, "z", assistant)))
+        .collect();
+    import_file(&cluster, content, &[]).expect_success();
+
+    // A lost connection or a purge ends the first snapshot, so the export must start again.
+    for (old_id, new_id, interruption) in
+        [("z", "a", None), ("a", "z", Some("disconnect")), ("z", "a", Some("purge"))]
+    {
+        let rename = Once::new();
+        let output = run_through_relay(&cluster, &["export"], |_, received_bytes| {
+            let mut should_forward = true;
+            if received_bytes > 100_000 {
+                rename.call_once(|| {
+                    let operations =
+                        json!([{"op": "delete", "id": old_id}, {"op": "put", "id": new_id, "text": "b"}]);
+                    let request = cluster["r1-1"].build_request("POST", "/v1/assistants/b/batch");
+                    request.with_body(json!({"operations": operations})).send().expect_ok();
+                    should_forward = interruption != Some("disconnect");
+                    if interruption == Some("purge") {
+                        run_command(cluster.directory(), &["compact", "--wait"]).expect_success();
+                    }
+                });
+            }
+            should_forward
+        });
+        let text = output.expect_success();
+        assert_eq!(
+            (text.lines().count(), text.matches(r#""text":"b""#).count()),
+            (MEMORY_COUNT + 4, 1)
+        );
+        let expected_id = if interruption.is_some() { new_id } else { old_id };
+        assert!(
+            rename.is_completed() && text.contains(&format!(r#""id":"{expected_id}","text":"b""#))
+        );
+    }
 }

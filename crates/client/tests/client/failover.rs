@@ -11,33 +11,13 @@ async fn refused_write_fails_over_and_only_writes_avoid_the_replica() {
     let write = spawn_write(&session);
     first.receive_request().await.send_error(ErrorCode::NoPeer);
     let retry = second.receive_request().await;
-    assert_eq!(retry.get_header("recall-after"), None);
+    assert!(retry.is_first_attempt());
     retry.send_success("a");
     assert_eq!(write.await.unwrap().unwrap(), "a");
 
     let _requests = (spawn_write(&session), spawn_search(&session));
     let (search, write) = (first.receive_request().await, second.receive_request().await);
     assert_eq!([search.head.method, write.head.method], ["POST", "DELETE"]);
-}
-
-#[tokio::test]
-async fn retry_of_a_lost_write_has_the_same_key_and_a_later_window() {
-    let ([mut first, mut second], session) = start_replicas(build_untimed_options());
-    let write = spawn_write(&session);
-    let lost = first.receive_request().await;
-    let key = lost.get_header("idempotency-key").unwrap();
-    let not_after = lost.get_timestamp("recall-not-after").unwrap();
-    assert!((SERVER_TIME..2 * SERVER_TIME).contains(&not_after));
-    drop(lost);
-
-    let retry = second.receive_request().await;
-    assert_eq!(retry.get_header("idempotency-key").unwrap(), key);
-    assert_eq!(retry.get_timestamp("recall-after"), Some(not_after));
-    retry.send_success("a");
-    write.await.unwrap().unwrap();
-
-    let _next_write = spawn_write(&session);
-    assert_ne!(second.receive_request().await.get_header("idempotency-key").unwrap(), key);
 }
 
 #[tokio::test]
@@ -82,15 +62,6 @@ async fn only_replica_is_retried_until_it_answers() {
     replica.receive_request().await.send_error(ErrorCode::BehindToken);
     replica.receive_request().await.send_success("a");
     search.await.unwrap().unwrap();
-}
-
-#[tokio::test]
-async fn expired_window_is_doubled_on_the_same_replica() {
-    let ([mut first, _second], session) = start_replicas(build_untimed_options());
-    let _write = spawn_write(&session);
-    first.receive_request().await.send_error(ErrorCode::NotAfterExceeded);
-    let not_after = first.receive_request().await.get_timestamp("recall-not-after");
-    assert!(not_after >= Some(SERVER_TIME + 500_000_000));
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use recallstore_client::{ClientOptions, Error, ErrorCode};
 
@@ -18,7 +18,8 @@ async fn unanswered_request_is_hedged_and_the_replica_is_avoided() {
         assert_eq!(request.await.unwrap().unwrap(), "hedge");
 
         let _request = spawn_request(&session);
-        assert_eq!(second.receive_request().await.get_header("recall-after"), None);
+        second.receive_request().await;
+        assert_eq!(paused.count_requests(), 0);
     }
 }
 
@@ -31,39 +32,28 @@ async fn writes_avoid_a_replica_that_left_a_read_unanswered() {
     search.await.unwrap().unwrap();
 
     let _write = spawn_write(&session);
-    assert_eq!(second.receive_request().await.get_header("recall-after"), None);
+    assert!(second.receive_request().await.is_first_attempt());
 }
 
 #[tokio::test]
-async fn receipt_is_not_final_while_a_hedge_is_in_doubt() {
+async fn receipt_is_final_while_a_hedge_with_the_same_key_is_pending() {
     let ([mut first, mut paused], session) = start_replicas(build_hedging_options());
-    let start = Instant::now();
     let write = spawn_write(&session);
     let (original, hedge) = (first.receive_request().await, paused.receive_request().await);
-    original.send_success("superseded");
-
-    let third = first.receive_request().await;
-    assert!(
-        start.elapsed() >= 3 * build_hedging_options().hedge_delay,
-        "the hedge was not awaited"
-    );
-    assert_eq!(third.get_timestamp("recall-after"), hedge.get_timestamp("recall-not-after"));
-    assert_eq!(third.get_timestamp("recall-replay-after"), hedge.get_timestamp("recall-after"));
-    third.send_success("final");
-    assert_eq!(write.await.unwrap().unwrap(), "final");
+    assert!(original.is_first_attempt() && !hedge.is_first_attempt());
+    assert_eq!(hedge.get_key(), original.get_key());
+    original.send_success("original");
+    assert_eq!(write.await.unwrap().unwrap(), "original");
 }
 
-/// Each receipt started an attempt that invalidated the next receipt, until the timeout.
 #[tokio::test]
 async fn write_finishes_when_both_replicas_are_far_slower_than_the_hedge_delay() {
     let (replicas, session) = start_replicas::<2>(ClientOptions::default());
-    let start = Instant::now();
     for mut replica in replicas {
         tokio::spawn(async move {
             loop {
-                let mut request = replica.receive_request().await;
+                let request = replica.receive_request().await;
                 tokio::time::sleep(Duration::from_secs(1)).await;
-                request.server_time += start.elapsed().as_nanos() as u64;
                 request.send_success("slow");
             }
         });
@@ -72,7 +62,7 @@ async fn write_finishes_when_both_replicas_are_far_slower_than_the_hedge_delay()
 }
 
 #[tokio::test]
-async fn receipt_is_final_once_the_hedge_is_refused() {
+async fn refused_hedge_does_not_end_a_pending_attempt() {
     for code in [ErrorCode::CatchingUp, ErrorCode::PreconditionFailed] {
         let options = ClientOptions { max_round_count: 1, ..build_hedging_options() };
         let ([mut first, mut second], session) = start_replicas(options);
@@ -80,8 +70,6 @@ async fn receipt_is_final_once_the_hedge_is_refused() {
         let original = first.receive_request().await;
         second.receive_request().await.send_error(code);
         original.send_success("original");
-        // If the receipt overtakes the refusal, the client sends a third attempt.
-        tokio::spawn(async move { first.receive_request().await.send_error(code) });
         assert_eq!(write.await.unwrap().unwrap(), "original");
     }
 }

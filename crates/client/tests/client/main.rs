@@ -2,7 +2,7 @@
 
 mod failover;
 mod hedging;
+mod keys;
 mod mock;
-mod retry_rule;
 mod sessions;
 mod transport;

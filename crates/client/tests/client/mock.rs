@@ -11,7 +11,7 @@ use hyper::body::Incoming;
 use hyper_util::rt::TokioIo;
 use recallstore_client::api::{ErrorDetail, SearchRequest};
 use recallstore_client::{Client, ClientOptions, Error, ErrorCode, Session, WriteOptions};
-use recallstore_model::StoreError;
+use recallstore_model::{StoreError, Timestamp, TimestampedKey};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket};
@@ -19,15 +19,13 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinHandle;
 use tokio_rustls::TlsAcceptor;
 
-/// Far from the wall clock, so that bounds derived from the wall clock would be noticed.
+/// Far from the wall clock, so that keys derived from the wall clock would be noticed.
 pub const SERVER_TIME: u64 = 1_000_000_000_000_000;
 /// Longer than any test runs.
 pub const LONG_DURATION: Duration = Duration::from_secs(600);
 
 pub struct MockRequest {
     pub head: http::request::Parts,
-    /// The response's `Recall-Time`.
-    pub server_time: u64,
     responder: oneshot::Sender<Response<Full<Bytes>>>,
 }
 
@@ -37,12 +35,26 @@ impl MockRequest {
         self.head.headers.get(name).map(|value| value.to_str().unwrap().to_owned())
     }
 
-    pub fn get_timestamp(&self, name: &str) -> Option<u64> {
-        self.get_header(name).map(|value| value.parse().unwrap())
+    pub fn get_key(&self) -> String {
+        self.get_header("idempotency-key").unwrap()
+    }
+
+    pub fn get_key_time(&self) -> u64 {
+        TimestampedKey::parse(self.get_key().as_bytes()).unwrap().unwrap().0
+    }
+
+    pub fn is_first_attempt(&self) -> bool {
+        self.get_header("recall-first-attempt").is_some_and(|value| value == "true")
+    }
+
+    pub fn send_invalid_timestamp(self, required_time: u64) {
+        let mut error = ErrorDetail::from(StoreError::new(ErrorCode::InvalidTimestamp, "scripted"));
+        error.timestamp = Some(Timestamp(required_time));
+        self.send_response(409, json!({ "error": error }));
     }
 
     pub fn send_response(self, status: u16, body: Value) {
-        let response = Response::builder().status(status).header("recall-time", self.server_time);
+        let response = Response::builder().status(status).header("recall-time", SERVER_TIME);
         let _ = self.responder.send(response.body(body.to_string().into()).unwrap());
     }
 
@@ -122,7 +134,7 @@ async fn serve_connection(
         let (head, body) = request.into_parts();
         let _ = body.collect().await;
         let (responder, response) = oneshot::channel();
-        let request = MockRequest { head, server_time: SERVER_TIME, responder };
+        let request = MockRequest { head, responder };
         if request.head.uri == "/v1/status" {
             request.send_response(200, json!({}));
         } else {

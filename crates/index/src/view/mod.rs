@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::{Arc, Weak};
 
 pub use cache::ViewCache;
-use recallstore_model::{LogPosition, Timestamp, Version};
+use recallstore_model::{LogLocation, LogPosition, Timestamp, Version};
 use recallstore_storage::StorageResult;
 pub(crate) use segment::{Segment, ViewChunk};
 
@@ -76,6 +76,11 @@ impl<'a> LiveMemory<'a> {
     /// Yields the versions of the entries that supply the memory, greatest first.
     pub fn iter_versions(self) -> impl Iterator<Item = Version> {
         self.0.iter_sources().map(|(header, _)| header.version)
+    }
+
+    /// Yields the locations of the entries that `merge_entries` turns into the memory.
+    pub fn iter_locations(self) -> impl Iterator<Item = LogLocation> {
+        self.0.iter_locations()
     }
 }
 

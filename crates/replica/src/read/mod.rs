@@ -1,6 +1,7 @@
 //! Reads. Each one answers from a single snapshot, and reports that snapshot's watermark.
 
 pub(crate) mod entry_cache;
+pub(crate) mod export;
 mod lookup;
 pub(crate) mod request;
 mod scan;

@@ -193,7 +193,7 @@ impl Replica {
     }
 
     /// Calls `visit` for each assistant of `scope` in ascending order, from `start` inclusive.
-    fn visit_views(
+    pub(super) fn visit_views(
         &self,
         attempt @ ReadAttempt { snapshot, is_last, .. }: ReadAttempt<'_>,
         scope: &Scope,
@@ -273,11 +273,11 @@ fn iter_assistants<'a>(
     Ok(names.filter(|name| name != KEY_ASSISTANT))
 }
 
-fn stop_if(condition: bool) -> ControlFlow<()> {
+pub(super) fn stop_if(condition: bool) -> ControlFlow<()> {
     if condition { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
 }
 
-fn check_scope(scope: &Scope) -> Result<(), StoreError> {
+pub(super) fn check_scope(scope: &Scope) -> Result<(), StoreError> {
     match scope {
         Scope::Named(assistants) => {
             check_range("the number of assistants", assistants.len(), 1, MAX_NAMED_ASSISTANTS)?;

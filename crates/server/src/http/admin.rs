@@ -9,7 +9,9 @@ use recallstore_model::{Origin, Sequence};
 use recallstore_replica::{Host, PeerStatus, Progress, ReplicaState, Status};
 
 use super::execution::{RequestExecutor, Workload};
-use super::response::{charge_response, estimate_bytes, render_json, render_small_json};
+use super::response::{
+    build_response, charge_response, estimate_bytes, render_json, render_small_json,
+};
 use super::route::Parameters;
 use super::{Api, ApiResult, Response};
 use crate::metrics::{MetricsSample, Operation, ProcessUsage};
@@ -55,7 +57,7 @@ impl Api {
     pub(super) fn handle_metrics(&'static self) -> Response {
         let (region, report) = (self.region.clone(), self.build_member_report());
         let text = MetricsSample { region, report, requests: &self.metrics }.into_text();
-        let mut response = Response::new(text.into());
+        let mut response = build_response(text);
         let content_type = HeaderValue::from_static(MetricsSample::CONTENT_TYPE);
         response.headers_mut().insert(CONTENT_TYPE, content_type);
         response
@@ -72,6 +74,7 @@ impl Api {
             certificate_expires_at: status.certificate_expires_at,
             entry_count: status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum(),
             lag: status.lag,
+            clock_offset_seconds: status.clock_offset_seconds,
             single_region_entry_count,
             peers: status.peers,
             rebuild: status.rebuild,
@@ -107,6 +110,7 @@ impl Api {
             safe_to_wipe: status.is_safe_to_wipe,
             certificate_expires_at: self.tls.borrow().expires_at,
             lag: status.lag,
+            clock_offset_seconds: self.replica.get_clock_offset_seconds(),
             peers: status.peers.into_iter().map(convert_peer).collect(),
             rebuild: status.rebuild.map(convert_progress),
             compaction: status.compaction.map(convert_progress),
@@ -121,6 +125,7 @@ impl Api {
                 log_bytes: counters.log_bytes,
                 sent_frame_bytes: counters.sent_frame_bytes,
                 received_frame_bytes: counters.received_frame_bytes,
+                conflict_count: self.replica.get_conflict_count(),
                 scrub_pass_count: counters.scrub_pass_count,
                 damage_found_count: counters.damage_found_count,
                 damage_pending_count: counters.damage_pending_count,

@@ -35,7 +35,9 @@ impl Route {
             Self::Read(
                 ReadRoute::Search { assistant: None }
                 | ReadRoute::List { assistant: None }
-                | ReadRoute::Assistants,
+                | ReadRoute::Assistants
+                | ReadRoute::Export
+                | ReadRoute::Conflicts,
             )
             | Self::Status
             | Self::Cluster(ClusterRoute::Overview) => Access::Role(Role::Read),
@@ -57,6 +59,10 @@ impl Route {
 impl Caller {
     pub fn key_id(&self) -> Option<KeyId> {
         if let Self::Key(key) = self { Some(key.id) } else { None }
+    }
+
+    pub fn is_admin(&self) -> bool {
+        !matches!(self, Self::Key(key) if key.record.role < Role::Admin)
     }
 
     pub fn scope(&self) -> &KeyScope {

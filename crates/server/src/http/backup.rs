@@ -12,9 +12,9 @@ use recallstore_replica::{PinnedLog, StoredPage};
 use tokio::time::{Instant, sleep_until};
 
 use super::body::RequestBody;
-use super::response::render_small_json;
+use super::response::{build_response, render_small_json};
 use super::route::BackupRoute;
-use super::{Api, ApiResult, Response};
+use super::{Api, ApiResult};
 use crate::random::generate_random_bytes;
 
 /// An open backup keeps the disk space of replaced segments, so an abandoned one must end.
@@ -102,7 +102,7 @@ impl Api {
                 let bytes = result.map_err(|error| {
                     StoreError::new(ErrorCode::Repairing, format!("{error}; try another replica"))
                 })?;
-                let mut response = Response::new(bytes.into());
+                let mut response = build_response(bytes);
                 let content_type = HeaderValue::from_static("application/octet-stream");
                 response.headers_mut().insert(CONTENT_TYPE, content_type);
                 Ok(response)

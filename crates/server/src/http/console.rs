@@ -5,7 +5,7 @@ use http::header::{
     CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, REFERRER_POLICY, X_CONTENT_TYPE_OPTIONS,
 };
 
-use super::Response;
+use super::response::{Response, build_response};
 
 /// Allows only this replica's files and API. Trusted Types without any policy makes the browser
 /// refuse `innerHTML` and every other way to parse a string as markup or code.
@@ -45,7 +45,7 @@ impl ConsoleFile {
     }
 
     pub fn to_response(&self) -> Response {
-        let mut response = Response::new(self.content.into());
+        let mut response = build_response(self.content);
         let headers = [
             (CONTENT_TYPE, self.content_type),
             (CONTENT_SECURITY_POLICY, SECURITY_POLICY),

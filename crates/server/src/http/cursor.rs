@@ -16,6 +16,7 @@ pub(super) enum CursorKind {
     MemoriesByNewest,
     Assistants,
     Keys,
+    Export,
 }
 
 impl CursorKind {

@@ -6,7 +6,7 @@ use recallstore_api::headers as names;
 use recallstore_model::{EntityTag, Token};
 use recallstore_replica::{Durability, Precondition, WriteOptions};
 
-use super::route::build_value_error;
+use super::route::{build_value_error, parse_flag};
 use super::{Api, ApiResult};
 
 pub(super) const TIME: HeaderName = HeaderName::from_static(names::TIME);
@@ -48,7 +48,8 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
     Ok(WriteOptions {
         token: parse_token(headers, api)?,
         idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec()),
-        is_first_attempt: false,
+        is_first_attempt: (headers.get(names::FIRST_ATTEMPT))
+            .map_or(Ok(false), |value| parse_flag("Recall-First-Attempt", &decode_value(value)))?,
         durability,
     })
 }

@@ -11,7 +11,9 @@ mod connection;
 mod console;
 mod cursor;
 mod execution;
+mod export;
 mod headers;
+mod history;
 mod keys;
 mod members;
 mod observation;
@@ -45,7 +47,7 @@ use self::cluster::OverviewCache;
 use self::observation::Observation;
 use self::pools::Pools;
 use self::request_memory::Reservation;
-use self::response::{Response, render_error, render_small_json};
+use self::response::{Response, build_response, mark_as_json, render_error, render_small_json};
 use self::route::{Parameters, Route};
 use crate::ServerConfig;
 use crate::cluster_audit::ClusterAuditor;
@@ -71,7 +73,7 @@ pub(crate) struct Api {
     tls: CurrentTls,
     connection_timeout: Duration,
     pools: Pools,
-    openapi_response: Response,
+    openapi_document: bytes::Bytes,
 }
 
 impl Api {
@@ -98,7 +100,7 @@ impl Api {
             tls,
             connection_timeout: connection::get_timeout(&config.tuning),
             pools,
-            openapi_response: openapi::render_document(config.dimension),
+            openapi_document: openapi::render_document(config.dimension),
         })))
     }
 
@@ -118,7 +120,9 @@ impl Api {
             self.dispatch_request(&mut observation, &head, caller, &mut body, is_versioned).await;
         let mut memory = None;
         let result = result.and_then(|response| {
-            let byte_count = response.body().size_hint().lower() as usize;
+            // A stream keeps the memory that its request has reserved.
+            let byte_count = (response.body().size_hint().exact())
+                .map_or(body.executor.memory().byte_count(), |byte_count| byte_count as usize);
             memory = Some(body.executor.finish_request(byte_count)?);
             Ok(response)
         });
@@ -191,7 +195,7 @@ impl Api {
             Route::Members(route) => Box::pin(self.handle_members(route, body)).await,
             Route::Metrics => Ok(self.handle_metrics()),
             Route::Console(file) => Ok(file.to_response()),
-            Route::OpenApi => Ok(self.openapi_response.clone()),
+            Route::OpenApi => Ok(mark_as_json(build_response(self.openapi_document.clone()))),
             Route::Health => Ok(render_ok()),
             Route::Readiness => self.replica.check_ready().map(|()| render_ok()),
         }

@@ -51,7 +51,7 @@ impl<'a> Observation<'a> {
                 WriteRoute::Put { .. } => Operation::Put,
                 WriteRoute::Patch { .. } => Operation::Patch,
                 WriteRoute::Delete { .. } => Operation::Delete,
-                WriteRoute::Batch => Operation::Batch,
+                WriteRoute::Batch | WriteRoute::Import => Operation::Batch,
                 WriteRoute::DeleteMatching => Operation::DeleteMatching,
                 WriteRoute::Erase => Operation::Erase,
             },
@@ -149,6 +149,7 @@ impl LogLimiter {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::http::response::build_response;
 
     #[test]
     fn lines_beyond_the_limit_are_counted_in_the_next_window() {
@@ -162,7 +163,7 @@ mod tests {
     fn only_an_unfinished_request_counts_as_cancelled() {
         let (metrics, headers) = (RequestMetrics::default(), HeaderMap::new());
         drop(Observation::start(&metrics, &headers));
-        Observation::start(&metrics, &headers).finish(None, &mut Response::default());
+        Observation::start(&metrics, &headers).finish(None, &mut build_response(""));
         let counts = Outcome::ALL.map(|outcome| metrics.count_requests(Operation::Other, outcome));
         assert_eq!(counts, [1, 0, 0, 0, 1]);
     }

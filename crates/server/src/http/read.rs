@@ -2,21 +2,24 @@
 
 use http::HeaderMap;
 use recallstore_api::{
-    self as api, AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, MemoryRenderer,
-    ReadFields, TraceResponse,
+    self as api, AssistantSelection, AssistantsResponse, ConflictsResponse, DEFAULT_K,
+    DEFAULT_LIMIT, ExportHeader, ExportRequest, MemoryRenderer, ReadFields,
 };
 use recallstore_model::filter::Filter;
 use recallstore_model::{DateTime, ErrorCode, StoreError, Token};
 use recallstore_replica::{
-    AssistantPage, ListCursor, ListOrder, ListPage, ListRequest, QueryInput, ReadMode,
-    ReadResponse, RequestResult, Scope, SearchRequest, SearchResults, Trace,
+    AssistantPage, ConflictPage, ListCursor, ListOrder, ListPage, ListRequest, QueryInput,
+    ReadMode, ReadResponse, RequestResult, Scope, SearchRequest, SearchResults, Trace,
 };
 use serde_json::value::RawValue;
 
 use super::authentication::Caller;
+use super::authorization::Access;
 use super::body::RequestBody;
 use super::cursor::CursorKind;
 use super::execution::Workload;
+use super::export::{EXPORT_BUFFER_BYTES, ExportStream};
+use super::history::{convert_conflict, convert_trace};
 use super::response::{
     add_entity_tag, build_json_response, charge_response, estimate_bytes, render_error, render_json,
 };
@@ -42,6 +45,8 @@ impl Api {
             ReadRoute::Get { assistant, id } => reader.get_memory(assistant, id).await,
             ReadRoute::Trace { assistant, id } => reader.trace_memory(assistant, id).await,
             ReadRoute::Assistants => reader.list_assistants().await,
+            ReadRoute::Export => Box::pin(reader.export_memories()).await,
+            ReadRoute::Conflicts => Box::pin(reader.list_conflicts()).await,
         }
     }
 }
@@ -180,17 +185,48 @@ impl Reader<'_> {
         let (trace, byte_count, read) =
             self.read_snapshot(Workload::Blocking, get_trace, estimate_response).await?;
         let Some(trace) = trace else { return Ok(render_not_found(&assistant, &id, read)) };
-        let render_trace = move || {
-            let body = TraceResponse {
-                current: trace.current.as_entry().into(),
-                history: trace.history.iter().map(|entry| entry.as_entry().into()).collect(),
-                history_truncated: trace.is_truncated,
-                held_by: trace.held_by,
-                read,
-            };
-            render_json(&body, byte_count)
-        };
+        let is_admin = self.caller.is_admin();
+        let render_trace = move || render_json(&convert_trace(&trace, is_admin, read), byte_count);
         self.body.executor.process_bytes(byte_count, render_trace).await
+    }
+
+    async fn export_memories(&mut self) -> ApiResult {
+        let ExportRequest { assistants, assistant_prefix, cursor } = self.body.parse_json().await?;
+        let (api, kind) = (self.api, CursorKind::Export);
+        let scope = build_scope(None, assistants, assistant_prefix)?;
+        self.enter_scope(&scope)?;
+        let start: Option<String> = cursor.map(|cursor| kind.decode_cursor(&cursor)).transpose()?;
+        let pin_memories =
+            move |token: &_, _| api.replica.pin_memories(&scope, start.as_deref(), token);
+        let (memories, _, read) =
+            self.read_snapshot(Workload::WideScan, pin_memories, |_| EXPORT_BUFFER_BYTES).await?;
+        let next_cursor = memories.next_start.as_ref().map(|name| kind.encode_cursor(name));
+        let header = ExportHeader { memory_count: memories.memory_count(), next_cursor, read };
+        let (tenant, key) = (self.body.executor.tenant(), self.body.key.clone());
+        Ok(ExportStream { api, tenant, key, memories }.into_response(&header))
+    }
+
+    async fn list_conflicts(&mut self) -> ApiResult {
+        let (replica, assistant) = (&self.api.replica, self.parameters.assistant.clone());
+        match &assistant {
+            Some(name) => _ = self.enter_scope(&Scope::Named(vec![name.clone()]))?,
+            None => self.caller.check_access(&Access::Cluster)?,
+        }
+        let cursor = self.parameters.cursor.as_deref().map(str::parse).transpose()?;
+        let limit = self.parameters.limit.unwrap_or(DEFAULT_LIMIT);
+        let get_page =
+            move |token: &_, _| replica.list_conflicts(assistant.as_deref(), cursor, limit, token);
+        let estimate_response = |page: &ConflictPage| {
+            estimate_bytes(page.conflicts.iter().flat_map(|each| [&each.lost, &each.winner]), false)
+        };
+        let (page, byte_count, read) =
+            self.read_snapshot(Workload::WideScan, get_page, estimate_response).await?;
+        let render_page = move || {
+            let conflicts = page.conflicts.iter().map(convert_conflict).collect();
+            let next_cursor = page.next_cursor.map(|cursor| cursor.to_string());
+            render_json(&ConflictsResponse { conflicts, next_cursor, read }, byte_count)
+        };
+        self.body.executor.process_bytes(byte_count, render_page).await
     }
 
     async fn list_assistants(&mut self) -> ApiResult {

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use http::header::{CONTENT_TYPE, ETAG, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
-use http_body_util::Full;
+use http_body_util::combinators::UnsyncBoxBody;
+use http_body_util::{Either, Full};
 use recallstore_api::{ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
 use recallstore_replica::{ReadContext, RequestError, RequestResult};
@@ -13,7 +14,8 @@ use serde::Serialize;
 use super::Api;
 use super::execution::MAX_INLINE_BYTES;
 
-pub(super) type Content = Full<Bytes>;
+/// A complete body, or a stream of unknown length.
+pub(super) type Content = Either<Full<Bytes>, UnsyncBoxBody<Bytes, RequestError>>;
 pub(super) type Response = http::Response<Content>;
 
 /// Enough for a receipt, or for the read fields of a cluster of 12.
@@ -28,9 +30,16 @@ pub(super) fn render_json(value: &impl Serialize, estimated_bytes: usize) -> Res
     build_json_response(body)
 }
 
+pub(super) fn build_response(body: impl Into<Bytes>) -> Response {
+    Response::new(Either::Left(Full::new(body.into())))
+}
+
 pub(super) fn build_json_response(mut body: Vec<u8>) -> Response {
     body.push(b'\n');
-    let mut response = Response::new(body.into());
+    mark_as_json(build_response(body))
+}
+
+pub(super) fn mark_as_json(mut response: Response) -> Response {
     response
         .headers_mut()
         .insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json") });

@@ -58,6 +58,8 @@ pub(super) enum ReadRoute {
     Search { assistant: Option<String> },
     List { assistant: Option<String> },
     Assistants,
+    Export,
+    Conflicts,
 }
 
 pub(super) enum WriteRoute {
@@ -66,6 +68,7 @@ pub(super) enum WriteRoute {
     Patch { id: String },
     Delete { id: String },
     Batch,
+    Import,
     DeleteMatching,
     Erase,
 }
@@ -107,7 +110,10 @@ impl Route {
 
     pub fn has_body(&self) -> bool {
         match self {
-            Self::Read(route) => matches!(route, ReadRoute::Search { .. } | ReadRoute::List { .. }),
+            Self::Read(route) => matches!(
+                route,
+                ReadRoute::Search { .. } | ReadRoute::List { .. } | ReadRoute::Export
+            ),
             Self::Write { route, .. } => !matches!(route, WriteRoute::Delete { .. }),
             Self::Cluster(route) => matches!(route, ClusterRoute::StartAudit),
             Self::Members(route) => !matches!(route, MemberRoute::List),
@@ -135,6 +141,7 @@ impl Route {
             } => &["assistant", "id"],
             Self::Write { .. } => &["assistant"],
             Self::Read(ReadRoute::Assistants) => &["prefix", "cursor", "limit", "full_watermark"],
+            Self::Read(ReadRoute::Conflicts) => &["assistant", "cursor", "limit", "full_watermark"],
             Self::Keys(KeyRoute::List) => &["cursor", "limit", "full_watermark"],
             Self::Log(_) => &["from", "limit", "full_watermark"],
             Self::Read(_) | Self::Status | Self::Audit => &["full_watermark"],
@@ -195,6 +202,8 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("GET", ["v1", "assistants"]) => Route::Read(ReadRoute::Assistants),
         ("POST", ["v1", "search"]) => Route::Read(ReadRoute::Search { assistant: None }),
         ("POST", ["v1", "list"]) => Route::Read(ReadRoute::List { assistant: None }),
+        ("POST", ["v1", "export"]) => Route::Read(ReadRoute::Export),
+        ("GET", ["v1", "conflicts"]) => Route::Read(ReadRoute::Conflicts),
         ("POST", ["v1", "keys"]) => Route::Keys(KeyRoute::Create),
         ("GET", ["v1", "keys"]) => Route::Keys(KeyRoute::List),
         ("POST", ["v1", "keys", id, "revoke"]) => Route::Keys(KeyRoute::Revoke { id: id.parse()? }),
@@ -253,6 +262,7 @@ fn find_assistant_route(
         ("PATCH", ["memories", id]) => WriteRoute::Patch { id: decode_id(id)? },
         ("DELETE", ["memories", id]) => WriteRoute::Delete { id: decode_id(id)? },
         ("POST", ["batch"]) => WriteRoute::Batch,
+        ("POST", ["import"]) => WriteRoute::Import,
         ("POST", ["delete"]) => WriteRoute::DeleteMatching,
         ("POST", ["erase"]) => WriteRoute::Erase,
         _ => return Ok(None),
@@ -311,6 +321,7 @@ fn decode_text(name: &str, encoded: &str) -> ApiResult<String> {
 pub(super) struct Parameters {
     pub full_watermark: bool,
     pub include_embedding: bool,
+    pub assistant: Option<String>,
     pub prefix: String,
     pub cursor: Option<String>,
     pub from: Option<u64>,
@@ -327,14 +338,13 @@ impl Parameters {
                 )));
             }
             let value = decode_query_value(name, value)?;
-            // Python's HTTP libraries send `True`.
-            let parse_flag = || parse_value(name, &value.to_lowercase(), "true or false");
             match name {
                 _ if value.is_empty() => {}
-                "full_watermark" => parameters.full_watermark = parse_flag()?,
-                "include_embedding" => parameters.include_embedding = parse_flag()?,
-                // `Route::parse` has applied these.
-                "assistant" | "id" => {}
+                "full_watermark" => parameters.full_watermark = parse_flag(name, &value)?,
+                "include_embedding" => parameters.include_embedding = parse_flag(name, &value)?,
+                "assistant" => parameters.assistant = Some(value),
+                // `Route::parse` has applied it.
+                "id" => {}
                 "prefix" => parameters.prefix = value,
                 "cursor" => parameters.cursor = Some(value),
                 "from" => parameters.from = Some(parse_value(name, &value, "an unsigned integer")?),
@@ -346,6 +356,11 @@ impl Parameters {
         }
         Ok(parameters)
     }
+}
+
+pub(super) fn parse_flag(name: &str, value: &str) -> ApiResult<bool> {
+    // Python's HTTP libraries send `True`.
+    parse_value(name, &value.to_lowercase(), "true or false")
 }
 
 pub(super) fn parse_value<T: FromStr>(name: &str, value: &str, expected: &str) -> ApiResult<T> {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use http::HeaderMap;
 use recallstore_api::{
     self as api, BatchOperation, BatchOperationKind, BatchRequest, BatchResponse,
-    DeleteMatchingRequest, DeleteMatchingResponse, Embedding, EraseRequest, MemoryBody,
-    MemoryPatch,
+    DeleteMatchingRequest, DeleteMatchingResponse, Embedding, EraseRequest, ImportRequest,
+    ImportResponse, ImportedMemory, MemoryBody, MemoryPatch,
 };
 use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
@@ -40,13 +40,14 @@ impl Api {
         let is_batch = matches!(route, WriteRoute::Batch);
         let options = headers::parse_write_options(headers, self)?;
         let action = parse_action(&assistant, route, headers, body).await?;
-        if let WriteAction::Batch(operations) = &action {
-            // The size of the body does not cover built-in embeddings.
-            let embedding_bytes = size_of::<f32>() * self.replica.config().dimension;
-            body.executor
-                .reserve_memory(operations.len() * (OPERATION_BYTES + embedding_bytes))
-                .await?;
-        }
+        let operation_count = match &action {
+            WriteAction::Batch(operations) => operations.len(),
+            WriteAction::Import(memories) => memories.len(),
+            WriteAction::DeleteMatching(_) | WriteAction::Erase => 0,
+        };
+        // The size of the body does not cover built-in embeddings.
+        let embedding_bytes = size_of::<f32>() * self.replica.config().dimension;
+        body.executor.reserve_memory(operation_count * (OPERATION_BYTES + embedding_bytes)).await?;
         let workload =
             if options.idempotency_key.is_some() { Workload::KeyedWrite } else { Workload::Write };
         let request = Arc::new(WriteRequest { assistant, action, options });
@@ -69,8 +70,15 @@ impl Api {
         is_batch: bool,
         full_watermark: bool,
     ) -> Response {
-        let WriteResponse { receipts, token, is_replay: replayed, has_more, read_context, .. } =
-            response;
+        let WriteResponse {
+            receipts,
+            token,
+            is_replay: replayed,
+            has_more,
+            read_context,
+            erased_count,
+            import_outcomes,
+        } = response;
         if let Some(context) = read_context {
             let read = self.build_read_fields(&ReadContext { token, ..context }, full_watermark);
             let deleted_count = receipts.len();
@@ -82,6 +90,12 @@ impl Api {
             });
         }
         let token = &token.encode(&self.token_key);
+        if !import_outcomes.is_empty() {
+            return render_small_json(&ImportResponse {
+                outcomes: import_outcomes,
+                token: token.clone(),
+            });
+        }
         let mut receipts = receipts.into_iter().map(|receipt| {
             let has_id = !receipt.id.is_empty();
             api::Receipt {
@@ -89,6 +103,7 @@ impl Api {
                 origin: receipt.origin,
                 sequence: receipt.sequence,
                 etag: has_id.then_some(receipt.entity_tag),
+                erased_count,
                 token: token.into(),
                 replayed,
             }
@@ -118,16 +133,27 @@ async fn parse_action(
             let changes = convert_memory(body.parse_json().await?).into();
             Operation::Update { id, precondition, changes }
         }
-        (WriteRoute::Patch { id }, Some(precondition @ Precondition::Matches(_))) => {
-            Operation::Update { id, precondition, changes: convert_patch(body.parse_json().await?) }
-        }
-        // Without a tag, a lagging replica would restore old values of the fields left out.
-        (WriteRoute::Patch { .. }, _) => {
-            let message = "PATCH needs an If-Match header with the ETag of a get or write, not *";
-            return Err(StoreError::new(ErrorCode::PreconditionRequired, message));
+        (WriteRoute::Patch { id }, precondition) => {
+            let precondition = precondition.unwrap_or(Precondition::Exists);
+            let patch: MemoryPatch = body.parse_json().await?;
+            let replaces_field =
+                patch.text.is_some() || patch.metadata.is_some() || patch.embedding.is_some();
+            if replaces_field && matches!(precondition, Precondition::Exists) {
+                let message = "a PATCH of more than metadata_patch needs an If-Match header with \
+                               the ETag of a get or write, not *";
+                return Err(StoreError::new(ErrorCode::PreconditionRequired, message));
+            }
+            Operation::Update { id, precondition, changes: convert_patch(patch) }
         }
         (WriteRoute::Delete { id }, _) => Operation::Delete { id },
         (WriteRoute::Batch, _) => return body.parse_and_convert(convert_batch).await,
+        (WriteRoute::Import, _) => {
+            let request: ImportRequest = body.parse_json().await?;
+            let memories = request.memories.into_iter().map(ImportedMemory::into_parts);
+            return Ok(WriteAction::Import(
+                memories.map(|(id, body)| (id, convert_memory(body))).collect(),
+            ));
+        }
         (WriteRoute::DeleteMatching, _) => {
             let request: DeleteMatchingRequest = body.parse_json().await?;
             let filter =
@@ -154,14 +180,24 @@ fn convert_batch(batch: BatchRequest) -> ApiResult<WriteAction> {
 fn convert_operation(operation: BatchOperation) -> ApiResult<Operation> {
     use BatchOperationKind::{Add, Delete, Put, Update};
 
-    let BatchOperation { op, id, if_match, text, metadata, embedding, created_at, updated_at } =
-        operation;
+    let BatchOperation {
+        op,
+        id,
+        if_match,
+        text,
+        metadata,
+        metadata_patch,
+        embedding,
+        created_at,
+        updated_at,
+    } = operation;
     let creates = matches!(op, Add | Put);
     for (name, is_present, is_allowed, is_required) in [
         ("id", id.is_some(), op != Add, op != Add),
         ("if_match", if_match.is_some(), op == Update, false),
         ("text", text.is_some(), op != Delete, creates),
         ("metadata", metadata.is_some(), op != Delete, false),
+        ("metadata_patch", metadata_patch.is_some(), op == Update, false),
         ("embedding", embedding.is_some(), op != Delete, false),
         ("created_at", created_at.is_some(), op != Delete, false),
         ("updated_at", updated_at.is_some(), op != Delete, false),
@@ -185,7 +221,7 @@ fn convert_operation(operation: BatchOperation) -> ApiResult<Operation> {
         }
         Update => {
             let precondition = headers::parse_if_match(if_match.as_deref().unwrap_or("*"));
-            let changes = convert_patch(MemoryPatch { text, metadata, embedding });
+            let changes = convert_patch(MemoryPatch { text, metadata, metadata_patch, embedding });
             let changes = MemoryChanges { created_at, updated_at, ..changes };
             Operation::Update { id, precondition, changes }
         }
@@ -207,6 +243,7 @@ fn convert_patch(patch: MemoryPatch) -> MemoryChanges {
     MemoryChanges {
         text: patch.text,
         metadata: patch.metadata.map(convert_metadata),
+        metadata_patch: patch.metadata_patch.map(convert_metadata),
         embedding: patch.embedding.map(convert_embedding),
         ..MemoryChanges::default()
     }

@@ -52,6 +52,7 @@ impl MetricsSample {
             ("uptime_seconds", "Time since the process started.", Some(report.uptime_seconds)),
             ("applied_entries", "The sum of the watermark over all origins.", convert(report.entry_count)),
             ("replication_lag_entries", "Entries that reachable peers hold and this replica lacks.", convert(report.lag)),
+            ("clock_offset_seconds", "The host's clock minus the median of the members' clocks.", Some(report.clock_offset_seconds)),
             ("single_region_entries", "Entries that no replica of another region is known to hold.", report.single_region_entry_count.and_then(convert)),
             ("catch_up_progress_ratio", "Applied entries as a fraction of all known entries.", Some(1.0 - report.lag as f64 / (report.entry_count + report.lag).max(1) as f64)),
             ("rebuild_progress_ratio", "Progress of the index rebuild, or 1 if there is none.", compute_ratio(report.rebuild)),
@@ -74,11 +75,12 @@ impl MetricsSample {
     }
 
     #[rustfmt::skip]
-    fn list_counters(&self) -> [(&str, &str, u64); 4] {
+    fn list_counters(&self) -> [(&str, &str, u64); 5] {
         let counters = &self.report.counters;
         [
             ("replication_sent_bytes", "Bytes of log entries sent to peers.", counters.sent_frame_bytes),
             ("replication_received_bytes", "Bytes of log entries received from peers.", counters.received_frame_bytes),
+            ("conflicts", "Writes that have lost to a concurrent write.", counters.conflict_count),
             ("scrub_passes", "Completed verifications of all stored data.", counters.scrub_pass_count),
             ("damage_found", "Damage found by the scrub or by reads.", counters.damage_found_count),
         ]

@@ -346,7 +346,7 @@ impl From<Error> for OperationError {
             Error::Unavailable(failure) if is_expected(&failure) => {
                 Self::Refused("Unavailable".to_owned())
             }
-            Error::Unknown(failure) if is_expected(&failure) => Self::Unknown,
+            Error::Unknown(unknown) if is_expected(&unknown.cause) => Self::Unknown,
             error => Self::Unexpected(error.to_string()),
         }
     }

@@ -5,20 +5,21 @@ mod parameters;
 #[cfg(test)]
 mod tests;
 
+use bytes::Bytes;
 use recallstore_api::ErrorResponse;
 use recallstore_api::schema::{build_reference, constrain_schemas};
 use serde_json::{Value, json};
 use utoipa::ToSchema;
 
-use self::parameters::{get_sample_value, is_write, list_parameters, parse_placeholder};
-use super::Response;
+use self::parameters::{
+    accepts_token, get_sample_value, is_write, list_parameters, parse_placeholder,
+};
 use super::authorization::Access;
-use super::response::render_small_json;
 use super::route::Route;
 
 /// Renders the document. The server does this once, since the route needs no key.
-pub(super) fn render_document(dimension: usize) -> Response {
-    render_small_json(&build_document(dimension))
+pub(super) fn render_document(dimension: usize) -> Bytes {
+    format!("{}\n", build_document(dimension)).into()
 }
 
 fn build_document(dimension: usize) -> Value {
@@ -70,12 +71,15 @@ impl Document {
             Operation { json, schemas: &mut self.schemas, responses: &mut self.responses };
         operation.with_errors(if is_write(&route) { &[400, 409, 504] } else { &[400] });
         operation.with_header("X-Request-Id", "Identifies the request in the replica's log.");
+        if accepts_token(&route) {
+            operation.with_errors(&[410]);
+        }
         if path != template {
             operation.with_errors(&[404]);
         }
         if !matches!(route.get_required_access(), Access::Public) {
             operation.json["security"] = json!([{"api_key": []}]);
-            let description = "The replica's time. A timestamp header may be at most 10 s later.";
+            let description = "The replica's time, in decimal nanoseconds since the Unix epoch.";
             operation.with_header("Recall-Time", description).with_errors(&[401, 403, 429, 503]);
         }
         operation
@@ -165,11 +169,15 @@ fn describe_error(status: u16) -> (&'static str, &'static str) {
         401 => ("Unauthorized", "The key is missing, wrong or revoked."),
         403 => ("Forbidden", "The request is outside the key's role or scope."),
         404 => ("NotFound", "The path names nothing that exists."),
-        409 => ("Conflict", "The `Idempotency-Key` was used for a different request."),
+        409 => (
+            "Conflict",
+            "The `Idempotency-Key` belongs to another request, or has an invalid time.",
+        ),
+        410 => ("SessionWriteLost", "No member holds a write of the session. Use the new `token`."),
         412 => ("PreconditionFailed", "The memory is absent or has another `etag`."),
         413 => ("BodyTooLarge", "The body exceeds the size limit."),
         422 => ("EmbeddingMismatch", "Built-in and client embeddings were mixed."),
-        428 => ("PreconditionRequired", "`If-Match` is missing or is `*`."),
+        428 => ("PreconditionRequired", "The body needs an `etag` in `If-Match`."),
         429 => ("Overloaded", "Nothing was written. Retry later or on another replica."),
         503 => ("Unavailable", "Nothing was written. Retry later or on another replica."),
         504 => ("Unknown", "The write may be committed. Retry with the same `Idempotency-Key`."),

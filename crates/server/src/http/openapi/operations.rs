@@ -29,7 +29,7 @@ fn add_writes(document: &mut Document) {
         .with_request::<MemoryBody>()
         .with_response::<Receipt>()
         .with_entity_tag()
-        .with_errors(&[412]);
+        .with_errors(&[412, 422]);
     document
         .add_operation("PATCH", MEMORY, "patch_memory")
         .with_summary("Replace the given fields of a memory")
@@ -48,6 +48,11 @@ fn add_writes(document: &mut Document) {
         .with_request::<BatchRequest>()
         .with_response::<BatchResponse>()
         .with_errors(&[412, 422]);
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/import"), "import_memories")
+        .with_summary("Create the memories whose ids were never written")
+        .with_request::<ImportRequest>()
+        .with_response::<ImportResponse>();
     document
         .add_operation("POST", &format!("{ASSISTANT}/delete"), "delete_matching")
         .with_summary("Delete up to 10,000 matches of a filter atomically")
@@ -96,6 +101,15 @@ fn add_reads(document: &mut Document) {
         .add_operation("GET", "/v1/assistants", "list_assistants")
         .with_summary("List a page of the assistants that have a live memory")
         .with_response::<AssistantsResponse>();
+    document
+        .add_operation("POST", "/v1/export", "export_memories")
+        .with_summary("Stream whole assistants from one snapshot, after a header line")
+        .with_request::<ExportRequest>()
+        .with_untyped_response("application/x-ndjson");
+    document
+        .add_operation("GET", "/v1/conflicts", "list_conflicts")
+        .with_summary("List a page of the writes that lost to a concurrent write")
+        .with_response::<ConflictsResponse>();
 }
 
 fn add_keys(document: &mut Document) {

@@ -6,18 +6,12 @@ use serde_json::{Value, json};
 
 use crate::http::route::{KeyRoute, Route, WriteRoute};
 
-const WRITE_HEADERS: [&str; 5] = [
-    "Idempotency-Key",
-    "Recall-Durability",
-    "Recall-Not-After",
-    "Recall-After",
-    "Recall-Replay-After",
-];
+const WRITE_HEADERS: [&str; 3] = ["Idempotency-Key", "Recall-First-Attempt", "Recall-Durability"];
 
 pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     let mut parameters = Vec::new();
     let mut add_parameter = |location: &str, name: &str, is_required: bool| {
-        let (description, schema) = describe_parameter(name, is_required);
+        let (description, schema) = describe_parameter(name);
         let mut parameter = json!({
             "in": location,
             "name": name,
@@ -27,7 +21,7 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
         });
         if location == "query" {
             parameter["allowEmptyValue"] = true.into();
-            if matches!(name, "assistant" | "id") {
+            if template.contains(&format!("{{{name}}}")) {
                 let description = "Replaces the path parameter of the same name, which must be `-`. \
                     Proxies rewrite a path that has a dot segment or an encoded slash.";
                 parameter["description"] = description.into();
@@ -41,7 +35,7 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     for name in route.list_parameter_names() {
         add_parameter("query", name, false);
     }
-    if matches!(route, Route::Read(_) | Route::Write { .. } | Route::Keys(_)) {
+    if accepts_token(route) {
         add_parameter("header", "Recall-Token", false);
     }
     if is_write(route) {
@@ -49,14 +43,14 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
             add_parameter("header", name, false);
         }
     }
-    if let Route::Write { route, .. } = route {
-        match route {
-            WriteRoute::Put { .. } => add_parameter("header", "If-Match", false),
-            WriteRoute::Patch { .. } => add_parameter("header", "If-Match", true),
-            _ => {}
-        }
+    if let Route::Write { route: WriteRoute::Put { .. } | WriteRoute::Patch { .. }, .. } = route {
+        add_parameter("header", "If-Match", false);
     }
     parameters
+}
+
+pub(super) fn accepts_token(route: &Route) -> bool {
+    matches!(route, Route::Read(_) | Route::Write { .. } | Route::Keys(_))
 }
 
 pub(super) fn is_write(route: &Route) -> bool {
@@ -79,11 +73,10 @@ pub(super) fn get_sample_value(name: &str) -> &str {
     }
 }
 
-fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
+fn describe_parameter(name: &str) -> (&'static str, Value) {
     let (flag, string) = (json!({"type": "boolean", "default": false}), json!({"type": "string"}));
     let describe_integer =
         |maximum: u64| json!({"type": "integer", "minimum": 0, "maximum": maximum});
-    let timestamp = build_reference("Timestamp");
     match name {
         "assistant" => ("An assistant needs no creation.", describe_string(1, MAX_ASSISTANT_BYTES)),
         "id" => ("The id of the memory.", describe_string(1, MAX_ID_BYTES)),
@@ -110,25 +103,21 @@ fn describe_parameter(name: &str, is_required: bool) -> (&'static str, Value) {
         "Recall-Token" => {
             ("The session's last `token`. Several, separated by commas, are merged.", string)
         }
-        "Idempotency-Key" => {
-            ("Identifies the attempts of one write.", describe_string(1, MAX_IDEMPOTENCY_KEY_BYTES))
-        }
+        "Idempotency-Key" => (
+            "Identifies the attempts of one write. With the form `recallstore-v2.TIME.NONCE`, where \
+             TIME comes from `Recall-Time`, a late attempt never undoes a later write.",
+            describe_string(1, MAX_IDEMPOTENCY_KEY_BYTES),
+        ),
         "Recall-Durability" => (
             "Where the second copy must be: on any other replica, or in another region.",
             json!({"type": "string", "enum": ["replica", "region"], "default": "replica"}),
         ),
-        "Recall-Not-After" => {
-            ("The write is refused if its timestamp would exceed this.", timestamp)
-        }
-        "Recall-After" => ("The write's timestamp exceeds this.", timestamp),
-        "Recall-Replay-After" => {
-            ("A stored attempt up to this is written again instead of replayed.", timestamp)
-        }
-        "If-Match" if is_required => (
-            "The `etag` of the version to update.",
-            json!({"type": "string", "not": {"const": "*"}}),
+        "Recall-First-Attempt" => ("Whether the timestamped key has never been sent before.", flag),
+        "If-Match" => (
+            "The `etag` of the version to update, or `*` for any version. A PATCH of more than \
+             `metadata_patch` needs an `etag`.",
+            string,
         ),
-        "If-Match" => ("The `etag` of the version to update, or `*` for any version.", string),
         _ => unreachable!("parameter {name} has no description"),
     }
 }

@@ -1,0 +1,148 @@
+//! Sends the requests of one batch.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use recallstore_client::api::{
+    BatchOperation, BatchOperationKind, BatchRequest, Embedding, ImportOutcome, ImportRequest,
+    ImportedMemory, Memory,
+};
+use recallstore_client::{ErrorCode, Precondition, Session, WriteOptions};
+use recallstore_vector::embed_text;
+use tokio::sync::Mutex;
+
+use super::TEMPORARY_FILE_ERROR;
+use super::history::{History, SkippedLine, VersionHash};
+
+/// Concurrent replacements of one batch. Each needs a socket.
+const MAX_REPLACEMENT_COUNT: usize = 8;
+/// Stands for the built-in embedding in a hash. No vector has this length.
+const BUILT_IN_EMBEDDING: &[u8] = &[0];
+
+pub struct BatchWriter {
+    pub session: Session,
+    pub history: Mutex<History>,
+    pub overwrite: bool,
+}
+
+/// A line that differs from the stored version of its id.
+struct DifferentLine {
+    number: u64,
+    memory: ImportedMemory,
+    /// The version of an earlier line that was stored.
+    replaceable: Option<VersionHash>,
+}
+
+impl BatchWriter {
+    /// No other batch with one of these ids may be in flight.
+    pub async fn write_lines(
+        &self,
+        assistant: &str,
+        line_numbers: &[u64],
+        memories: Vec<ImportedMemory>,
+    ) -> Result<()> {
+        let options = WriteOptions::default();
+        if self.overwrite {
+            let batch = BatchRequest { operations: memories.into_iter().map(build_put).collect() };
+            self.session.write_batch(assistant, &batch, options).await?;
+            return Ok(());
+        }
+        let request = ImportRequest { memories };
+        let outcomes = self.session.import_memories(assistant, &request, options).await?.outcomes;
+        ensure!(outcomes.len() == line_numbers.len(), "the response lacks the outcome of a line");
+        let mut different_lines = BTreeMap::<String, DifferentLine>::new();
+        let mut history = self.history.lock().await;
+        for ((&number, memory), outcome) in line_numbers.iter().zip(request.memories).zip(outcomes)
+        {
+            let previous = history.record_line(assistant, &memory.id, hash_line(&memory));
+            let replaceable = previous.context(TEMPORARY_FILE_ERROR)?;
+            match outcome {
+                ImportOutcome::Created | ImportOutcome::Unchanged => {
+                    different_lines.remove(&memory.id);
+                }
+                ImportOutcome::Different => {
+                    let superseded = different_lines.remove(&memory.id);
+                    let replaceable = superseded.map_or(replaceable, |line| line.replaceable);
+                    different_lines
+                        .insert(memory.id.clone(), DifferentLine { number, memory, replaceable });
+                }
+                ImportOutcome::Deleted | ImportOutcome::Erased => {
+                    let line = SkippedLine {
+                        number,
+                        assistant: assistant.to_owned(),
+                        id: memory.id,
+                        outcome,
+                    };
+                    history.record_skip(&line).context(TEMPORARY_FILE_ERROR)?;
+                }
+            }
+        }
+        drop(history);
+        let lines = stream::iter(different_lines.into_values()).map(Ok);
+        lines
+            .try_for_each_concurrent(MAX_REPLACEMENT_COUNT, |line| {
+                self.replace_or_skip(assistant, line)
+            })
+            .await
+    }
+
+    async fn replace_or_skip(&self, assistant: &str, line: DifferentLine) -> Result<()> {
+        let (id, body) = line.memory.into_parts();
+        if let Some(replaceable) = line.replaceable
+            && let Some(stored) = self.session.get_memory_with_embedding(assistant, &id).await?
+            && has_version(&stored.memory, replaceable)
+        {
+            let (precondition, options) =
+                (Precondition::Matches(stored.memory.etag), WriteOptions::default());
+            let result =
+                self.session.update_memory(assistant, &id, precondition, &body, options).await;
+            let code = result.as_ref().err().and_then(|error| error.refusal_code());
+            if !matches!(code, Some(ErrorCode::PreconditionFailed | ErrorCode::EmbeddingMismatch)) {
+                return Ok(result.map(drop)?);
+            }
+        }
+        let (assistant, outcome) = (assistant.to_owned(), ImportOutcome::Different);
+        let line = SkippedLine { number: line.number, assistant, id, outcome };
+        self.history.lock().await.record_skip(&line).context(TEMPORARY_FILE_ERROR)
+    }
+}
+
+fn build_put(memory: ImportedMemory) -> BatchOperation {
+    let ImportedMemory { id, text, metadata, embedding, created_at, updated_at } = memory;
+    let (op, id, text) = (BatchOperationKind::Put, Some(id), Some(text));
+    BatchOperation {
+        op,
+        id,
+        text,
+        metadata,
+        embedding,
+        created_at,
+        updated_at,
+        ..Default::default()
+    }
+}
+
+fn hash_line(memory: &ImportedMemory) -> VersionHash {
+    let metadata = memory.metadata.as_ref().map_or("{}", |json| json.get());
+    let embedding: &[u8] = match &memory.embedding {
+        Some(Some(Embedding(values))) => bytemuck::cast_slice(values),
+        Some(None) => &[],
+        None => BUILT_IN_EMBEDDING,
+    };
+    VersionHash::new([memory.text.as_bytes(), metadata.as_bytes(), embedding])
+}
+
+/// Whether `stored`, which includes its embedding, is what the line with `version` has written.
+fn has_version(stored: &Memory<'_>, version: VersionHash) -> bool {
+    let (text, metadata) = (stored.text.as_bytes(), stored.metadata.get().as_bytes());
+    let matches_with = |embedding| VersionHash::new([text, metadata, embedding]) == version;
+    match stored.embedding.as_ref().and_then(Option::as_deref) {
+        None => matches_with(&[]),
+        Some(values) => {
+            matches_with(bytemuck::cast_slice(values))
+                || matches_with(BUILT_IN_EMBEDDING)
+                    && embed_text(&stored.text, values.len()) == values
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Commands that are repeated after a failure.
+
+use recallstore_testkit::{Cluster, wait_until};
+use serde_json::{Value, json};
+
+use crate::relay::run_through_relay;
+use crate::support::*;
+
+const FILTER: &str = r#"{"n": 1}"#;
+
+fn run_on(cluster: &Cluster, replica: &str, arguments: &[&str]) -> CommandOutput {
+    run_command(cluster.directory(), &[arguments, &["--json", "--replica", replica]].concat())
+}
+
+#[test]
+fn second_call_with_the_printed_key_undoes_no_later_write() {
+    let cluster = build_pair().with_topology(2, 2).with_proxies().start().unwrap();
+    cluster.partition_network(&["r1"]);
+    let commands: [&[&str]; 3] = [
+        &["add", "a", "repeated", "--id", "m"],
+        &["delete", "b", "--all"],
+        &["delete", "c", "--filter", FILTER],
+    ];
+    for arguments in commands {
+        let is_read = |requests: &str, _| !requests.contains("idempotency-key");
+        let output = run_through_relay(&cluster, &[arguments, &["--json"]].concat(), is_read);
+        let report: Value = output.stdout.parse().unwrap();
+        let key = report["idempotency_key"].as_str().unwrap();
+        output.expect_failure(4, &format!("--idempotency-key {key}"));
+        let later = ["add", arguments[1], "later", "--id", "m", "--metadata", FILTER];
+        run_on(&cluster, "r2-1", &later).expect_success();
+        run_on(&cluster, "r2-1", &[arguments, &["--idempotency-key", key]].concat())
+            .expect_success();
+    }
+    let key = run_command(cluster.directory(), &["idempotency-key"]).expect_success();
+    run_on(&cluster, "r2-1", &["add", "d", "later", "--id", "m"]).expect_success();
+    run_on(&cluster, "r1-1", &["delete", "d", "m", "--idempotency-key", key.trim()])
+        .expect_success();
+
+    cluster.heal_network();
+    cluster.wait_until_converged();
+    for assistant in ["a", "b", "c", "d"] {
+        assert_eq!(
+            run_on(&cluster, "r1-1", &["get", assistant, "m"]).expect_json()["text"],
+            "later"
+        );
+    }
+}
+
+#[test]
+fn delete_by_filter_needs_a_second_copy_and_names_the_members_that_it_does_not_cover() {
+    let cluster = build_pair().with_topology(1, 3).with_proxies().start().unwrap();
+    run_on(&cluster, "r1-1", &["add", "a", "x", "--id", "m", "--metadata", FILTER])
+        .expect_success();
+    cluster.wait_until_converged();
+    cluster.partition_network(&["r1-1"]);
+    let request = cluster["r1-1"].build_request("POST", "/v1/assistants/a/delete");
+    assert_eq!(request.with_body(json!({"filter": {"n": 1}})).send().status, 504);
+    let delete = ["delete", "a", "--filter", FILTER];
+    let output = run_on(&cluster, "r1-1", &[&delete[..], &["--timeout", "3"]].concat());
+    assert!(matches!(output.exit_code, Some(3 | 4)), "{output:?}");
+
+    cluster["r1-3"].kill();
+    cluster.heal_network();
+    wait_until("the delete is acknowledged", || {
+        let output = run_on(&cluster, "r1-1", &delete);
+        output.exit_code == Some(0) && output.stderr.contains("does not cover r1-3,")
+    });
+    cluster["r1-1"].wipe_data();
+    run_on(&cluster, "r1-2", &["get", "a", "m"]).expect_failure(1, "has no memory");
+}

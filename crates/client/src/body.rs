@@ -1,0 +1,35 @@
+//! The body of a successful response, either complete or still on its connection.
+
+use bytes::Bytes;
+use hyper::body::Incoming;
+
+use crate::Failure;
+use crate::client::Cluster;
+use crate::connection::Connection;
+
+/// A body of which nothing has been read.
+pub(crate) struct OpenBody {
+    pub endpoint_index: usize,
+    pub connection: Connection,
+    pub frames: Incoming,
+}
+
+/// What an attempt returns. A failure before it has done so leads to a failover.
+pub(crate) trait FromBody: Sized + Send + 'static {
+    fn from_body(
+        cluster: &Cluster,
+        body: OpenBody,
+    ) -> impl Future<Output = Result<Self, Failure>> + Send;
+}
+
+impl FromBody for Bytes {
+    async fn from_body(cluster: &Cluster, body: OpenBody) -> Result<Self, Failure> {
+        cluster.endpoints[body.endpoint_index].pool.read_body(body.connection, body.frames).await
+    }
+}
+
+impl FromBody for OpenBody {
+    async fn from_body(_: &Cluster, body: OpenBody) -> Result<Self, Failure> {
+        Ok(body)
+    }
+}

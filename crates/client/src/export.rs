@@ -1,0 +1,86 @@
+//! Reads the streamed response of `POST /v1/export`.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::BytesMut;
+use http::{Method, StatusCode};
+use recallstore_api::{ExportHeader, ExportRequest, Memory};
+use tokio::time::{Instant, timeout};
+
+use crate::body::OpenBody;
+use crate::client::{Cluster, parse_body};
+use crate::health::RequestClass;
+use crate::request::Request;
+use crate::{Error, Failure, Session};
+
+/// A replica that sends nothing for this long counts as failed.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// All memories of one or more assistants, from one snapshot.
+pub struct ExportPage {
+    pub header: ExportHeader,
+    remaining_count: usize,
+    reader: LineReader,
+}
+
+impl Session {
+    /// Starts reading a page of whole assistants. Its `header.next_cursor` selects the next page.
+    pub async fn export_memories(&self, export: &ExportRequest) -> Result<ExportPage, Error> {
+        let request = Request::new(Method::POST, "/v1/export".to_owned())?.with_body(export)?;
+        let mut request = request.mark_long_if(true);
+        let body = self.dispatch_with_token(&mut request).await?;
+        let cluster = self.client().cluster.clone();
+        let mut reader = LineReader { cluster, body, buffer: BytesMut::new() };
+        let header: ExportHeader = reader.parse_line().await?;
+        self.token().merge_response(request.token.as_ref(), &header.read.token);
+        Ok(ExportPage { remaining_count: header.memory_count, header, reader })
+    }
+}
+
+impl ExportPage {
+    /// Returns the next memory, or `None` after the last.
+    ///
+    /// After an error the snapshot is gone. Discard the page's memories and request it again.
+    pub async fn read_memory(&mut self) -> Result<Option<Memory<'static>>, Error> {
+        if self.remaining_count == 0 {
+            return Ok(None);
+        }
+        let memory = self.reader.parse_line().await?;
+        self.remaining_count -= 1;
+        Ok(Some(memory))
+    }
+}
+
+struct LineReader {
+    cluster: Arc<Cluster>,
+    body: OpenBody,
+    buffer: BytesMut,
+}
+
+impl LineReader {
+    /// Parses the next line. After a failure, the next request prefers another replica.
+    async fn parse_line<T: serde::de::DeserializeOwned>(&mut self) -> Result<T, Error> {
+        let result = self.read_line().await.and_then(|line| parse_body(StatusCode::OK, &line));
+        result.map_err(|failure| {
+            let endpoint = &self.cluster.endpoints[self.body.endpoint_index];
+            endpoint.lock_health(RequestClass::Long).record_failure(Instant::now());
+            Error::Unavailable(failure)
+        })
+    }
+
+    async fn read_line(&mut self) -> Result<BytesMut, Failure> {
+        let OpenBody { endpoint_index, connection, frames } = &mut self.body;
+        let pool = &self.cluster.endpoints[*endpoint_index].pool;
+        let limit = self.cluster.options.timeout.min(STREAM_IDLE_TIMEOUT);
+        let mut start = 0;
+        loop {
+            if let Some(offset) = self.buffer[start..].iter().position(|byte| *byte == b'\n') {
+                return Ok(self.buffer.split_to(start + offset + 1));
+            }
+            start = self.buffer.len();
+            let result = timeout(limit, pool.read_chunk(connection, frames)).await;
+            self.buffer.extend_from_slice(&result.map_err(|_| Failure::Timeout(limit))??);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Pins whole assistants at one snapshot, so that they can be read at any pace (journal/export.md).
+
+use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
+
+use recallstore_index::AssistantView;
+use recallstore_model::{ErrorCode, LogLocation, OwnedEntry, StoreError, Token, merge_entries};
+use recallstore_storage::{
+    LogReader, ReadMode, StorageResult, charge_memory, reduce_memory_charge,
+};
+
+use super::scan::{check_scope, stop_if};
+use crate::{ReadResponse, Replica, RequestResult, Scope};
+
+/// A page ends with the assistant in which its entries reach this size.
+const TARGET_PAGE_BYTES: usize = 4 << 20;
+/// Bounds the work of a page whose assistants are small or erased.
+const MAX_ASSISTANT_COUNT: usize = 2000;
+/// What a page keeps of one memory, and what sorting needs for it.
+const PINNED_BYTES_PER_MEMORY: usize = 20;
+const SORT_BYTES_PER_MEMORY: usize = 60;
+
+/// The unread memories of whole assistants, in order. It holds open segment files, but neither the
+/// snapshot's tails nor a view.
+#[derive(Default)]
+pub struct PinnedMemories {
+    /// The lowest assistant name that the next page can have.
+    pub next_start: Option<String>,
+    log: LogReader,
+    log_generation: u64,
+    /// For each memory, the number of its `locations`.
+    source_counts: VecDeque<u32>,
+    locations: VecDeque<LogLocation>,
+}
+
+impl PinnedMemories {
+    pub fn memory_count(&self) -> usize {
+        self.source_counts.len()
+    }
+
+    /// Appends the live memories of `view`, and returns the size of their entries.
+    fn push_view(&mut self, view: &AssistantView) -> StorageResult<usize> {
+        let memory_count = view.live_count();
+        charge_memory(memory_count * (PINNED_BYTES_PER_MEMORY + SORT_BYTES_PER_MEMORY))?;
+        let mut sources = Vec::with_capacity(memory_count);
+        for memory in view.iter_live() {
+            sources.extend(memory.iter_locations().map(|location| (memory.id(), location)));
+        }
+        // The sort is stable, because the sources of one memory are in the order of their versions.
+        sources.sort_by(|(first, _), (second, _)| first.cmp(second));
+        let memories = sources.chunk_by(|(first, _), (second, _)| first == second);
+        self.source_counts.extend(memories.map(|sources| sources.len() as u32));
+        self.locations.extend(sources.iter().map(|(_, location)| *location));
+        reduce_memory_charge(self.memory_count() * PINNED_BYTES_PER_MEMORY);
+        Ok(sources.iter().map(|(_, location)| location.byte_count as usize).sum())
+    }
+}
+
+impl Replica {
+    /// Pins the first assistants of `scope` whose names are at least `start`. It blocks.
+    pub fn pin_memories(
+        &self,
+        scope: &Scope,
+        start: Option<&str>,
+        token: &Token,
+    ) -> RequestResult<ReadResponse<PinnedMemories>> {
+        check_scope(scope)?;
+        // Loaded first, so that the snapshot is at least as new.
+        let log_generation = self.maintenance.log_generation.load(Ordering::SeqCst);
+        self.execute_read(token, |attempt| {
+            let log = attempt.snapshot.log.clone();
+            let mut pinned = PinnedMemories { log, log_generation, ..PinnedMemories::default() };
+            let (mut byte_count, mut assistant_count) = (0, 0);
+            self.visit_views(attempt, scope, start, ReadMode::Blocking, |assistant, view| {
+                byte_count += pinned.push_view(view)?;
+                assistant_count += 1;
+                let is_full =
+                    byte_count >= TARGET_PAGE_BYTES || assistant_count == MAX_ASSISTANT_COUNT;
+                pinned.next_start = is_full.then(|| format!("{assistant}\0"));
+                Ok(stop_if(is_full))
+            })?;
+            Ok(pinned)
+        })
+    }
+
+    /// Removes memories from the front of `pinned` until their entries have `target_bytes`, and
+    /// reads them. It blocks. After an error, discard `pinned`.
+    pub fn read_pinned_memories(
+        &self,
+        pinned: &mut PinnedMemories,
+        target_bytes: usize,
+    ) -> RequestResult<Vec<OwnedEntry>> {
+        let (mut source_counts, mut locations, mut byte_count) = (Vec::new(), Vec::new(), 0);
+        while byte_count < target_bytes
+            && let Some(count) = pinned.source_counts.pop_front()
+        {
+            source_counts.push(count as usize);
+            for location in pinned.locations.drain(..count as usize) {
+                byte_count += location.byte_count as usize;
+                locations.push(location);
+            }
+        }
+        let result = pinned.log.read_entries(&locations, ReadMode::Blocking);
+        // This follows the read, during which a purge may have been confirmed.
+        if self.is_generation_erased(pinned.log_generation) {
+            let message = "a purge has removed content that the export includes";
+            return Err(StoreError::new(ErrorCode::Repairing, message).into());
+        }
+        let mut entries = result.map_err(|error| self.convert_failure(error))?.into_iter();
+        let merge_sources = |count| merge_entries(entries.by_ref().take(count).collect());
+        Ok(source_counts.into_iter().map(merge_sources).collect())
+    }
+}
