@@ -15,7 +15,7 @@ from schemathesis.openapi.checks import MissingHeaderNotRejected, RejectedPositi
 
 # A request that matches the schema may be refused with these messages, and with no other.
 INEXPRESSIBLE_REFUSALS = {
-    r"cursor .* is not a next_cursor": "A cursor has a checksum.",
+    r"cursor .*is not (a|the) next_cursor": "A cursor has a checksum.",
     r"If-Match failed": "It depends on the stored version.",
     r"searchable memories have|has a client embedding": "It depends on the stored embeddings.",
     r"embedding is all zero|must be a finite f32": "It depends on the bits of the f32 values.",
@@ -23,8 +23,6 @@ INEXPRESSIBLE_REFUSALS = {
     r"(0000-|0001-01-01|9999-12-3).*expected an RFC 3339": "A date-time format has no range.",
     r"_at\W+ is .*, but must be an RFC 3339": "All fields of a filter share one condition schema.",
     r"length in bytes is [1-9]": "maxLength counts characters, not bytes.",
-    r"needs the path segment|as in the path": "It relates a path parameter to another value.",
-    r"(assistant|id) length in bytes is 0": "A query value may be empty unless its segment is -.",
 }
 IDEMPOTENCY_KEYS = itertools.count(time.time_ns())
 MAX_IDEMPOTENCY_KEY_BYTES = 256

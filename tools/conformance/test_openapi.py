@@ -32,6 +32,20 @@ async def add_backup_example(cluster, document):
         parameter["example"] = example
 
 
+def remove_segment_parameters(document):
+    """Removes the query parameters that are valid only with the path segment `-`.
+
+    With a generated segment, their refusal would hide every other check of a request.
+    """
+    for template, operations in document["paths"].items():
+        for operation in operations.values():
+            operation["parameters"] = [
+                parameter
+                for parameter in operation["parameters"]
+                if parameter["in"] != "query" or f"{{{parameter['name']}}}" not in template
+            ]
+
+
 async def run_schemathesis(cluster, directory, document, *options):
     endpoints = cluster.transport.endpoints
     (directory / "openapi.json").write_text(json.dumps(document))
@@ -64,6 +78,7 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
     # A replica would dial generated addresses, and generated names could remove its peers.
     del document["paths"][MEMBERS], document["paths"][REMOVAL]
+    remove_segment_parameters(document)
     await add_backup_example(cluster, document)
     exit_code, _ = await run_schemathesis(cluster, tmp_path, document)
     assert exit_code == 0
