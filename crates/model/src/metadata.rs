@@ -42,13 +42,10 @@ pub fn apply_patch(metadata: &str, patch: &str) -> (String, BTreeSet<String>) {
     (join_members(kept.chain(patch.into_iter().filter(|(_, value)| *value != "null"))), keys)
 }
 
-/// Returns each top-level key of validated metadata with the JSON text of its value, in order.
+/// Returns each top-level key with the JSON text of its value, in order. There are none if
+/// `metadata` is empty, or is not an object because a faulty peer sent it.
 pub(crate) fn split_members(metadata: &str) -> Vec<(String, &str)> {
-    if metadata.is_empty() {
-        return Vec::new();
-    }
-    (serde_json::Deserializer::from_str(metadata).deserialize_map(MembersVisitor))
-        .expect("metadata is validated before it is stored")
+    serde_json::Deserializer::from_str(metadata).deserialize_map(MembersVisitor).unwrap_or_default()
 }
 
 pub(crate) fn join_members<'a>(members: impl Iterator<Item = (String, &'a str)>) -> String {

@@ -89,14 +89,11 @@ impl Replica {
         mode: ReadMode,
     ) -> RequestResult<PreparedWrite> {
         let snapshot = self.load_ready_snapshot()?;
-        let (physical_time, retention) =
-            (self.get_physical_time(), self.config.settings.history_retention);
         // An import is idempotent by itself.
         let key = (request.options.idempotency_key.as_deref())
             .filter(|_| !matches!(request.action, WriteAction::Import(_)));
-        let timing = WriteTiming::new(key, &request.options, physical_time)?;
-        let admission = (self.stalls.check_not_stalled(self.host.get_monotonic_time()))
-            .and_then(|()| timing.check_key_age(physical_time, retention));
+        let timing = WriteTiming::new(key, &request.options, self.get_physical_time())?;
+        let admission = self.stalls.check_not_stalled(self.host.get_monotonic_time());
         let identity = key.map(|key| RequestIdentity {
             key: RequestKey::new(&request.assistant, key),
             fingerprint: compute_fingerprint(request),
@@ -173,6 +170,8 @@ impl Replica {
         }
         let mut draft =
             build_draft(context, timing, scans).map_err(|failure| self.convert_failure(failure))?;
+        // After the plan, so that a refusal suggests a time that follows all held versions.
+        draft.timing.check_key_age(self.config.settings.history_retention)?;
         draft.timing.choose_timestamp(context.physical_time)?;
         draft.builder.push_dependencies(&snapshot.cluster.select_omitted_writes(token));
         Ok(Plan::Commit(Box::new(draft)))

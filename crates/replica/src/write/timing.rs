@@ -17,6 +17,8 @@ pub(super) struct WriteTiming {
     /// The time in the idempotency key, or `None` if the commit chooses one.
     key_timestamp: Option<Timestamp>,
     is_first_attempt: bool,
+    /// The age of the key is measured here, so that queueing does not count.
+    arrival_time: Timestamp,
     /// Separates the timestamps that are suggested to concurrent requests. Below one step.
     offset_nanoseconds: u64,
     /// The latest timestamp among the held versions that the write replaces.
@@ -37,6 +39,7 @@ impl WriteTiming {
         Ok(Self {
             key_timestamp: TimestampedKey::parse(key)?,
             is_first_attempt: options.is_first_attempt,
+            arrival_time: physical_time,
             offset_nanoseconds: xxhash_rust::xxh3::xxh3_64(key) % Timestamp(0).next().0,
             held_timestamp: token_timestamp.unwrap_or_default(),
             preceding_timestamp: Timestamp(0),
@@ -70,27 +73,20 @@ impl WriteTiming {
         self.preceding_timestamp = self.preceding_timestamp.max(timestamp);
     }
 
-    /// Refuses a key that is too old. Checked on arrival, so that queueing does not count.
-    pub fn check_key_age(
-        &self,
-        physical_time: Timestamp,
-        retention: Duration,
-    ) -> Result<(), StoreError> {
+    /// Refuses a key that is too old.
+    pub fn check_key_age(&self, retention: Duration) -> Result<(), StoreError> {
         let max_age =
             if self.is_first_attempt { MAX_CLOCK_ERROR } else { retention.max(MIN_KEY_LIFETIME) };
-        self.check_max_age(physical_time, max_age)
+        self.check_max_age(max_age)
     }
 
-    pub fn check_max_age(
-        &self,
-        physical_time: Timestamp,
-        max_age: Duration,
-    ) -> Result<(), StoreError> {
-        let age = physical_time.0.saturating_sub(self.key_timestamp.unwrap_or(physical_time).0);
+    pub fn check_max_age(&self, max_age: Duration) -> Result<(), StoreError> {
+        let age =
+            self.arrival_time.0.saturating_sub(self.key_timestamp.unwrap_or(self.arrival_time).0);
         if Duration::from_nanos(age) <= max_age {
             return Ok(());
         }
-        Err(self.build_error(&format!("is more than {max_age:?} old"), physical_time))
+        Err(self.build_error(&format!("is more than {max_age:?} old"), self.arrival_time))
     }
 
     /// Returns the timestamp of the write's frame.
@@ -140,7 +136,7 @@ mod tests {
         let options = WriteOptions { is_first_attempt, ..WriteOptions::default() };
         let mut timing = WriteTiming::new(key.as_deref(), &options, to_timestamp(NOW)).unwrap();
         timing.record_held_version(to_timestamp(held));
-        (timing.check_key_age(to_timestamp(NOW), Duration::ZERO))
+        (timing.check_key_age(Duration::ZERO))
             .and_then(|()| timing.choose_timestamp(to_timestamp(NOW)))
             .map(|timestamp| timestamp.0 / MILLISECOND)
             .map_err(|error| error.timestamp.unwrap().0 / MILLISECOND)

@@ -39,7 +39,7 @@ impl Planner<'_> {
         if !future_dated.is_empty() {
             tracing::debug!("deleting future-dated memories in an erase");
             // A late attempt cannot tell whether these memories were written after its request.
-            self.draft.timing.check_max_age(physical_time, MAX_CLOCK_ERROR)?;
+            self.draft.timing.check_max_age(MAX_CLOCK_ERROR)?;
         }
         // The view's order depends on its cache history.
         future_dated.sort_by_cached_key(|memory| memory.id());
