@@ -13,6 +13,7 @@ mod maintenance;
 mod monitoring;
 mod paths;
 mod reads;
+mod replication;
 mod retries;
 mod support;
 mod timeouts;

@@ -15,6 +15,7 @@ mod export;
 mod headers;
 mod history;
 mod keys;
+mod lost_writes;
 mod members;
 mod observation;
 mod openapi;
@@ -34,7 +35,7 @@ use http::Request;
 use http::request::Parts;
 use hyper::body::{Body, Incoming};
 use recallstore_api::OkResponse;
-use recallstore_model::{StoreError, TokenKey};
+use recallstore_model::{ErrorCode, StoreError, TokenKey};
 use recallstore_replica::Replica;
 
 pub(crate) use connection::serve_clients;
@@ -126,8 +127,14 @@ impl Api {
             memory = Some(body.executor.finish_request(byte_count)?);
             Ok(response)
         });
-        let error_code = result.as_ref().err().map(|error| error.code);
+        let mut error_code = result.as_ref().err().map(|error| error.code);
         let mut response = result.unwrap_or_else(|error| render_error(error, None));
+        if error_code == Some(ErrorCode::BehindToken)
+            && let Some(report) =
+                Box::pin(lost_writes::report_lost_write(self, &head.headers)).await
+        {
+            (response, error_code) = (report, Some(ErrorCode::SessionWriteLost));
+        }
         if response.status() == http::StatusCode::METHOD_NOT_ALLOWED {
             response.headers_mut().insert(http::header::ALLOW, route::list_allowed_methods(path));
         }
