@@ -71,7 +71,7 @@ pub struct Heartbeat {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     /// Requests the entries after `after`. `credit` is as in `Progress`.
     Subscribe {
         stream: Stream,

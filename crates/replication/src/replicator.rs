@@ -308,7 +308,7 @@ impl Replicator {
             durable,
             finished,
         };
-        self.send_control(link, Message::Heartbeat(heartbeat));
+        self.send_control(link, Message::Heartbeat(heartbeat.into()));
     }
 
     fn handle_heartbeat(&mut self, link: Link, heartbeat: &Heartbeat, now: Duration) {

@@ -123,8 +123,10 @@ impl Harness {
         let closed_links = std::mem::take(&mut *self.host.closed_links.lock());
         for peer in PEERS.into_iter().filter(|peer| closed_links.contains(&get_link(*peer))) {
             self.replica.handle_connect(get_link(peer));
-            self.replica
-                .handle_message(get_link(peer), Message::Heartbeat(self.build_heartbeat(peer)));
+            self.replica.handle_message(
+                get_link(peer),
+                Message::Heartbeat(self.build_heartbeat(peer).into()),
+            );
         }
         *self.host.now.lock() += 3 * TICK_INTERVAL;
         self.replica.handle_tick();

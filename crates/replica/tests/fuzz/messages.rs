@@ -27,7 +27,7 @@ fn draw_message(rng: &mut Rng, harness: &Harness, peer: u64) -> Message {
         0 | 1 => {
             let mut heartbeat = harness.build_heartbeat(peer);
             heartbeat.durable.push((origin, sequence));
-            Message::Heartbeat(heartbeat)
+            Message::Heartbeat(heartbeat.into())
         }
         2 | 3 => Message::Subscribe { stream, after: sequence, credit },
         4 => Message::Progress { stream, durable: sequence, credit },
