@@ -19,6 +19,7 @@ pub(super) struct WriteTiming {
     is_first_attempt: bool,
     /// The age of the key is measured here, so that queueing does not count.
     arrival_time: Timestamp,
+    token_timestamp: Timestamp,
     /// Separates the timestamps that are suggested to concurrent requests. Below one step.
     offset_nanoseconds: u64,
     /// The latest timestamp among the held versions that the write replaces.
@@ -40,6 +41,7 @@ impl WriteTiming {
             key_timestamp: TimestampedKey::parse(key)?,
             is_first_attempt: options.is_first_attempt,
             arrival_time: physical_time,
+            token_timestamp: options.token.timestamp,
             offset_nanoseconds: xxhash_rust::xxh3::xxh3_64(key) % Timestamp(0).next().0,
             held_timestamp: token_timestamp.unwrap_or_default(),
             preceding_timestamp: Timestamp(0),
@@ -75,8 +77,10 @@ impl WriteTiming {
 
     /// Refuses a key that is too old.
     pub fn check_key_age(&self, retention: Duration) -> Result<(), StoreError> {
-        let max_age =
-            if self.is_first_attempt { MAX_CLOCK_ERROR } else { retention.max(MIN_KEY_LIFETIME) };
+        // Clients mark every attempt as the first while they cannot exceed their token's time.
+        let must_be_fresh =
+            self.is_first_attempt && self.key_timestamp > Some(self.token_timestamp);
+        let max_age = if must_be_fresh { MAX_CLOCK_ERROR } else { retention.max(MIN_KEY_LIFETIME) };
         self.check_max_age(max_age)
     }
 
@@ -153,6 +157,17 @@ mod tests {
         assert_eq!(choose_time(Some(NOW - 9), true, NOW - 5), Err(NOW));
         assert_eq!(choose_time(Some(NOW - 9), false, NOW - 5), Ok(NOW - 9));
         assert_eq!(choose_time(Some(NOW - 9), false, NOW + 501), Err(NOW + 501));
+    }
+
+    #[test]
+    fn a_session_with_a_future_dated_token_can_retry_after_the_bound() {
+        let (key, now) = (TimestampedKey::format(Timestamp(1), "n"), Timestamp(2000 * MILLISECOND));
+        let mut options = WriteOptions { is_first_attempt: true, ..WriteOptions::default() };
+        for (token_timestamp, is_accepted) in [(0, false), (NOW * MILLISECOND, true)] {
+            options.token.timestamp = Timestamp(token_timestamp);
+            let timing = WriteTiming::new(Some(key.as_bytes()), &options, now).unwrap();
+            assert_eq!(timing.check_key_age(Duration::ZERO).is_ok(), is_accepted);
+        }
     }
 
     #[test]
