@@ -32,6 +32,9 @@ Each figure is one run on 2 cores at a load average of 4 to 8. The release was b
 **A wrong guess.** The first version kept the 400 ms for a backlog of up to 16 entries, as cheap to repeat. Such entries can be a megabyte, and eight busy connections already queue for 420 ms.
 The shortcut is gone. Its price: if the link from an origin to its relay fails silently, the region waits for the 2 s peer timeout instead of 400 ms.
 
+**A regression.** In 5 of 12,000 seeds, a write on a region's only replica then timed out. In the other region, the relay had replaced its source by a peer, which had returned to pulling from the relay,
+and each waited 3 s for the other. A replacement that holds nothing more has no frames in flight, so it gets only the 400 ms. The five seeds then passed. An attempt to script that cycle did not reach it.
+
 With the old rule planted, the simulator sends 11 times the backlog. Links faster than 100 Mbit/s, and real TCP loss, were not measured.
 
 ## Name resolution

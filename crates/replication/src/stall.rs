@@ -97,6 +97,12 @@ impl Replicator {
         let has_silent_relay = (find_peer(current).filter(|peer| peer.is_same_region))
             .and_then(|peer| peer.connection.as_ref())
             .is_some_and(|connection| now >= connection.last_received_at + stall_timeout);
-        !crosses_regions || has_silent_relay || now >= since + CROSS_REGION_TIMEOUT
+        // A replacement that has supplied all that it held may now be waiting for this replica.
+        let is_exhausted_replacement = self.iter_holders(origin).all(|peer| peer.link() != current)
+            && self.choose_source(origin, current, now) != current;
+        !crosses_regions
+            || has_silent_relay
+            || is_exhausted_replacement
+            || now >= since + CROSS_REGION_TIMEOUT
     }
 }
