@@ -5,18 +5,139 @@ Matched entries get their bodies from the requests, never from the server.
 """
 
 from collections import defaultdict
+from collections.abc import Iterator
 
+from tools.blackbox.checks.clocks import Clocks
 from tools.blackbox.checks.events import Attempt, Entry, EntryId
-from tools.blackbox.recording import Json, Outcome, get_replica_name
+from tools.blackbox.checks.fields import Change, apply_operation
+from tools.blackbox.recording import CLOCK_BOUND_NS, Json, Outcome, get_replica_name
 
 Commit = list[Entry]
 
 
-def attribute_commits(
-    commits: list[Commit], attempts: list[Attempt], entries: dict[EntryId, Entry]
+class AttemptIndex:
+    """Finds the attempts that can have written a commit."""
+
+    def __init__(self, attempts: list[Attempt], clocks: Clocks) -> None:
+        self._clocks = clocks
+        self._by_key: dict[str, list[Attempt]] = defaultdict(list)
+        self._by_receipt: dict[EntryId, list[Attempt]] = defaultdict(list)
+        self._without_receipt: dict[tuple[str, str], list[Attempt]] = defaultdict(list)
+        for attempt in attempts:
+            if attempt.outcome is Outcome.REFUSED:
+                continue
+            if receipts := attempt.receipts:
+                self._by_receipt[receipts[0]].append(attempt)
+            elif not attempt.is_replayed:
+                self._by_key[attempt.fields["key"]].append(attempt)
+                self._without_receipt[attempt.replica, attempt.fields["assistant"]].append(attempt)
+
+    def assign_earliest_times(self, entries: dict[EntryId, Entry]) -> None:
+        """An entry is committed after each earlier one of its origin was requested."""
+        times: dict[str, float] = defaultdict(float)
+        for (origin, _), entry in sorted(entries.items()):
+            holders = self._by_receipt.get(entry.entry_id, ())
+            start = min((each.start for each in holders if not each.is_replayed), default=0.0)
+            entry.earliest_time = times[origin] = max(times[origin], start)
+
+    def has_receipt(self, entry: Entry) -> bool:
+        return entry.entry_id in self._by_receipt
+
+    def find_candidates(self, commit: Commit) -> list[Attempt]:
+        """Returns them in order of their start."""
+        first = commit[0]
+        replica = get_replica_name(first.entry_id[0])
+        if holders := self._by_receipt.get(first.entry_id):
+            pool = [each for each in holders if not each.is_replayed]
+            pool = pool or self._by_key[holders[0].fields["key"]]
+        else:
+            pool = self._without_receipt[replica, first.assistant]
+        return [
+            each
+            for each in pool
+            if each.replica == replica
+            and each.start < first.latest_time
+            and (each.status < 200 or each.end > first.earliest_time)
+            and matches_request(each, commit)
+            and self._allows_timestamps(each, commit)
+        ]
+
+    def _allows_timestamps(self, attempt: Attempt, commit: Commit) -> bool:
+        first = commit[0]
+        commit = [first] if first.op == "erase" else commit
+        if (timestamp := attempt.fields.get("timestamp")) is None:
+            times = self._clocks.get_physical_times(
+                attempt.replica, attempt.start, first.latest_time
+            )
+            return all(times.start <= entry.timestamp == first.timestamp for entry in commit)
+        # The entry of a late update is just above the later version that it read.
+        return all(
+            entry.timestamp == timestamp
+            or (entry.op == "update" and attempt.is_retry and entry.timestamp > timestamp)
+            for entry in commit
+        )
+
+
+def list_commits(
+    entries: dict[EntryId, Entry], attempts: AttemptIndex, clocks: Clocks
 ) -> list[Commit]:
-    """Returns the commits that no attempt explains. `commits` must be in timestamp order."""
-    candidates = find_candidates(commits, attempts)
+    """The log does not show where a request's entries end, so their timestamps and requests do."""
+    groups: list[Commit] = []
+    for _, entry in sorted(entries.items()):
+        if groups and not attempts.has_receipt(entry) and can_continue(groups[-1], entry, clocks):
+            groups[-1].append(entry)
+        else:
+            groups.append([entry])
+    commits = [commit for group in groups for commit in split_group(group, attempts)]
+    return sorted(commits, key=lambda commit: commit[0].latest_time)
+
+
+def can_continue(commit: Commit, entry: Entry, clocks: Clocks) -> bool:
+    first, (origin, sequence) = commit[0], commit[-1].entry_id
+    if entry.entry_id != (origin, sequence + 1) or entry.assistant != first.assistant:
+        return False
+    if first.op != "erase":
+        has_update = "update" in (commit[-1].op, entry.op)
+        return entry.op != "erase" and (has_update or entry.timestamp == commit[-1].timestamp)
+    # An erase also deletes the future-dated memories, which its timestamp does not hide.
+    erase_time = min(first.timestamp, clocks.get_true_time(first.latest_time))
+    return entry.op == "delete" and entry.timestamp > erase_time + CLOCK_BOUND_NS // 2
+
+
+def split_group(group: Commit, attempts: AttemptIndex) -> Iterator[Commit]:
+    """A group can hold several requests, since their timestamps can be equal."""
+    if group[0].op == "erase":
+        # The deletes can also be those of later requests without a receipt.
+        starts = (i for i in range(1, len(group)) if is_other_request(group[i:], attempts))
+        length = next(starts, len(group))
+        yield group[:length]
+        group = group[length:]
+    while group:
+        length = find_explained_length(group, attempts) or len(group)
+        yield group[:length]
+        group = group[length:]
+
+
+def is_other_request(deletes: Commit, attempts: AttemptIndex) -> bool:
+    """An attempt with neither a timestamp nor a response would match the deletes of any erase."""
+    length = find_explained_length(deletes, attempts)
+    candidates = attempts.find_candidates(deletes[:length]) if length else []
+    return any("timestamp" in each.fields or each.status == 200 for each in candidates)
+
+
+def find_explained_length(group: Commit, attempts: AttemptIndex) -> int:
+    """Returns the length of the longest prefix that one attempt can have written."""
+    for length in range(len(group), 0, -1):
+        if attempts.find_candidates(group[:length]):
+            return length
+    return 0
+
+
+def attribute_commits(
+    commits: list[Commit], attempts: AttemptIndex, entries: dict[EntryId, Entry], clocks: Clocks
+) -> list[Commit]:
+    """Returns the commits that no attempt explains."""
+    candidates = [rank_candidates(each, attempts.find_candidates(each), clocks) for each in commits]
     matching: dict[Attempt, int] = {}
 
     def find_augmenting_path(index: int, visited: set[Attempt]) -> bool:
@@ -29,46 +150,33 @@ def attribute_commits(
         return False
 
     unexplained = [each for i, each in enumerate(commits) if not find_augmenting_path(i, set())]
-    for attempt, index in sorted(matching.items(), key=lambda item: item[1]):
+    for attempt, index in matching.items():
+        commit = commits[index]
         if len({each.fields["key"] for each in candidates[index]}) == 1:
-            attempt.commit = commits[index]
-        base = entries.get(tuple(attempt.fields.get("base", ())))
-        for entry, operation in zip(commits[index], attempt.fields["operations"], strict=False):
-            entry.request_start = candidates[index][0].start
-            entry.write_key = attempt.fields["key"]
-            assign_body(entry, operation, base)
+            attempt.commit, attempt.is_identified = commit, len(candidates[index]) == 1
+        for entry in commit:
+            entry.attempt = attempt
+            entry.earliest_time = max(
+                entry.earliest_time, min(each.start for each in candidates[index])
+            )
+            if attempt.is_identified and attempt.status >= 200:
+                entry.latest_time = min(entry.latest_time, attempt.end)
+        commit[0].base = entries.get(tuple(attempt.fields.get("base", ())))
+        assign_changes(commit, attempt)
     return unexplained
 
 
-def find_candidates(commits: list[Commit], attempts: list[Attempt]) -> list[list[Attempt]]:
-    by_key = defaultdict(list)
-    by_receipt = defaultdict(list)
-    without_receipt = defaultdict(list)
-    for attempt in attempts:
-        if attempt.outcome is Outcome.REFUSED:
-            continue
-        if receipts := attempt.receipts:
-            by_receipt[receipts[0]].append(attempt)
-        elif not attempt.is_replayed:
-            by_key[attempt.fields["key"]].append(attempt)
-            without_receipt[attempt.replica, attempt.fields["assistant"]].append(attempt)
-
-    candidates = []
-    for commit in commits:
-        replica = get_replica_name(commit[0].entry_id[0])
-        if holders := by_receipt.get(commit[0].entry_id):
-            pool = [each for each in holders if not each.is_replayed]
-            pool = pool or by_key[holders[0].fields["key"]]
-        else:
-            pool = without_receipt[replica, commit[0].assistant]
-        candidates.append(
-            [each for each in pool if each.replica == replica and can_write(each, commit)]
-        )
-    return candidates
-
-
-def can_write(attempt: Attempt, commit: Commit) -> bool:
-    return attempt.allows_timestamp(commit[0].timestamp) and matches_request(attempt, commit)
+def rank_candidates(commit: Commit, candidates: list[Attempt], clocks: Clocks) -> list[Attempt]:
+    """The most likely attempt has the logged values, and was sent nearest to the commit."""
+    commit_time = min(commit[0].timestamp, clocks.get_true_time(commit[0].latest_time))
+    return sorted(
+        candidates,
+        key=lambda each: (
+            -sum(map(has_logged_values, commit, each.fields["operations"])),
+            each.fields.get("timestamp") != commit[0].timestamp,
+            abs(commit_time - clocks.get_true_time(each.start)),
+        ),
+    )
 
 
 def matches_request(attempt: Attempt, commit: Commit) -> bool:
@@ -77,25 +185,29 @@ def matches_request(attempt: Attempt, commit: Commit) -> bool:
     if attempt.kind == "delete_by_filter":
         deleted_count = attempt.fields["response"].get("deleted_count", len(commit))
         return deleted_count == len(commit) and all(entry.op == "delete" for entry in commit)
+    if attempt.kind == "erase":
+        commit = commit[:1]
     operations = attempt.fields["operations"]
-    return len(operations) == len(commit) and all(map(matches_operation, commit, operations))
+    return len(operations) == len(commit) and all(
+        matches_operation(attempt, *each) for each in zip(commit, operations, strict=True)
+    )
 
 
-def matches_operation(entry: Entry, operation: Json) -> bool:
+def matches_operation(attempt: Attempt, entry: Entry, operation: Json) -> bool:
     if entry.op != operation["op"] or entry.id != operation.get("id", entry.id):
         return False
-    if entry.logged_body is None:
-        return True
-    text, metadata = entry.logged_body
-    return entry.logged_body == (operation.get("text", text), operation.get("metadata", metadata))
+    # A retried update keeps the fields that were written after its timestamp.
+    can_be_late = attempt.is_retry or attempt.is_replayed
+    return (entry.op == "update" and can_be_late) or has_logged_values(entry, operation)
 
 
-def assign_body(entry: Entry, operation: Json, base: Entry | None) -> None:
-    if entry.op in ("delete", "erase"):
-        return
-    entry.base = base
-    entry.body = base.body | operation if base and base.body else operation
-    # An add has generation 0, so its descendants need the chain of bases.
-    entry.creation_timestamp = (
-        base.creation_timestamp if base else entry.version[0] or entry.timestamp
-    )
+def has_logged_values(entry: Entry, operation: Json) -> bool:
+    body = entry.logged_body
+    return body is None or body == apply_operation(*body, operation)
+
+
+def assign_changes(commit: Commit, attempt: Attempt) -> None:
+    for index, operation in enumerate(attempt.fields["operations"]):
+        if (entry := commit[index]).op not in ("delete", "erase"):
+            timestamp = 0 if entry.op == "add" else attempt.fields.get("timestamp", entry.timestamp)
+            entry.change = Change(timestamp, attempt.fields["key"], index, operation)

@@ -1,11 +1,13 @@
 """Checks the promises of docs/backup.md."""
 
+from collections import defaultdict
 from collections.abc import Iterator
 
-from tools.blackbox.checks.events import Entry, EntryId
+from tools.blackbox.checks.events import Entry, EntryId, Memory
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
-from tools.blackbox.checks.model import list_entries_at
+from tools.blackbox.checks.model import Version, list_entries_at, list_versions_at
 from tools.blackbox.checks.reads import find_changed_ids
+from tools.blackbox.checks.versions import verify_times
 from tools.blackbox.recording import Watermark, is_covered
 
 
@@ -29,7 +31,6 @@ def check_backup_summaries(history: ClusterHistory) -> Iterator[str]:
 
 
 def check_restored_memories(history: TenantHistory) -> Iterator[str]:
-    """The checkers of reads compare each restored memory's content, ETag and vector id."""
     backups = {each["name"]: each["created"] for each in history.cluster.events["backup"]}
     for restore in history.cluster.events["restore"]:
         name, origins = restore["name"], history.origins
@@ -44,10 +45,27 @@ def check_restored_memories(history: TenantHistory) -> Iterator[str]:
             required = required - find_deleted(live, possible)
             exported = list_deletions(history, export["minimum_watermark"])
             allowed = allowed - find_deleted(live, exported)
-        actual = history.restored_entry_ids[name]
+        memories = history.restored_memories[name]
+        yield from verify_contents(history, memories, list_versions_at(history, watermark))
+        actual = {memory.entry_id for memory in memories}
         history.counts["total", "restored_memories"] += len(actual)
         if not required <= actual <= allowed:
             yield f"{name} lacks {required - actual} and has unexpected {actual - allowed}"
+
+
+def verify_contents(
+    history: TenantHistory, memories: list[Memory], versions: list[Version]
+) -> Iterator[str]:
+    alternatives = defaultdict(list)
+    for version in versions:
+        alternatives[version.entry.entry_id].append(version)
+    for memory in memories:
+        if matches := [
+            each for each in alternatives[memory.entry_id] if each.matches_memory(memory)
+        ]:
+            yield from verify_times(history, memory, matches)
+        else:
+            yield f"the restored {memory} is no live version of its backup"
 
 
 def list_deletions(history: TenantHistory, watermark: Watermark) -> list[Entry]:

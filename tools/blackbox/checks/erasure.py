@@ -6,26 +6,41 @@ from collections.abc import Iterator
 
 from tools.blackbox.checks.events import Entry, Sequences
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
-from tools.blackbox.checks.model import list_entries_at
+from tools.blackbox.checks.model import list_versions_at
 from tools.blackbox.recording import Json, Outcome
 
 TEXT_MARKER_PATTERN = re.compile(r"Note (\S+) on ")
 
 
 def list_markers(body: Json) -> list[str]:
-    """A patch can keep the text of its base, so a body has up to two markers."""
+    """Returns the markers of the text, the metadata and each patched metadata key."""
+    metadata = body.get("metadata", {}) | body.get("metadata_patch", {})
+    values = [metadata, *(each for each in metadata.values() if isinstance(each, dict))]
     markers = TEXT_MARKER_PATTERN.findall(body.get("text", ""))
-    return [*markers, *filter(None, [body.get("metadata", {}).get("marker")])]
+    return [*markers, *filter(None, (each.get("marker") for each in values))]
+
+
+def find_live_entries(history: TenantHistory, watermark: Sequences) -> set[Entry]:
+    """An entry also stays whole while it supplies a field that the greatest version lacks."""
+    live = set()
+    for version in list_versions_at(history, watermark):
+        live.add(version.entry)
+        for state in version.entry.states:
+            missing = version.state.get_changes() - state.get_changes()
+            live.update(
+                entry
+                for entry in (history.list_generation(version.entry) if missing else [])
+                if any(missing & each.get_changes() for each in entry.states)
+            )
+    return live
 
 
 def find_dead_markers(history: TenantHistory, watermark: Sequences) -> dict[str, Entry]:
     """Returns the markers that occur only in versions which are dead at `watermark`."""
-    live = set(list_entries_at(history, watermark))
+    live = find_live_entries(history, watermark)
     owners = defaultdict(list)
     for entry in history.entries.values():
-        # If the base of a patch was lost with a disk, only the log has the text.
-        logged = {"text": entry.logged_body[0]} if entry.logged_body else {}
-        for marker in list_markers(logged | (entry.body or {})):
+        for marker in {marker for state in entry.states for marker in list_markers(state.body)}:
             owners[marker].append(entry)
     return {
         marker: entries[0]

@@ -1,6 +1,5 @@
 """The typed, compact form of recorded events."""
 
-import math
 import sys
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
@@ -10,6 +9,7 @@ import numpy as np
 import orjson
 from numpy.typing import NDArray
 
+from tools.blackbox.checks.fields import Change, State
 from tools.blackbox.recording import Json, Outcome, Watermark, classify_outcome
 
 EntryId = tuple[str, int]
@@ -56,27 +56,52 @@ class Entry:
     version: tuple[int, int, int, int]
     """Generation, revision, incarnation and sequence: the conflict order."""
     logged_body: tuple[str, Json] | None
-    body: Json | None = None
-    """The fields that clients sent for this version; None if no request explains it."""
+    latest_time: float
+    """A time at which the entry was already committed."""
+    earliest_time: float = 0.0
+    """A time at which it was not committed yet."""
+    attempt: "Attempt | None" = None
+    """The attempt that explains this entry, or the most likely of several."""
+    change: Change | None = None
+    """None for a delete or erase, and if no request explains the entry."""
+    states: set[State] = field(default_factory=set)
+    """What the entry stores. There are several if the history does not show what an update read."""
     base: "Entry | None" = None
-    """The version that a patch named in `If-Match`."""
-    request_start: float = 0.0
-    write_key: str | None = None
-    """The idempotency key of the request that explains this entry."""
-    creation_timestamp: int = 0
-    """The timestamp of the put or add from which this version descends."""
+    """The entry of the memory whose ETag an update sent in `If-Match`."""
+
+    @property
+    def write_key(self) -> str | None:
+        return self.attempt.fields["key"] if self.attempt else None
+
+    @property
+    def write_timestamp(self) -> int:
+        """A late update's fields have its key's time, but its entry is above the one it read."""
+        return self.change.timestamp if self.change and self.op == "update" else self.timestamp
+
+    @property
+    def write_order(self) -> tuple[int, int]:
+        """The generation and revision that all attempts with a timestamped key share."""
+        return (self.version[0], self.write_timestamp) if self.op == "update" else self.version[:2]
+
+    @property
+    def creation_timestamp(self) -> int:
+        """The latest possible timestamp of the put or add from which this version descends."""
+        return max((state.creation_timestamp for state in self.states), default=0)
 
     @classmethod
     def parse(cls, event: Json) -> "Entry":
         incarnation = int(event["origin"].rpartition(".")[2], 16)
+        # The earliest attempt of an add counts.
+        revision = int(event["revision"]) or -int(event["timestamp"])
         return cls(
             parse_entry_id(event),
             event["op"],
             sys.intern(event["assistant"]),
             event["id"] or "",
             int(event["timestamp"]),
-            (int(event["generation"]), int(event["revision"]), incarnation, event["sequence"]),
+            (int(event["generation"]), revision, incarnation, event["sequence"]),
             (event["text"], event["metadata"]) if event.get("text") is not None else None,
+            event["time"],
         )
 
     def __str__(self) -> str:
@@ -128,6 +153,8 @@ class Request:
     start: float
     end: float
     status: int
+    held: Sequences = field(init=False)
+    """What the process had shown or acknowledged before `start`."""
 
     def __str__(self) -> str:
         return f"{self.kind} by {self.session} on {self.replica} at {self.start:.6f}"
@@ -140,6 +167,13 @@ class Attempt(Request):
     fields: Json
     commit: list[Entry] = field(default_factory=list)
     """The entries that this attempt wrote, if no other write could have written them."""
+    is_identified: bool = False
+    """Whether no other attempt of the same write could have written `commit` either."""
+
+    @property
+    def is_retry(self) -> bool:
+        """If so, its timestamp can be below the versions that its replica holds."""
+        return "timestamp" in self.fields and not self.fields.get("is_first_attempt")
 
     @property
     def outcome(self) -> Outcome:
@@ -153,10 +187,9 @@ class Attempt(Request):
     def is_replayed(self) -> bool:
         return any(each.get("replayed") for each in self._get_results())
 
-    def allows_timestamp(self, timestamp: int) -> bool:
-        return bool(
-            self.fields.get("after", 0) < timestamp <= self.fields.get("not_after", math.inf)
-        )
+    @property
+    def etags(self) -> list[str]:
+        return [each["etag"] for each in self._get_results() if "etag" in each]
 
     def _get_results(self) -> list[Json]:
         response = self.fields["response"]

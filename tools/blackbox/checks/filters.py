@@ -1,11 +1,12 @@
 """The documented filter semantics, except for timestamps, which the workload does not compare."""
 
 import operator
+import unicodedata
+from collections.abc import Iterator
 from typing import Any
 
 from tools.blackbox.recording import Json
 
-MISSING = object()
 COSTLY_CONDITION_LIMIT = 32
 COMPARISONS = {
     "$eq": operator.eq,
@@ -27,9 +28,9 @@ def matches_condition(name: str, operand: Any, body: Json) -> bool:
         return any(matches_filter(each, body) for each in operand)
     if name == "$not":
         return not matches_filter(operand, body)
-    value = body["text"] if name == "$text" else get_field(body["metadata"], name)
+    values = [body["text"]] if name == "$text" else list(iterate_values(body["metadata"], name))
     tests = parse_tests(operand)
-    return all(apply_operator(test, value, argument) for test, argument in tests.items())
+    return all(apply_operator(test, values, argument) for test, argument in tests.items())
 
 
 def count_costly_conditions(conditions: Json) -> int:
@@ -50,28 +51,40 @@ def parse_tests(operand: Any) -> Json:
     return operand if isinstance(operand, dict) else {"$eq": operand}
 
 
-def get_field(value: Any, path: str) -> Any:
-    for name in path.split("."):
-        value = value.get(name, MISSING) if isinstance(value, dict) else MISSING
-    return value
+def iterate_values(fields: Json, path: str) -> Iterator[Any]:
+    """Yields each value whose keys, joined with dots, spell `path`."""
+    if path in fields:
+        yield fields[path]
+    for key, value in fields.items() if "." in path else ():
+        if isinstance(value, dict) and path.startswith(f"{key}."):
+            yield from iterate_values(value, path[len(key) + 1 :])
 
 
-def apply_operator(name: str, value: Any, operand: Any) -> bool:
+def apply_operator(name: str, values: list[Any], operand: Any) -> bool:
     match name:
         case "$exists":
-            return (value is not MISSING) is operand
+            return bool(values) is operand
         case "$ne":
-            return not apply_operator("$eq", value, operand)
+            return not apply_operator("$eq", values, operand)
         case "$in":
-            return any(apply_operator("$eq", value, each) for each in operand)
+            return any(apply_operator("$eq", values, each) for each in operand)
         case "$nin":
-            return not apply_operator("$in", value, operand)
+            return not apply_operator("$in", values, operand)
+    return any(matches_value(name, value, operand) for value in values)
+
+
+def fold_case(text: str) -> str:
+    return unicodedata.normalize("NFC", unicodedata.normalize("NFD", text).casefold())
+
+
+def matches_value(name: str, value: Any, operand: Any) -> bool:
+    match name:
         case "$contains":
             return isinstance(value, list | str) and operand in value
         case "$icontains" if isinstance(value, list):
-            return any(isinstance(each, str) and each.lower() == operand.lower() for each in value)
+            return fold_case(operand) in (fold_case(e) for e in value if isinstance(e, str))
         case "$icontains":
-            return isinstance(value, str) and operand.lower() in value.lower()
+            return isinstance(value, str) and fold_case(operand) in fold_case(value)
     values = [value, *value] if isinstance(value, list) else [value]
     return any(
         have_same_type(each, operand) and COMPARISONS[name](each, operand) for each in values

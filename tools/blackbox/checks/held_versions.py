@@ -8,10 +8,10 @@ import numpy as np
 
 from tools.blackbox.checks.events import Attempt, Entry, Sequences
 from tools.blackbox.checks.history import TenantHistory
-from tools.blackbox.checks.model import list_entries_at
-from tools.blackbox.checks.ordering import iterate_held_watermarks
-from tools.blackbox.checks.reads import find_changed_ids
-from tools.blackbox.recording import Outcome
+from tools.blackbox.checks.inference import get_expected_body, get_held_watermark
+from tools.blackbox.checks.model import build_models, get_recorded_watermark, list_entries_at
+from tools.blackbox.checks.ordering import find_erase_survivors, verify_supersession
+from tools.blackbox.recording import CLOCK_BOUND_NS, Outcome
 
 
 class VersionIndex:
@@ -36,83 +36,135 @@ class VersionIndex:
 
 def iterate_commits(history: TenantHistory) -> Iterator[tuple[Attempt, Sequences]]:
     """Yields each attempt that committed, with the least watermark at which it did."""
-    for attempt, held in iterate_held_watermarks(history):
-        if not isinstance(attempt, Attempt) or not attempt.commit:
-            continue
-        origin, sequence = attempt.commit[0].entry_id
-        watermark = history.origins.encode_watermark({origin: sequence - 1})
-        # Otherwise an earlier attempt of the same write may be the one that committed.
-        if attempt.receipts or "not_after" in attempt.fields:
-            watermark = np.maximum(watermark, held)
-        yield attempt, watermark
+    for attempt in history.attempts:
+        if attempt.commit:
+            yield attempt, get_held_watermark(history.origins, attempt.commit[0])
 
 
 def check_held_versions(history: TenantHistory) -> Iterator[str]:
+    """A retry keeps its timestamp, so it need only supersede the future-dated versions."""
     index = VersionIndex(history)
     for attempt, held in iterate_commits(history):
+        first, assistant = attempt.commit[0], attempt.fields["assistant"]
+        threshold = 0
+        if attempt.is_retry or ("timestamp" in attempt.fields and not attempt.is_identified):
+            threshold = history.get_commit_times(first).stop + CLOCK_BOUND_NS
+        if first.op == "erase":
+            held = get_arrival_watermark(history, first)
+            winners = (
+                index.find_winner(assistant, each, held) for each in history.list_ids(assistant)
+            )
+            versions = [each for each in winners if each and each.creation_timestamp > threshold]
+            for survivor in find_erase_survivors(history, first, versions):
+                yield f"{attempt}: {first} misses {survivor}, which its process held"
+            continue
         for entry in attempt.commit:
-            if entry.op == "add" or history.is_repeated_update(attempt, entry):
-                continue
-            winner = index.find_winner(entry.assistant, entry.id, held)
-            if winner and entry.version < winner.version:
-                yield f"{attempt}: {entry} loses to {winner}, which its process held"
-            erase = index.find_winner(entry.assistant, "", held)
-            if erase and entry.body and entry.creation_timestamp < erase.timestamp:
-                yield f"{attempt}: {entry} is hidden by {erase}, which its process held"
+            winners = (index.find_winner(assistant, each, held) for each in (entry.id, ""))
+            previous, erase = (
+                each if each and each.timestamp > threshold else None for each in winners
+            )
+            if problem := verify_supersession(entry, previous, erase):
+                yield f"{attempt}: {problem}, which its process held"
+
+
+def get_arrival_watermark(history: TenantHistory, entry: Entry) -> Sequences:
+    """Leaves out the entries that the origin can have committed after the request arrived."""
+    held, (origin, sequence) = get_held_watermark(history.origins, entry), entry.entry_id
+    start = entry.attempt.start if entry.attempt and entry.attempt.is_identified else 0
+    earlier = (history.entries.get((origin, each)) for each in reversed(range(sequence)))
+    held[history.origins.get_index(origin)] = next(
+        (each.entry_id[1] for each in earlier if each and each.latest_time < start), 0
+    )
+    return held
 
 
 def check_accepted_preconditions(history: TenantHistory) -> Iterator[str]:
-    """`If-Match` fails on a process that holds a greater version from another write."""
+    """`If-Match` fails on a process that holds a greater version, or other field values."""
     index = VersionIndex(history)
     for attempt, held in iterate_commits(history):
         entry = attempt.commit[0]
-        if not (base := entry.base) or history.is_repeated_update(attempt, entry):
+        if not (base := entry.base):
             continue
+        if entry.logged_body and entry.logged_body != (expected := get_expected_body(entry)):
+            yield f"{attempt} matched {base} and stored {entry.logged_body}, expected {expected}"
         winner = index.find_winner(entry.assistant, entry.id, held)
         # The attempts of one add share an ETag.
-        if winner and winner.version > base.version and winner.op != "add":
+        if winner and winner.write_order > base.version[:2] and winner.op != "add":
             yield f"{attempt} matched {base}, although its process held {winner}"
 
 
-def check_repeated_updates(history: TenantHistory) -> Iterator[str]:
-    """After a later update, a repeat is executed again: its ETag fails, or else it must win."""
-    index = VersionIndex(history)
-    for attempt, held in iterate_commits(history):
-        for entry in attempt.commit:
-            if not (originals := history.list_originals(attempt, entry)):
-                continue
-            winner = index.find_winner(entry.assistant, entry.id, held)
-            if (
-                winner
-                and winner.op == "update"
-                and all(winner.version > original.version for original in originals)
-                and (entry.base or entry.version < winner.version)
-                and not is_removed_before(history, winner, entry.timestamp)
-            ):
-                yield f"{attempt} repeated {originals[0]}, although its process held {winner}"
-
-
-def is_removed_before(history: TenantHistory, update: Entry, timestamp: int) -> bool:
-    """If so, the process may have held a put, delete or erase to which a repeat rightly loses."""
-    changes = (
+def list_unsettled_entries(
+    history: TenantHistory, entry: Entry, memory_ids: list[str]
+) -> list[Entry]:
+    """Returns the versions and erases that the process of `entry` may or may not have held."""
+    held = get_held_watermark(history.origins, entry)
+    return [
         each
-        for each in history.entries.values()
-        if each.assistant == update.assistant and each.op != "update" and each.timestamp < timestamp
-    )
-    return bool(find_changed_ids([update], changes))
+        for memory_id in ("", *memory_ids)
+        for each in history.list_versions(entry.assistant, memory_id)
+        if each.earliest_time < entry.latest_time
+        and each.entry_id[0] != entry.entry_id[0]
+        and not history.origins.is_covered(each.entry_id, held)
+    ]
+
+
+def check_embedding_kinds(history: TenantHistory) -> Iterator[str]:
+    """A put without `embedding` does not replace a live memory that has a client embedding."""
+    index = VersionIndex(history)
+    for entry in history.entries.values():
+        if entry.op != "put" or not entry.change or "embedding" in entry.change.operation:
+            continue
+        held = get_held_watermark(history.origins, entry)
+        previous, erase = (
+            index.find_winner(entry.assistant, each, held) for each in (entry.id, "")
+        )
+        if (
+            previous
+            and previous.op == "put"
+            and (erase.timestamp if erase else 0) < previous.timestamp < entry.timestamp
+            and any(state.body.get("embedding") is not None for state in previous.states)
+            and not list_unsettled_entries(history, entry, [entry.id])
+        ):
+            yield f"{entry} dropped the client embedding of {previous}"
+
+
+def check_erased_counts(history: TenantHistory) -> Iterator[str]:
+    """Each entry that can have arrived since the process's last answer can change it by one."""
+    models, recorded = build_models(history), get_recorded_watermark(history)
+    erases = [each for each in history.attempts if each.kind == "erase" and each.status == 200]
+    for attempt in sorted(erases, key=lambda each: each.replica):
+        next_read = history.find_next_read(attempt)
+        if attempt.is_replayed or not next_read or (next_read.watermark > recorded).any():
+            continue
+        model = models[attempt.fields["assistant"]]
+        model.set_watermark(attempt.held)
+        unsettled = [
+            each
+            for each in model.iterate_unapplied_entries(next_read.watermark)
+            if each.earliest_time < attempt.end and each.attempt is not attempt
+        ]
+        actual, expected = attempt.fields["response"]["erased_count"], len(model.live)
+        tolerance = len(unsettled) + len(model.ambiguous)
+        if abs(actual - expected) > tolerance and all(each.op != "erase" for each in unsettled):
+            yield f"{attempt} has erased_count {actual}, expected {expected} ± {tolerance}"
 
 
 def check_refused_preconditions(history: TenantHistory) -> Iterator[str]:
     """`If-Match` succeeds on a process that holds the version, if nothing ever superseded it."""
-    recorded = history.origins.encode_watermark(history.cluster.events["recorded"][0]["watermark"])
+    recorded = get_recorded_watermark(history)
+    etags = defaultdict(set)
+    for memory in history.memories:
+        etags[memory.entry_id].add(memory.etag)
     live = {entry.entry_id: entry for entry in list_entries_at(history, recorded)}
     # A lost disk can have held a commit of these attempts that no recorded log has.
     in_doubt = [each for each in history.attempts if each.outcome is Outcome.UNKNOWN]
-    for attempt, held in iterate_held_watermarks(history):
-        if not isinstance(attempt, Attempt) or attempt.status != 412:
-            continue
+    for attempt in history.attempts:
         base = live.get(tuple(attempt.fields.get("base", ())))
-        if not base or not history.origins.is_covered(base.entry_id, held):
+        # A lesser, concurrent update changes the ETag when it arrives.
+        if attempt.status != 412 or not base or len(etags[base.entry_id]) > 1:
+            continue
+        entries = history.list_generation(base)
+        if not all(history.origins.is_covered(each.entry_id, attempt.held) for each in entries):
             continue
         earlier = in_doubt[: bisect.bisect(in_doubt, attempt.end, key=lambda each: each.start)]
         if not any(can_supersede(each, base) for each in earlier):

@@ -2,11 +2,12 @@
 
 import bisect
 from collections import Counter, defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
-from tools.blackbox.checks.attribution import attribute_commits
+from tools.blackbox.checks.attribution import AttemptIndex, attribute_commits, list_commits
+from tools.blackbox.checks.clocks import Clocks
 from tools.blackbox.checks.events import (
     Attempt,
     Entry,
@@ -14,14 +15,21 @@ from tools.blackbox.checks.events import (
     Memory,
     OriginTable,
     Read,
+    Sequences,
     parse_entry_id,
 )
 from tools.blackbox.checks.filters import COSTLY_CONDITION_LIMIT, count_costly_conditions
-from tools.blackbox.recording import Json, Outcome, classify_outcome, get_result_code
+from tools.blackbox.checks.inference import infer_states
+from tools.blackbox.recording import (
+    Json,
+    Outcome,
+    classify_outcome,
+    get_replica_name,
+    get_result_code,
+)
 
-DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding")
-# How far a replica's clock may differ from the machine's, as it can follow its peers' median.
-CLOCK_TOLERANCE_S = 1.0
+DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding", "fields")
+RETENTION_TOLERANCE_S = 0.75
 
 RequestFields = tuple[str, str, str, float | None, float, float, int]
 
@@ -42,6 +50,9 @@ class ClusterHistory:
         """The final number of live memories in the models of all tenants."""
         self.regions: dict[str, str] = self.events["cluster"][0]["regions"]
         self.dimension: int = self.events["cluster"][0]["dimension"]
+        self.clocks = Clocks(self.events["cluster"][0]["wall_clock_offset"], self.events["start"])
+        self.destroyed_entry_ids = set(map(parse_entry_id, self.events["destroyed_entry"]))
+        """The acknowledged entries of which a fault destroyed every copy."""
         self._start_times: dict[str, list[float]] = defaultdict(list)
         for event in self.events["start"]:
             self._start_times[event["replica"]].append(event["time"])
@@ -69,9 +80,8 @@ class ClusterHistory:
 
     def is_past_retention(self, entry: Entry, time: float) -> bool:
         """Whether a replica may have dropped the key of `entry`, or all of it if it is dead."""
-        settings = self.events["cluster"][0]
-        age_s = time + settings["wall_clock_offset"] - entry.timestamp / 1e9
-        return bool(age_s + CLOCK_TOLERANCE_S > settings["retention_s"])
+        age_s = (self.clocks.get_latest_time(entry.earliest_time, time) - entry.timestamp) / 1e9
+        return bool(age_s + RETENTION_TOLERANCE_S > self.events["cluster"][0]["retention_s"])
 
 
 class TenantHistory:
@@ -89,15 +99,18 @@ class TenantHistory:
         """Keyed by request kind and result code, or by "total" and a statistic."""
         self.memories: dict[Memory, Memory] = {}
         """Interns each distinct memory of any response."""
+        self.server_times: list[tuple[str, float, float, int]] = []
+        """The replica, start, end and `Recall-Time` of each request."""
+        self.lost_write_errors: list[Json] = []
         self.file_scans: list[Json] = []
-        self.restored_entry_ids: dict[str, set[EntryId]] = defaultdict(set)
+        self.restored_memories: dict[str, list[Memory]] = defaultdict(list)
         for event in events:
             if event["type"] == "file_scan":
                 self.file_scans.append(event)
             elif event["type"] == "restored":
                 for memory in map(Memory.parse, event["memories"]):
-                    self.memories.setdefault(memory, memory)
-                    self.restored_entry_ids[event["name"]].add(memory.entry_id)
+                    memory = self.memories.setdefault(memory, memory)
+                    self.restored_memories[event["name"]].append(memory)
             elif event["type"] == "entry":
                 entry = Entry.parse(event)
                 self.entries[entry.entry_id] = entry
@@ -105,114 +118,80 @@ class TenantHistory:
                 self._add_request(event)
         self.attempts.sort(key=lambda attempt: attempt.start)
         self.reads.sort(key=lambda read: read.start)
-        # The entries of one request, and only those, share an origin and a timestamp.
-        commits = defaultdict(list)
-        for (origin, _), entry in sorted(self.entries.items()):
-            commits[origin, entry.timestamp].append(entry)
-        self.commits = sorted(commits.values(), key=lambda commit: commit[0].timestamp)
-        self.unexplained_commits = attribute_commits(self.commits, self.attempts, self.entries)
         self.counts["total", "entries"] = len(self.entries)
-        self._update_times = {memory.entry_id: memory.updated_at_us for memory in self.memories}
-        self._commit_timestamps: dict[str | None, set[int]] = defaultdict(set)
-        self._attempt_entries: dict[tuple[str | None, str], list[Entry]] = defaultdict(list)
-        for entry in self.entries.values():
-            self._commit_timestamps[entry.write_key].add(entry.timestamp)
-            self._attempt_entries[entry.write_key, entry.id].append(entry)
-        self._correct_ancestors()
+        self._assign_held_watermarks()
+        attempts = AttemptIndex(self.attempts, cluster.clocks)
+        attempts.assign_earliest_times(self.entries)
+        self.commits = list_commits(self.entries, attempts, cluster.clocks)
+        self.unexplained_commits = attribute_commits(
+            self.commits, attempts, self.entries, cluster.clocks
+        )
+        self._versions: dict[str, dict[str, list[Entry]]] = defaultdict(dict)
+        for entry in sorted(self.entries.values(), key=lambda entry: entry.version):
+            self._versions[entry.assistant].setdefault(entry.id, []).append(entry)
+        self.unexplained_updates = list(self._infer_states())
 
-    def list_attempt_times(self, entry: Entry) -> list[int]:
-        """Returns the microseconds at which the write of `entry` committed, up to `entry`."""
-        timestamps = self._commit_timestamps[entry.write_key]
-        return [timestamp // 1000 for timestamp in timestamps if timestamp <= entry.timestamp]
+    def list_ids(self, assistant: str) -> list[str]:
+        return list(filter(None, self._versions[assistant]))
 
-    def list_possible_ancestors(self, entry: Entry, base: Entry) -> list[Entry]:
-        """Returns the attempts of the add `base` from which the update `entry` can descend."""
-        adds = self._attempt_entries[base.write_key, entry.id]
-        # A retry can write an earlier attempt of the update again, with that attempt's times.
-        return [
-            add
-            for update in self._attempt_entries[entry.write_key, entry.id]
-            if update.timestamp <= entry.timestamp
-            for add in self._list_possible_winners(adds, update)
-        ]
+    def list_versions(self, assistant: str, memory_id: str) -> list[Entry]:
+        """Returns a memory's entries in conflict order. The erases have the empty id."""
+        return self._versions[assistant].get(memory_id, [])
 
-    def _list_possible_winners(self, adds: list[Entry], update: Entry) -> list[Entry]:
-        """Returns the `adds` that can have been the winner on the replica that committed `update`.
+    def list_generation(self, entry: Entry) -> list[Entry]:
+        versions, generation = self.list_versions(entry.assistant, entry.id), entry.version[0]
+        start, end = (
+            search(versions, generation, key=lambda each: each.version[0])
+            for search in (bisect.bisect_left, bisect.bisect_right)
+        )
+        return versions[start:end]
 
-        `adds` are the attempts of one add. They share an ETag, so `If-Match` does not select one.
-        """
-        if len(adds) == 1:
-            return adds
-        origin, sequence = update.entry_id
-        applied = self.origins.encode_watermark({origin: sequence - 1})
-        attempt = next((each for each in self.attempts if update in each.commit), None)
-        if attempt and (read := self.find_previous_read(attempt, update.request_start)):
-            applied = np.maximum(applied, read.watermark)
-        applied_adds = [add for add in adds if self.origins.is_covered(add.entry_id, applied)]
-        return [
-            add
-            for add in adds
-            if add.timestamp < update.timestamp
-            and all(add.version >= other.version for other in applied_adds)
-        ]
+    def get_commit_times(self, entry: Entry) -> range:
+        """Returns the physical times at which the replica of `entry` can have committed it."""
+        replica = get_replica_name(entry.entry_id[0])
+        return self.cluster.clocks.get_physical_times(
+            replica, entry.earliest_time, entry.latest_time
+        )
 
-    def list_originals(self, attempt: Attempt, entry: Entry) -> list[Entry]:
-        """Returns the updates that `entry` may write again for `Recall-Replay-After`."""
-        limit = attempt.fields.get("replay_after")
-        if limit is None or entry.op != "update":
-            return []
-        identity = entry.write_key, entry.id, entry.version[0]
-        return [
-            other
-            for other in self.entries.values()
-            if other.timestamp <= limit
-            and (other.write_key, other.id, other.version[0]) == identity
-        ]
+    def iterate_timeline(self) -> Iterator[tuple[Attempt | Read, bool]]:
+        """Yields each request at its start (True) and at its end (False)."""
+        requests: list[Attempt | Read] = [*self.attempts, *self.reads]
+        points = [(each.start, True, each) for each in requests]
+        points += [(each.end, False, each) for each in requests]
+        points.sort(key=lambda point: point[0])
+        return ((request, is_start) for _, is_start, request in points)
 
-    def is_repeated_update(self, attempt: Attempt, entry: Entry) -> bool:
-        """If so, C2 and `If-Match` apply to the original, and `check_repeated_updates` to it."""
-        return bool(self.list_originals(attempt, entry))
-
-    def get_update_time(self, entry: Entry) -> int:
-        """Returns `updated_at_us`, or its least valid value if no response had this version."""
-        return self._update_times.get(entry.entry_id) or min(self.list_attempt_times(entry))
-
-    def find_next_read(self, read: Read) -> Read | None:
-        """Returns the first read that the same process received after it answered `read`."""
-        first_index = bisect.bisect(self.reads, read.end, key=lambda each: each.start)
+    def find_next_read(self, request: Attempt | Read) -> Read | None:
+        """Returns the first read that the same process received after it answered `request`."""
+        first_index = bisect.bisect(self.reads, request.end, key=lambda each: each.start)
         for index in range(first_index, len(self.reads)):
-            if (later := self.reads[index]).replica == read.replica:
-                is_known = read.process_start is not None
-                return later if is_known and later.process_start == read.process_start else None
+            if (later := self.reads[index]).replica == request.replica:
+                is_known = request.process_start is not None
+                return later if is_known and later.process_start == request.process_start else None
         return None
 
-    def find_previous_read(self, attempt: Attempt, time: float) -> Read | None:
-        """Returns the latest read that the process of `attempt` answered before `time`."""
-        for index in reversed(range(bisect.bisect(self.reads, time, key=lambda each: each.start))):
-            if (read := self.reads[index]).replica == attempt.replica and read.end < time:
-                is_known = attempt.process_start is not None
-                return read if is_known and read.process_start == attempt.process_start else None
-        return None
-
-    def _correct_ancestors(self) -> None:
-        """An update descends from the add attempt that won on its replica.
-
-        That is taken to be the attempt that its client read, unless the history rules that out.
-        """
-        creation_times = {memory.entry_id: memory.created_at_us for memory in self.memories}
-        for entry in (each for commit in self.commits for each in commit):
-            if (ancestor := entry.base) is None:
+    def _assign_held_watermarks(self) -> None:
+        empty = self.origins.encode_watermark({})
+        held: dict[tuple[str, float | None], Sequences] = defaultdict(lambda: empty)
+        for request, is_start in self.iterate_timeline():
+            process = request.replica, request.process_start
+            if is_start:
+                request.held = held[process]
+            elif request.process_start is None:
                 continue
-            if ancestor.op == "add":
-                time = creation_times.get(entry.entry_id)
-                candidates = [
-                    add
-                    for add in self.list_possible_ancestors(entry, ancestor)
-                    if time is None or time in self.list_attempt_times(add)
-                ]
-                if ancestor not in candidates:
-                    ancestor = max(candidates, key=lambda add: add.version, default=ancestor)
-            entry.creation_timestamp = ancestor.creation_timestamp
+            elif isinstance(request, Read):
+                held[process] = np.maximum(held[process], request.watermark)
+            else:
+                written = self.origins.encode_watermark(dict(request.receipts))
+                held[process] = np.maximum(held[process], written)
+
+    def _infer_states(self) -> Iterator[Entry]:
+        generations = defaultdict(list)
+        for entry in self.entries.values():
+            if entry.change and entry.entry_id not in self.cluster.destroyed_entry_ids:
+                generations[entry.assistant, entry.id, entry.version[0]].append(entry)
+        for generation in generations.values():
+            yield from infer_states(self.origins, generation)
 
     def _add_request(self, event: Json) -> None:
         kind, status, response = event["kind"], event["status"], event["response"]
@@ -224,6 +203,10 @@ class TenantHistory:
             error = response.get("error", {})
             self.errors[status, *map(error.get, ("code", "outcome", "retryable"))] = event
         replica, start, end = event["replica"], event["start"], event["end"]
+        if "server_time" in event:
+            self.server_times.append((replica, start, end, event["server_time"]))
+        if status == 410:
+            self.lost_write_errors.append(event)
         process_start = self.cluster.get_process_start(replica, start, end)
         request = (kind, event["session"], replica, process_start, start, end, status)
         if event["type"] == "read":
@@ -231,8 +214,8 @@ class TenantHistory:
                 self._add_read(request, event)
             return
         if kind == "delete_by_filter" and status == 200 and not response.get("replayed"):
-            selection = {"assistants": [event["assistant"]], "query": {"filter": event["filter"]}}
-            self._add_read(request, event | selection)
+            query = {name: event[name] for name in ("filter", "timestamp") if name in event}
+            self._add_read(request, event | {"assistants": [event["assistant"]], "query": query})
         response = {name: value for name, value in response.items() if name != "watermark"}
         self.attempts.append(Attempt(*request, event | {"response": response}))
 
@@ -243,9 +226,19 @@ class TenantHistory:
             rows = [response]
         details = {name: response[name] for name in DETAIL_FIELDS if name in response}
         if "history" in response:
-            entries = filter(None, [response["current"], *response["history"]])
+            entries = list(filter(None, [response["current"], *response["history"]]))
             details["trace"] = list(map(parse_entry_id, entries))
             details["is_truncated"] = response.get("history_truncated", False)
+            details["conflicts"] = {
+                parse_entry_id(each): parse_entry_id(each["lost_to"])
+                for each in entries
+                if each.get("lost_to")
+            }
+        elif "conflicts" in response:
+            details["conflicts"] = {
+                parse_entry_id(each["lost"]): parse_entry_id(each["winner"])
+                for each in response["conflicts"]
+            }
         read = Read(
             *request,
             assistants=event["assistants"],

@@ -187,6 +187,21 @@ def check_key_permissions(history: ClusterHistory) -> Iterator[str]:
             yield f"{describe_request(request)} returned {sorted(set(names))} to the key {key}"
 
 
+def check_traced_content(history: ClusterHistory) -> Iterator[str]:
+    """Only an admin key sees content that was deleted, erased or replaced by a put."""
+    keys = {each["response"]["id"]: each["body"] for each in list_successes(history, "create_key")}
+    for request in list_successes(history, "use_key"):
+        trace = request["response"]
+        if "history" not in trace or keys.get(request["id"], {}).get("role") == "admin":
+            continue
+        live_generation = trace["current"]["generation"] if trace.get("fields") else None
+        for entry in filter(None, [trace["current"], *trace["history"]]):
+            if (entry.get("text") or entry.get("metadata")) and entry[
+                "generation"
+            ] != live_generation:
+                yield f"{describe_request(request)} returned the dead content of {entry}"
+
+
 def check_rate_limits(history: ClusterHistory) -> Iterator[str]:
     creations = list_successes(history, "create_key")
     limits = {each["response"]["id"]: each["body"].get("rate_limit") for each in creations}

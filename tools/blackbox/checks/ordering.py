@@ -1,44 +1,16 @@
 """Checks the promises that relate a request to those that ended before it started."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 import numpy as np
 
-from tools.blackbox.checks.events import Attempt, Entry, Read, Request, Sequences
+from tools.blackbox.checks.events import Attempt, Entry, EntryId, Read, Sequences
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.writes import get_receipt_entries, group_attempts
 
 Scope = str | tuple[str, float | None]
 """A session, or one process of a replica."""
-
-
-def iterate_timeline(history: TenantHistory) -> Iterator[tuple[Attempt | Read, bool]]:
-    """Yields each request at its start (True) and at its end (False)."""
-    requests: list[Attempt | Read] = [*history.attempts, *history.reads]
-    points = [(each.start, True, each) for each in requests]
-    points += [(each.end, False, each) for each in requests]
-    points.sort(key=lambda point: point[0])
-    return ((request, is_start) for _, is_start, request in points)
-
-
-def get_process_scope(request: Request) -> Scope | None:
-    return None if request.process_start is None else (request.replica, request.process_start)
-
-
-def iterate_held_watermarks(history: TenantHistory) -> Iterator[tuple[Attempt | Read, Sequences]]:
-    """Yields each request with what its process had shown or acknowledged before its start."""
-    held: dict[Scope, Sequences] = defaultdict(lambda: history.origins.encode_watermark({}))
-    for request, is_start in iterate_timeline(history):
-        if (scope := get_process_scope(request)) is None:
-            continue
-        if is_start:
-            yield request, held[scope]
-        elif isinstance(request, Read):
-            held[scope] = np.maximum(held[scope], request.watermark)
-        else:
-            written = history.origins.encode_watermark(dict(request.receipts))
-            held[scope] = np.maximum(held[scope], written)
 
 
 def verify_watermark(history: TenantHistory, read: Read, minimum: Sequences) -> Iterator[str]:
@@ -47,22 +19,35 @@ def verify_watermark(history: TenantHistory, read: Read, minimum: Sequences) -> 
 
 
 def check_monotonic_watermarks(history: TenantHistory) -> Iterator[str]:
-    for request, held in iterate_held_watermarks(history):
-        if isinstance(request, Read):
-            yield from verify_watermark(history, request, held)
+    for read in history.reads:
+        yield from verify_watermark(history, read, read.held)
 
 
 def check_read_your_writes(history: TenantHistory) -> Iterator[str]:
-    written: dict[str, dict[str, int]] = defaultdict(dict)
-    for request, is_start in iterate_timeline(history):
-        sequences = written[request.session]
+    """A session continues without a destroyed write only after `session_write_lost`."""
+    written: dict[str, set[EntryId]] = defaultdict(set)
+    errors = sorted(history.lost_write_errors, key=lambda event: -event["end"])
+    for request, is_start in history.iterate_timeline():
         if isinstance(request, Attempt) and not is_start:
-            for origin, sequence in request.receipts:
-                sequences[origin] = max(sequence, sequences.get(origin, 0))
+            written[request.session].update(request.receipts)
         elif isinstance(request, Read) and is_start:
-            yield from verify_watermark(
-                history, request, history.origins.encode_watermark(sequences)
-            )
+            while errors and errors[-1]["end"] < request.start:
+                written[errors.pop()["session"]] -= history.cluster.destroyed_entry_ids
+            minimum = history.origins.encode_watermark(dict(sorted(written[request.session])))
+            yield from verify_watermark(history, request, minimum)
+
+
+def check_lost_write_errors(history: TenantHistory) -> Iterator[str]:
+    """A session gets at most one such error for each destroyed write, with a new token."""
+    remaining_counts = Counter(
+        attempt.session
+        for attempt in history.attempts
+        if history.cluster.destroyed_entry_ids.intersection(attempt.receipts)
+    )
+    for event in history.lost_write_errors:
+        remaining_counts[event["session"]] -= 1
+        if remaining_counts[event["session"]] < 0 or "token" not in event["response"]:
+            yield "{kind} by {session} on {replica} at {start:.6f} got {response}".format(**event)
 
 
 def check_catch_up(history: TenantHistory) -> Iterator[str]:
@@ -83,48 +68,73 @@ def check_catch_up(history: TenantHistory) -> Iterator[str]:
         yield from verify_watermark(history, read, minimum)
 
 
-def check_causal_order(history: TenantHistory) -> Iterator[str]:
-    """A new entry supersedes the versions and erases that its session or process had seen."""
-    seen: dict[tuple[Scope, str, str], Entry] = {}
-    for request, is_start in iterate_timeline(history):
-        scopes = list(filter(None, [request.session, get_process_scope(request)]))
+def iterate_session_writes(
+    history: TenantHistory,
+) -> Iterator[tuple[Attempt, list[Entry], dict[tuple[str, str], Entry]]]:
+    """Yields each write with its entries, and the greatest versions that its session had seen."""
+    seen: dict[str, dict[tuple[str, str], Entry]] = defaultdict(dict)
+    acknowledged_keys = set()
+    for request, is_start in history.iterate_timeline():
+        versions = seen[request.session]
         if not is_start:
             for entry in list_observed_entries(history, request):
-                for scope in scopes:
-                    key = scope, entry.assistant, entry.id
-                    if entry.version >= seen.get(key, entry).version:
-                        seen[key] = entry
-        elif isinstance(request, Attempt) and not request.is_replayed:
-            # Timestamp bounds identify the commit of an attempt that has no receipt.
-            commit = request.commit if "not_after" in request.fields else []
-            for entry in get_receipt_entries(history, request) or commit:
-                # A repeat keeps its generation, so it is checked on the process of its original.
-                is_repeat = history.is_repeated_update(request, entry)
-                for scope in [request.session] if is_repeat else scopes:
-                    previous = seen.get((scope, entry.assistant, entry.id))
-                    if previous and entry.op != "add" and entry.version < previous.version:
-                        yield f"{request}: {entry} loses to {previous}, which {scope} had seen"
-                    erase = seen.get((scope, entry.assistant, ""))
-                    if erase and entry.body and entry.creation_timestamp < erase.timestamp:
-                        yield f"{request}: {entry} is hidden by {erase}, which {scope} had seen"
+                if entry.version >= versions.get((entry.assistant, entry.id), entry).version:
+                    versions[entry.assistant, entry.id] = entry
+        elif isinstance(request, Attempt):
+            key = request.session, request.fields["key"]
+            # These attempts have a timestamp that was not chosen for the session's current token.
+            is_repeat = key in acknowledged_keys or request.fields.get("has_external_timestamp")
+            if not (is_repeat and (request.is_retry or request.is_replayed)):
+                entries = request.commit or get_receipt_entries(history, request)
+                yield request, entries, versions
+            if request.status == 200:
+                acknowledged_keys.add(key)
 
 
-def check_erase_order(history: TenantHistory) -> Iterator[str]:
-    """An erase is later than each entry of the assistant that its session or process had seen."""
-    latest: dict[tuple[Scope, str], int] = defaultdict(int)
-    for request, is_start in iterate_timeline(history):
-        is_new_erase = (
-            isinstance(request, Attempt) and request.kind == "erase" and not request.is_replayed
-        )
-        if is_start and not is_new_erase:
+def check_causal_order(history: TenantHistory) -> Iterator[str]:
+    """A write supersedes the versions and erases that its session wrote or read."""
+    for attempt, entries, seen in iterate_session_writes(history):
+        for entry in entries:
+            if entry.op == "erase":
+                versions = [each for each in seen.values() if each.assistant == entry.assistant]
+                for survivor in find_erase_survivors(history, entry, versions):
+                    yield f"{attempt}: {entry} misses {survivor}, which its session had seen"
+                continue
+            previous, erase = (seen.get((entry.assistant, each)) for each in (entry.id, ""))
+            if problem := verify_supersession(entry, previous, erase):
+                yield f"{attempt}: {problem}, which its session had seen"
+
+
+def verify_supersession(entry: Entry, previous: Entry | None, erase: Entry | None) -> str | None:
+    if previous and entry.op != "add" and entry.write_order <= previous.write_order:
+        identities = {(each.write_key, each.write_timestamp) for each in (entry, previous)}
+        if len(identities) > 1:
+            return f"{entry} does not supersede {previous}"
+    if erase and entry.states and entry.creation_timestamp < erase.timestamp:
+        return f"{entry} is hidden by {erase}"
+    return None
+
+
+def find_erase_survivors(
+    history: TenantHistory, erase: Entry, versions: list[Entry]
+) -> Iterator[Entry]:
+    """Yields the `versions` that `erase`, its deletes and all earlier requests leave live."""
+    for entry in versions:
+        creation = min(each.timestamp for each in history.list_generation(entry))
+        if not entry.states or creation < erase.timestamp:
             continue
-        for entry in list_observed_entries(history, request):
-            for scope in filter(None, [request.session, get_process_scope(request)]):
-                key = scope, entry.assistant
-                if not is_start:
-                    latest[key] = max(latest[key], entry.timestamp)
-                elif entry.timestamp <= latest[key]:
-                    yield f"{request}: {entry} is not after {latest[key]}, which {scope} had seen"
+        others = (
+            each for id_ in (entry.id, "") for each in history.list_versions(entry.assistant, id_)
+        )
+        if not any(
+            each.earliest_time < erase.latest_time
+            and (
+                (each.op == "erase" and each.timestamp > creation)
+                or (each.op == "delete" and each.version > entry.version)
+            )
+            for each in others
+        ):
+            yield entry
 
 
 def list_observed_entries(history: TenantHistory, request: Attempt | Read) -> list[Entry]:
@@ -134,10 +144,10 @@ def list_observed_entries(history: TenantHistory, request: Attempt | Read) -> li
 
 
 def check_idempotency(history: TenantHistory) -> Iterator[str]:
-    """A process that holds an attempt writes it again only as `Recall-Replay-After` allows."""
+    """A process that holds an attempt does not write it again."""
     groups = {each[0].fields["key"]: each for each in group_attempts(history)}
-    for request, held in iterate_held_watermarks(history):
-        if not isinstance(request, Attempt) or not request.commit:
+    for request in history.attempts:
+        if not request.commit:
             continue
         entry = request.commit[0]
         group = groups.get(request.fields["key"], [])
@@ -148,7 +158,6 @@ def check_idempotency(history: TenantHistory) -> Iterator[str]:
                 is_held = stored.entry_id < entry.entry_id
             else:
                 is_certain = first is request or bool(request.receipts)
-                is_held = is_certain and history.origins.is_covered(stored.entry_id, held)
-            is_held = is_held and not history.cluster.is_past_retention(stored, request.end)
-            if is_held and stored.timestamp > request.fields.get("replay_after", 0):
+                is_held = is_certain and history.origins.is_covered(stored.entry_id, request.held)
+            if is_held and not history.cluster.is_past_retention(stored, request.end):
                 yield f"{request} wrote {entry}, although its replica held {stored}"

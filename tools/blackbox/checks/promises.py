@@ -6,12 +6,16 @@ from dataclasses import dataclass
 from tools.blackbox.checks import (
     backups,
     cluster,
+    conflicts,
+    disks,
     erasure,
     held_versions,
     keys,
     members,
     ordering,
     reads,
+    timestamps,
+    versions,
     writes,
 )
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
@@ -29,7 +33,7 @@ PROMISES = [
     Promise(
         "W1",
         "An acknowledged write has two durable copies",
-        [writes.check_durability, writes.check_second_copy],
+        [writes.check_durability, writes.check_second_copy, writes.check_deletion_snapshots],
     ),
     Promise(
         "W2",
@@ -42,6 +46,12 @@ PROMISES = [
         "A full queue, an index backlog and a full disk cause refusals",
         [],
         [cluster.check_refusals],
+    ),
+    Promise(
+        "W5",
+        "A replica that cannot apply its peers' entries stops answering",
+        [disks.check_stalled_replicas],
+        [disks.check_stall_readiness],
     ),
     Promise("R1", "An origin and a gapless sequence name one operation", [], [cluster.check_logs]),
     Promise(
@@ -65,19 +75,33 @@ PROMISES = [
     Promise(
         "S2", "A running replica's watermark never falls", [ordering.check_monotonic_watermarks]
     ),
-    Promise("S3", "A session reads its writes or is refused", [ordering.check_read_your_writes]),
+    Promise(
+        "S3",
+        "A session reads its writes, is refused, or is told that one is lost",
+        [ordering.check_read_your_writes, ordering.check_lost_write_errors],
+    ),
     Promise("S5", "A vector id never changes", [reads.check_vector_ids]),
     Promise(
-        "S6", "Damage is never served (text and metadata: R2)", [reads.check_returned_embeddings]
+        "S6", "Damage is never served (text and metadata: R2)", [versions.check_returned_embeddings]
+    ),
+    Promise(
+        "S6",
+        "An entry without an intact copy is reported until accepted",
+        [],
+        [disks.check_loss_reports],
+    ),
+    Promise(
+        "C1", "An update keeps the latest value of every other field", [writes.check_stored_updates]
+    ),
+    Promise(
+        "C1",
+        "A write that lost to a concurrent one is marked and listed",
+        [conflicts.check_conflicts],
     ),
     Promise(
         "C2",
         "A write supersedes what its replica or session had seen",
-        [
-            ordering.check_causal_order,
-            ordering.check_erase_order,
-            held_versions.check_held_versions,
-        ],
+        [ordering.check_causal_order, held_versions.check_held_versions],
     ),
     Promise("C3", "A delete or erase beats concurrent updates", [writes.check_version_fields]),
     Promise(
@@ -87,8 +111,17 @@ PROMISES = [
     ),
     Promise(
         "T2",
-        "An abandoned attempt never undoes a later write",
-        [writes.check_abandoned_attempts, held_versions.check_repeated_updates],
+        "All attempts with a timestamped key are one write",
+        [writes.check_attempt_versions],
+    ),
+    Promise(
+        "time",
+        "No request or entry moves a clock, and timestamps are bounded",
+        [
+            timestamps.check_server_times,
+            timestamps.check_timestamp_bounds,
+            timestamps.check_timestamp_refusals,
+        ],
     ),
     Promise(
         "E2",
@@ -113,6 +146,7 @@ PROMISES = [
         "API",
         "If-Match is atomic on a replica, and fails only for a changed memory",
         [
+            versions.check_etags,
             writes.check_preconditions,
             held_versions.check_accepted_preconditions,
             held_versions.check_refused_preconditions,
@@ -120,8 +154,13 @@ PROMISES = [
     ),
     Promise(
         "API",
-        "Times and errors are as documented",
-        [reads.check_memory_times, writes.check_error_responses],
+        "Times, counts and errors are as documented",
+        [
+            versions.check_memory_times,
+            held_versions.check_erased_counts,
+            held_versions.check_embedding_kinds,
+            writes.check_error_responses,
+        ],
     ),
     Promise(
         "API", "A filter with too many costly conditions is refused", [writes.check_filter_limit]
@@ -142,7 +181,7 @@ PROMISES = [
         "keys",
         "A key has exactly its role and scope, and errors are as documented",
         [],
-        [keys.check_key_permissions, keys.check_key_errors],
+        [keys.check_key_permissions, keys.check_traced_content, keys.check_key_errors],
     ),
     Promise(
         "keys",

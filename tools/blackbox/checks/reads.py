@@ -2,29 +2,36 @@
 
 import functools
 import hashlib
+import itertools
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tools.blackbox.checks.events import Entry, EntryId, Memory, Read, encode_canonical
+from tools.blackbox.checks.events import Entry, EntryId, Read, encode_canonical, parse_entry_id
+from tools.blackbox.checks.fields import Change
 from tools.blackbox.checks.filters import matches_filter
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
-from tools.blackbox.checks.model import AssistantModel, replay_reads
+from tools.blackbox.checks.model import AssistantModel, Version, replay_reads
+from tools.blackbox.checks.versions import list_update_times
 from tools.blackbox.embeddings import generate_embedding
 from tools.blackbox.recording import Json, get_replica_name
 
 # The model sums in f64 as the product does, but in another order.
 SCORE_TOLERANCE = 1e-13
 DELETE_MATCH_LIMIT = 10_000
+ALTERNATIVE_LIMIT = 1024
 
 VectorKey = int | str | None
 """A client embedding's seed, the text of a built-in embedding, or None."""
+Deletions = dict[tuple[str, str, str], list[list[Entry]]]
+"""The durable commits that have only deletes, by replica, assistant and first id."""
 
 
 def check_exact_reads(history: TenantHistory) -> Iterator[str]:
-    deletions = defaultdict(list)
+    deletions: Deletions = defaultdict(list)
     final = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
     for commit in history.commits:
         is_durable = history.origins.is_covered(commit[-1].entry_id, final)
@@ -32,43 +39,79 @@ def check_exact_reads(history: TenantHistory) -> Iterator[str]:
             replica = get_replica_name(commit[0].entry_id[0])
             deletions[replica, commit[0].assistant, commit[0].id].append(commit)
 
+    verified_count = 0
     for read, models in replay_reads(history, history.reads):
-        problem = None
-        if read.kind == "search":
-            problem = verify_search(history.cluster, read, list_live_entries(models))
-        elif read.kind == "list":
-            problem = verify_list(history, read, select_matches(read, list_live_entries(models)))
-        elif read.kind == "trace":
-            problem = verify_trace(history, read, models[0])
-        elif read.kind == "delete_by_filter":
-            matches = select_matches(read, list_live_entries(models))
-            keys = ((read.replica, entry.assistant, entry.id) for entry in matches)
-            commits = [commit for key in keys for commit in deletions[key]]
-            problem = verify_deletion(history, read, models[0], matches, commits)
-        else:
-            entry = models[0].live.get(read.query["id"])
-            problem = compare_memories(read, [entry] if entry else [])
+        certain = [version for model in models for version in model.live.values()]
+        choices = itertools.product(*list_choices(read, models))
+        for choice in itertools.islice(choices, ALTERNATIVE_LIMIT):
+            live = [*certain, *filter(None, choice)]
+            if not (problem := verify_read(history, read, models[0], live, deletions)):
+                break
+        if problem and next(choices, None):
+            continue
+        verified_count += 1
         if problem:
             yield f"{read} of {read.assistants} with {read.query}: {problem}"
+    history.counts["total", "verified_reads"] = verified_count
+    history.counts["total", "unverifiable_reads"] = len(history.reads) - verified_count
 
 
-def list_live_entries(models: list[AssistantModel]) -> list[Entry]:
-    return [entry for model in models for entry in model.live.values()]
+def list_choices(read: Read, models: list[AssistantModel]) -> Iterator[list[Version | None]]:
+    """Yields the alternatives of each ambiguous memory, without those that `read` contradicts."""
+    for assistant, model in zip(read.assistants, models, strict=True):
+        returned = {each.id: each for each in read.memories if each.assistant == assistant}
+        for memory_id, versions in model.ambiguous.items():
+            if memory := returned.get(memory_id):
+                yield [
+                    each for each in versions if each and each.matches_memory(memory)
+                ] or versions[:1]
+            elif read.query.get("id", memory_id) == memory_id:
+                # The alternatives that explain the absence are tried first.
+                yield sorted(versions, key=lambda each: bool(each and select_matches(read, [each])))
 
 
-def select_matches(read: Read, entries: list[Entry]) -> list[Entry]:
-    if "filter" not in read.query:
-        return entries
-    return [each for each in entries if matches_filter(read.query["filter"], each.body or {})]
-
-
-def compare_memories(read: Read, expected: list[Entry]) -> str | None:
-    actual_ids = [(memory.id, memory.entry_id) for memory in read.memories]
-    expected_ids = [(entry.id, entry.entry_id) for entry in expected]
-    if actual_ids == expected_ids:
+def verify_read(
+    history: TenantHistory,
+    read: Read,
+    model: AssistantModel,
+    live: list[Version],
+    deletions: Deletions,
+) -> str | None:
+    if read.kind == "conflicts":
         return None
-    extra, missing = set(actual_ids) - set(expected_ids), set(expected_ids) - set(actual_ids)
-    return f"unexpected {extra}, missing {missing}" if extra or missing else "wrong order"
+    if read.kind == "search":
+        return verify_search(history.cluster, read, live)
+    if read.kind == "list":
+        return verify_list(history, read, select_matches(read, live))
+    if read.kind == "delete_by_filter":
+        matches = [version.entry for version in select_matches(read, live)]
+        keys = ((read.replica, entry.assistant, entry.id) for entry in matches)
+        commits = [commit for key in keys for commit in deletions[key]]
+        return verify_deletion(history, read, model, matches, commits)
+    selected = [version for version in live if version.entry.id == read.query["id"]]
+    if read.kind == "trace":
+        return verify_trace(history, read, model, selected) or verify_fields(
+            history, read, selected
+        )
+    return compare_memories(read, selected)
+
+
+def select_matches(read: Read, versions: list[Version]) -> list[Version]:
+    if "filter" not in read.query:
+        return versions
+    return [each for each in versions if matches_filter(read.query["filter"], each.state.body)]
+
+
+def compare_memories(read: Read, expected: list[Version]) -> str | None:
+    actual_ids = [(memory.id, memory.entry_id) for memory in read.memories]
+    expected_ids = [(each.entry.id, each.entry.entry_id) for each in expected]
+    if actual_ids != expected_ids:
+        extra, missing = set(actual_ids) - set(expected_ids), set(expected_ids) - set(actual_ids)
+        return f"unexpected {extra}, missing {missing}" if extra or missing else "wrong order"
+    for memory, version in zip(read.memories, expected, strict=True):
+        if not version.matches_memory(memory):
+            return f"returned {memory}, expected {version.state.body}"
+    return None
 
 
 def verify_deletion(
@@ -78,8 +121,10 @@ def verify_deletion(
     matches: list[Entry],
     commits: list[list[Entry]],
 ) -> str | None:
-    """Exactly the matches that changed on the replica before the commit are skipped."""
-    match_ids = {entry.id for entry in matches}
+    """Exactly the matches that changed before the commit, or after the key's time, are skipped."""
+    timestamp = read.query.get("timestamp", math.inf)
+    matches = [entry for entry in matches if entry.creation_timestamp < timestamp]
+    match_ids = {entry.id for entry in matches if entry.timestamp < timestamp}
     deleted_count = read.details["deleted_count"]
     if read.details["has_more"] != (deleted_count < len(matches)):
         return f"reported {read.details} for {len(matches)} matches"
@@ -88,7 +133,7 @@ def verify_deletion(
     next_read = history.find_next_read(read)
     limit = next_read.watermark if next_read else np.full_like(read.watermark, 2**32 - 1)
     unapplied = model.iterate_unapplied_entries(limit)
-    skippable_ids = find_changed_ids(matches, (e for e in unapplied if e.request_start < read.end))
+    skippable_ids = find_changed_ids(matches, (e for e in unapplied if e.earliest_time < read.end))
     excess_count = max(0, len(matches) - DELETE_MATCH_LIMIT)
     for commit in [[], *commits]:
         deletable_ids = match_ids
@@ -121,23 +166,30 @@ def find_changed_ids(versions: list[Entry], changes: Iterable[Entry]) -> set[str
     return changed_ids
 
 
-def verify_list(history: TenantHistory, read: Read, matches: list[Entry]) -> str | None:
+def verify_list(history: TenantHistory, read: Read, matches: list[Version]) -> str | None:
     if read.query.get("order") == "newest":
         # The order of equal times is unspecified, so the response's order is accepted.
-        ranks = {memory.entry_id: rank for rank, memory in enumerate(read.memories)}
+        ranks = {each.entry_id: (-each.updated_at_us, i) for i, each in enumerate(read.memories)}
         matches.sort(
-            key=lambda each: (-history.get_update_time(each), ranks.get(each.entry_id, len(ranks)))
+            key=lambda each: (
+                ranks.get(each.entry.entry_id)
+                or (-min(times.start for times in list_update_times(history, each)), len(ranks))
+            )
         )
     else:
-        matches = [entry for entry in matches if (entry.assistant, entry.id) > read.start_key]
-        matches.sort(key=lambda entry: (entry.assistant, entry.id))
+        matches = [
+            each for each in matches if (each.entry.assistant, each.entry.id) > read.start_key
+        ]
+        matches.sort(key=lambda each: (each.entry.assistant, each.entry.id))
     limit = read.query["limit"]
     if len(matches) > limit and not read.details["next_cursor"]:
         return f"next_cursor is null, but {len(matches)} memories match"
     return compare_memories(read, matches[:limit])
 
 
-def verify_trace(history: TenantHistory, read: Read, model: AssistantModel) -> str | None:
+def verify_trace(
+    history: TenantHistory, read: Read, model: AssistantModel, live: list[Version]
+) -> str | None:
     versions = sorted(model.versions[read.query["id"]], key=lambda each: each.version, reverse=True)
     actual = [
         entry_id
@@ -150,7 +202,7 @@ def verify_trace(history: TenantHistory, read: Read, model: AssistantModel) -> s
         entry.entry_id
         for entry in versions
         if entry.entry_id in listed
-        or entry in (model.live.get(entry.id), latest_delete)
+        or entry in (latest_delete, *(version.entry for version in live))
         or not history.cluster.is_past_retention(entry, read.end)
     ]
     if read.details.get("is_truncated"):
@@ -158,8 +210,33 @@ def verify_trace(history: TenantHistory, read: Read, model: AssistantModel) -> s
     return None if actual == expected else f"traced {actual}, expected {expected}"
 
 
-def get_vector_key(body: Json | None) -> VectorKey:
-    return None if body is None else body.get("embedding", body.get("text"))
+def verify_fields(history: TenantHistory, read: Read, live: list[Version]) -> str | None:
+    """For each field, a trace names a listed entry that stores the winning change."""
+    fields = read.details.get("fields")
+    if not fields or not live:
+        return (
+            f"traced the fields {fields} for {len(live)} live memories" if fields or live else None
+        )
+    state, traced_keys = live[0].state, fields["metadata_keys"]
+    keys = {key: change for key, change in state.metadata_keys if key in state.body["metadata"]}
+    if traced_keys.keys() != keys.keys():
+        return f"traced the metadata keys {traced_keys}, expected {list(keys)}"
+    sources = [(fields[name], getattr(state, name)) for name in ("text", "embedding", "metadata")]
+    sources += [(traced_keys[key], change) for key, change in keys.items()]
+    for source, change in sources:
+        entry_id = parse_entry_id(source)
+        if entry_id not in read.details["trace"] or not can_store(history, entry_id, change):
+            return f"traced the fields {fields}, but {entry_id} does not supply {change}"
+    return None
+
+
+def can_store(history: TenantHistory, entry_id: EntryId, change: Change) -> bool:
+    return any(change in state.get_changes() for state in history.entries[entry_id].states)
+
+
+def get_vector_key(body: Json) -> VectorKey:
+    key: VectorKey = body.get("embedding", body.get("text"))
+    return key
 
 
 @functools.lru_cache(maxsize=50_000)
@@ -172,16 +249,19 @@ def compute_unit_vector(cluster: ClusterHistory, key: int | str) -> NDArray[np.f
     return vector / float(np.linalg.norm(vector))
 
 
-def verify_search(cluster: ClusterHistory, read: Read, live: list[Entry]) -> str | None:
+def verify_search(cluster: ClusterHistory, read: Read, live: list[Version]) -> str | None:
     query_key = get_vector_key(read.query)
-    keys = {entry: key for entry in live if (key := get_vector_key(entry.body)) is not None}
-    comparable = [entry for entry, key in keys.items() if type(key) is type(query_key)]
+    keys = {each: key for each in live if (key := get_vector_key(each.state.body)) is not None}
+    comparable = [version for version, key in keys.items() if type(key) is type(query_key)]
     if read.details["skipped_count"] != (skipped_count := len(keys) - len(comparable)):
         return f"skipped_count is {read.details['skipped_count']}, expected {skipped_count}"
     query_vector = compute_unit_vector(cluster, query_key)
     candidates = {
-        entry.entry_id: (entry, float(query_vector.dot(compute_unit_vector(cluster, keys[entry]))))
-        for entry in select_matches(read, comparable)
+        each.entry.entry_id: (
+            each,
+            float(query_vector.dot(compute_unit_vector(cluster, keys[each]))),
+        )
+        for each in select_matches(read, comparable)
     }
     min_score = read.query.get("min_score", -2.0)
     ranks = []
@@ -189,19 +269,22 @@ def verify_search(cluster: ClusterHistory, read: Read, live: list[Entry]) -> str
     for memory, score in zip(read.memories, read.scores, strict=True):
         if memory.entry_id not in candidates:
             return f"unexpected {memory.id} at {memory.entry_id}"
-        entry, expected_score = candidates.pop(memory.entry_id)
+        version, expected_score = candidates.pop(memory.entry_id)
+        if not version.matches_memory(memory):
+            return f"returned {memory}, expected {version.state.body}"
         if abs(score - expected_score) > SCORE_TOLERANCE or score < min_score:
-            return f"{entry} has score {score}, expected {expected_score}"
+            return f"{version.entry} has score {score}, expected {expected_score}"
         ranks.append((-score, memory.assistant, memory.id))
-        reported_scores[keys[entry]] = score
+        reported_scores[keys[version]] = score
     if ranks != sorted(ranks) or len(ranks) > read.query["k"]:
         return f"wrong order or length: {ranks}"
 
     is_full = len(ranks) == read.query["k"]
     threshold = read.scores[-1] if is_full else min_score
-    for entry, score in candidates.values():
+    for version, score in candidates.values():
+        entry = version.entry
         # Equal vectors have equal score bits, so their ties need no tolerance.
-        is_tied = is_full and reported_scores.get(keys[entry]) == threshold
+        is_tied = is_full and reported_scores.get(keys[version]) == threshold
         if score > threshold + SCORE_TOLERANCE or (
             is_tied and (entry.assistant, entry.id) < ranks[-1][1:]
         ):
@@ -210,65 +293,23 @@ def verify_search(cluster: ClusterHistory, read: Read, live: list[Entry]) -> str
 
 
 def check_memory_contents(history: TenantHistory) -> Iterator[str]:
-    """Each returned memory is what a client sent for the entry that the memory names."""
+    """Each returned memory names an entry that a client sent. Only an update can be merged."""
     recorded = history.cluster.events["recorded"][0]["watermark"]
     for memory in history.memories:
         origin, sequence = memory.entry_id
         if sequence > recorded.get(origin, 0):
             continue  # Either its read counts as unverifiable, or it is above the read's watermark.
         entry = history.entries.get(memory.entry_id)
-        if entry is None or entry.body is None:
+        if entry is None or not entry.states:
             yield f"{memory} has no log entry that a client wrote"
-            continue
-        expected = (
-            entry.assistant,
-            entry.id,
-            entry.body["text"],
-            encode_canonical(entry.body["metadata"]),
-        )
-        if (memory.assistant, memory.id, memory.text, memory.metadata_json) != expected:
-            yield f"{memory} differs from the written {expected}"
-
-
-def check_memory_times(history: TenantHistory) -> Iterator[str]:
-    """Times are those of a committed attempt of the write, and an update keeps `created_at`.
-
-    A replica may lack earlier attempts, so each one up to the entry can be the first that it knew.
-    """
-    versions: dict[EntryId, Memory] = {memory.entry_id: memory for memory in history.memories}
-    for memory in history.memories:
-        if memory != versions[memory.entry_id]:
-            yield f"{memory} was also returned as {versions[memory.entry_id]}"
-        if (entry := history.entries.get(memory.entry_id)) is None:
-            continue
-        if memory.updated_at_us not in (times := history.list_attempt_times(entry)):
-            yield f"{entry} has updated_at {memory.updated_at_us}, expected one of {times}"
-        if entry.op != "update":
-            expected = {memory.updated_at_us}
-        elif entry.base and entry.base.op == "add":
-            expected = set()
-            for add in history.list_possible_ancestors(entry, entry.base):
-                if add.entry_id in versions:
-                    expected.add(versions[add.entry_id].created_at_us)
-                else:
-                    expected.update(history.list_attempt_times(add))
-        elif entry.base and entry.base.entry_id in versions:
-            expected = {versions[entry.base.entry_id].created_at_us}
-        else:
-            continue
-        if memory.created_at_us not in expected:
-            yield f"{entry} has created_at {memory.created_at_us}, expected one of {expected}"
-
-
-def check_returned_embeddings(history: TenantHistory) -> Iterator[str]:
-    for read in history.reads:
-        if read.kind != "get_embedding" or not read.memories:
-            continue
-        entry = history.entries.get(read.memories[0].entry_id)
-        if entry and isinstance(seed := get_vector_key(entry.body), int):
-            actual = np.array(read.details.get("embedding"), np.float32)
-            if not np.array_equal(actual, generate_embedding(seed, history.cluster.dimension)):
-                yield f"{read} returned an embedding that differs from that of {entry}"
+        elif (memory.assistant, memory.id) != (entry.assistant, entry.id):
+            yield f"{memory} names the {entry}"
+        elif entry.op == "update":
+            changes = filter(None, (each.change for each in history.list_generation(entry)))
+            if all(memory.text != change.operation.get("text") for change in changes):
+                yield f"{memory} has a text that no client wrote in its generation"
+        elif not any(Version(entry, state).matches_memory(memory) for state in entry.states):
+            yield f"{memory} differs from the written {[state.body for state in entry.states]}"
 
 
 def check_vector_ids(history: TenantHistory) -> Iterator[str]:

@@ -8,23 +8,17 @@ import numpy as np
 from tools.blackbox.checks.attribution import matches_request
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
-from tools.blackbox.recording import Json, Outcome
+from tools.blackbox.recording import STEP_LIMIT_NS, Json, Outcome
 
 # The workload sends only valid requests, so any other error is the product's.
 EXPECTED_ERRORS = {
     404: {"not_found"},
+    409: {"invalid_timestamp"},
+    410: {"session_write_lost"},
     412: {"precondition_failed"},
     422: {"embedding_mismatch"},
     429: {"index_backlog", "overloaded"},
-    503: {
-        "no_peer",
-        "disk_full",
-        "catching_up",
-        "behind_token",
-        "not_after_exceeded",
-        "stalled",
-        "repairing",
-    },
+    503: {"no_peer", "disk_full", "catching_up", "behind_token", "stalled", "repairing"},
     504: {"replication_timeout"},
 }
 
@@ -45,6 +39,8 @@ def check_durability(history: TenantHistory) -> Iterator[str]:
     for attempt in history.attempts:
         if attempt.outcome is not Outcome.ACKNOWLEDGED or attempt.kind == "delete_by_filter":
             continue
+        if attempt.receipts and history.cluster.destroyed_entry_ids.issuperset(attempt.receipts):
+            continue
         if not matches_request(attempt, get_receipt_entries(history, attempt)):
             yield f"the log does not have {attempt} at its receipts {attempt.receipts}"
             continue
@@ -52,6 +48,15 @@ def check_durability(history: TenantHistory) -> Iterator[str]:
         for final in history.cluster.events["final"]:
             if final["watermark"].get(origin, 0) < sequence:
                 yield f"{final['replica']} lost {attempt} with receipts {attempt.receipts}"
+
+
+def check_deletion_snapshots(history: TenantHistory) -> Iterator[str]:
+    """A delete by filter is acknowledged only when all that it read has a second copy."""
+    final = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
+    for read in history.reads:
+        if read.kind == "delete_by_filter" and (read.watermark > final).any():
+            deficit = history.origins.describe_deficit(final, read.watermark)
+            yield f"{read} relied on lost entries: the cluster ends with {deficit}"
 
 
 def check_second_copy(history: TenantHistory) -> Iterator[str]:
@@ -87,6 +92,13 @@ def check_commit_sources(history: TenantHistory) -> Iterator[str]:
         )
 
 
+def check_stored_updates(history: TenantHistory) -> Iterator[str]:
+    """An update stores the latest value of each field that its process held."""
+    for entry in history.unexplained_updates:
+        expected = [state.body for state in entry.states]
+        yield f"{entry} stores {entry.logged_body}, expected one of {expected}"
+
+
 def check_atomicity(history: TenantHistory) -> Iterator[str]:
     """Reads are exact, so a commit is atomic if no watermark ends inside it."""
     interior_sequences: dict[str, list[int]] = defaultdict(list)
@@ -106,8 +118,10 @@ def check_version_fields(history: TenantHistory) -> Iterator[str]:
     puts = {(each.assistant, each.id, each.timestamp) for each in entries if each.op == "put"}
     for entry in entries:
         generation, revision = entry.version[:2]
-        if entry.op != "update":
-            is_valid = generation == revision == (0 if entry.op == "add" else entry.timestamp)
+        if entry.op == "add":
+            is_valid = (generation, revision) == (0, -entry.timestamp)
+        elif entry.op != "update":
+            is_valid = generation == revision == entry.timestamp
         elif entry.base:
             is_valid = (generation, revision) == (entry.base.version[0], entry.timestamp)
         else:
@@ -123,9 +137,8 @@ def check_preconditions(history: TenantHistory) -> Iterator[str]:
     first_attempts: dict[tuple[str, Entry], Attempt] = {}
     for attempt in history.attempts:
         if attempt.commit and (base := attempt.commit[0].base):
-            if history.is_repeated_update(attempt, attempt.commit[0]):
-                continue  # The original attempt evaluated `If-Match`.
-            first = first_attempts.setdefault((attempt.commit[0].entry_id[0], base), attempt)
+            key = attempt.commit[0].entry_id[0], base
+            first = first_attempts.setdefault(key, attempt)
             if first.fields["key"] != attempt.fields["key"]:
                 yield f"{first} and {attempt} both updated {base}"
 
@@ -135,18 +148,31 @@ def check_generated_ids(history: TenantHistory) -> Iterator[str]:
         commits = [attempt.commit for attempt in attempts if attempt.commit]
         history.counts["total", "writes_with_several_commits"] += len(commits) > 1
         ids = {tuple(entry.id for entry in commit if entry.op == "add") for commit in commits}
-        if len(ids) > 1:
+        # After the retention, an opaque key of a deleted memory names a new write.
+        has_expired = "timestamp" not in attempts[0].fields and any(
+            history.cluster.is_past_retention(commit[0], attempts[-1].end) for commit in commits
+        )
+        if len(ids) > 1 and not has_expired:
             yield f"the attempts of {attempts[0]} added different memories: {ids}"
 
 
-def check_abandoned_attempts(history: TenantHistory) -> Iterator[str]:
+def check_attempt_versions(history: TenantHistory) -> Iterator[str]:
+    """All attempts with a timestamped key write one version, so none can undo a later write."""
+    for attempt in history.attempts:
+        for entry in get_receipt_entries(history, attempt):
+            expected = attempt.fields.get("timestamp", entry.timestamp)
+            # The entry of a late update is just above the later version that it read.
+            is_late_update = entry.op == "update" and any(
+                expected <= other.timestamp < entry.timestamp <= other.timestamp + STEP_LIMIT_NS
+                for other in history.list_generation(entry)
+            )
+            if entry.timestamp != expected and not is_late_update:
+                yield f"{attempt}: {entry} has timestamp {entry.timestamp}, expected {expected}"
     for attempts in group_attempts(history):
-        last = [attempt for attempt in attempts if not attempt.fields.get("is_late")][-1]
-        if "not_after" not in last.fields or not (final := get_receipt_entries(history, last)):
-            continue
-        for attempt in attempts:
-            if attempt.commit and attempt.commit[0].timestamp > final[0].timestamp:
-                yield f"abandoned {attempt.commit[0]} is later than acknowledged {final[0]}"
+        unrefused = (each for each in attempts if each.outcome is not Outcome.REFUSED)
+        keys = {tuple(map(each.fields.get, ("timestamp", "idempotency_key"))) for each in unrefused}
+        if len(keys) > 1:
+            yield f"the client of {attempts[0]} changed a key that was in doubt: {keys}"
 
 
 def is_documented_error(event: Json, expected_codes: dict[int, set[str]]) -> bool:

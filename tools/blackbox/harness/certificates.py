@@ -6,12 +6,17 @@ from pathlib import Path
 from tools.blackbox.harness.disk import run_command
 from tools.blackbox.harness.network import LOOPBACK
 from tools.blackbox.harness.replica import Replica
+from tools.blackbox.harness.wall_clock import build_clock_prefix
+
+# A certificate must also be valid on a replica whose clock is behind.
+BACKDATING_S = 2 * 86_400
 
 
 async def create_certificate(prefix: Path, common_name: str, *options: str | Path) -> None:
     """Writes `PREFIX.key` and `PREFIX.crt`. Without `options`, they are a CA's."""
     await asyncio.to_thread(
         run_command,
+        *build_clock_prefix(prefix.parent, -BACKDATING_S),
         *("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256"),
         *("-noenc", "-days", "90", "-subj", f"/CN={common_name}"),
         *("-keyout", f"{prefix}.key", "-out", f"{prefix}.crt", *options),

@@ -134,6 +134,13 @@ class Cluster:
         if not side:
             self.recorder.record_control("replicated", watermark=target)
 
+    async def wait_until_recorded(self, replica: Replica) -> None:
+        watermark = (await self.wait_until_ready(replica))["watermark"]
+        await self.wait_until(
+            f"record of the log of {replica.name}",
+            lambda: is_covered(watermark, self.recorded_watermark),
+        )
+
     async def wait_until_unreachable(self, observer: Replica, replica: Replica) -> None:
         await self.wait_for_peer_state(observer, replica, "unreachable")
 
@@ -241,6 +248,12 @@ class Cluster:
         await replica.delete_data(subdirectory)
         await self.restart_replica(replica)
 
+    async def restart_with_clocks(self, replicas: list[Replica], offset_s: int) -> None:
+        await asyncio.gather(*(replica.kill() for replica in replicas))
+        for replica in replicas:
+            replica.clock_offset_s = offset_s
+            await self.restart_replica(replica)
+
     async def restart_in_turn(self) -> None:
         for replica in self.replicas:
             await replica.terminate()
@@ -293,6 +306,10 @@ class Cluster:
     def get_boundary_links(self, side: Iterable[Replica]) -> list[Link]:
         names = {replica.name for replica in side}
         return [link for link in self.get_links() if (link[0] in names) != (link[1] in names)]
+
+    def get_inbound_links(self, side: list[Replica]) -> list[Link]:
+        names = {replica.name for replica in side}
+        return [link for link in self.get_boundary_links(side) if link[1] in names]
 
 
 def combine_watermarks(

@@ -1,4 +1,4 @@
-"""An ext4 file system on a loop device, which can lose power, stall or fill up."""
+"""An ext4 file system on a loop device, which can lose power, stall, fill up or fail reads."""
 
 import contextlib
 import errno
@@ -8,20 +8,25 @@ import os
 import struct
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 FS_IOC_SHUTDOWN = 0x8004587D
 FIFREEZE = 0xC0045877
 FITHAW = 0xC0045878
+EXT4_IOC_MOVE_EXT = 0xC028660F
+FIBMAP = 1
+LOOP_SET_CAPACITY = 0x4C07
 SHUTDOWN_NOLOGFLUSH = 2
+BLOCK_BYTES = 4096
+SPARE_BLOCK_COUNT = 64
 SYNCED_CANARY = b"s" * 4096
 UNSYNCED_CANARY = b"u" * 8192
 
 
-def run_command(*arguments: str | Path) -> str:
+def run_command(*arguments: str | Path, expected_status: int = 0) -> str:
     result = subprocess.run(arguments, capture_output=True, text=True, check=False)
-    if result.returncode != 0:
+    if result.returncode != expected_status:
         raise OSError(f"{arguments} exited with {result.returncode}: {result.stderr.strip()}")
     return result.stdout
 
@@ -36,6 +41,21 @@ class LoopDisk:
         with self._image.open("xb") as image:
             image.truncate(size_bytes)
         run_command("mkfs.ext4", "-q", "-m0", "-b4096", "-Elazy_journal_init=1", self._image)
+        self._block_count = size_bytes // BLOCK_BYTES
+        self._spare = self.mount_point / "spare"
+        self._spare_blocks = list(enumerate(range(self._block_count)[-SPARE_BLOCK_COUNT:]))
+        """The index in the spare file and on the device of each block that has not failed yet."""
+        self._create_spare_file()
+
+    def _create_spare_file(self) -> None:
+        commands = [f"write /dev/null {self._spare.name}"]
+        commands += [f"bmap {self._spare.name} {i} {block}" for i, block in self._spare_blocks]
+        commands += [f"sif {self._spare.name} size {SPARE_BLOCK_COUNT * BLOCK_BYTES}"]
+        script = self._image.with_suffix(".debugfs")
+        script.write_text("\n".join(commands))
+        run_command("debugfs", "-w", "-f", script, self._image)
+        # e2fsck updates the bitmaps and counts, and reports that with status 1.
+        run_command("e2fsck", "-fy", self._image, expected_status=1)
 
     def mount(self) -> None:
         # `loop` detaches the device on unmount, `discard` keeps the image sparse, and a long
@@ -77,6 +97,42 @@ class LoopDisk:
                 yield
             finally:
                 fcntl.ioctl(canary.fileno(), FITHAW)
+
+    @contextlib.contextmanager
+    def fail_block(self, path: Path, offset: int) -> Iterator[Callable[[], bool]]:
+        """Destroys the block of `path` at `offset`, whose reads then fail with EIO in the kernel.
+
+        The block moves to the end of the device, which then shrinks. Yields a function that returns
+        whether the file still has the block. On exit the block is usable again, and holds zeros.
+        """
+        index = offset // BLOCK_BYTES
+        with path.open("r+b") as file, self._spare.open("r+b") as spare:
+            descriptor = file.fileno()
+            self._verify_ownership(descriptor)
+            spare_index, block = self._spare_blocks.pop(0)
+            os.fsync(descriptor)
+            request = struct.pack("IIQQQQ", 0, spare.fileno(), index, spare_index, 1, 0)
+            fcntl.ioctl(descriptor, EXT4_IOC_MOVE_EXT, request)
+            os.fsync(descriptor)
+
+            def is_in_use() -> bool:
+                mapping = fcntl.ioctl(descriptor, FIBMAP, struct.pack("I", index))
+                return os.fstat(descriptor).st_nlink > 0 and mapping == struct.pack("I", block)
+
+            self._set_capacity(block)
+            try:
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                yield is_in_use
+            finally:
+                self._set_capacity(self._block_count)
+
+    def _set_capacity(self, block_count: int) -> None:
+        os.truncate(self._image, block_count * BLOCK_BYTES)
+        device = run_command(
+            "losetup", "--noheadings", "--output=NAME", "--associated", self._image
+        )
+        with Path(device.strip()).open("rb") as file:
+            fcntl.ioctl(file.fileno(), LOOP_SET_CAPACITY)
 
     def fill_free_space(self) -> None:
         with self._filler.open("ab") as filler:

@@ -30,7 +30,11 @@ from tools.blackbox.recording import Json, is_covered
 BACKUP_NAME = "drill.backup"
 OLD_KEY_SUCCESS_COUNT = 50
 # Each kind of request must succeed once, also in a short run.
-WEIGHTS = READ_WEIGHTS | WRITE_WEIGHTS | {"trace": 6.0, "get_embedding": 6.0, "erase": 1.2}
+WEIGHTS = (
+    READ_WEIGHTS
+    | WRITE_WEIGHTS
+    | {"trace": 6.0, "get_embedding": 6.0, "conflicts": 3.0, "erase": 1.2}
+)
 
 
 class Drill:
@@ -81,11 +85,11 @@ class Drill:
         await self._record_unlisted_entry()
 
     async def _rotate_key(self) -> None:
-        old = await self._write_key("old", "POST", "/v1/keys", {"role": "write"})
+        old = await self._write_key("old", "/v1/keys", {"role": "write"})
         async with self._run_load(old["key"], OLD_KEY_SUCCESS_COUNT):
-            new = await self._write_key("new", "POST", "/v1/keys", {"role": "write"})
+            new = await self._write_key("new", "/v1/keys", {"role": "write"})
             await self._key_load.enter_async_context(self._run_load(new["key"], MIN_SUCCESS_COUNT))
-        await self._write_key("revocation", "DELETE", f"/v1/keys/{old['id']}")
+        await self._write_key("revocation", f"/v1/keys/{old['id']}/revoke", {"id": old["id"]})
         for replica in self._cluster.replicas:
             is_refused = functools.partial(self._is_key_refused, replica, old["key"])
             await self._cluster.wait_until(f"answer of {replica.name}", is_refused)
@@ -121,9 +125,9 @@ class Drill:
         options = f"--dir={self._root}", f"--replica={self._cluster.replicas[0].name}"
         return await asyncio.to_thread(run_command, self._binary, *arguments, *options)
 
-    async def _write_key(self, name: str, method: str, path: str, body: Json | None = None) -> Json:
+    async def _write_key(self, name: str, path: str, body: Json) -> Json:
         response = await self._cluster.send_until_accepted(
-            self._cluster.replicas[0], method, path, body, {"Idempotency-Key": name}
+            self._cluster.replicas[0], "POST", path, body, {"Idempotency-Key": name}
         )
         await self._record_unlisted_entry()
         return response

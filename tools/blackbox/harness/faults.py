@@ -15,7 +15,10 @@ from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 from tools.blackbox.harness.cluster import Cluster
+from tools.blackbox.harness.disk import BLOCK_BYTES
 from tools.blackbox.harness.network import Link
+from tools.blackbox.harness.probes import wait_for_write, write_large_batch
+from tools.blackbox.harness.read_errors import inject_read_error
 from tools.blackbox.harness.replica import Replica
 
 Fault = Callable[[], Awaitable[bool]]
@@ -25,6 +28,10 @@ Result = TypeVar("Result")
 DETECTION_TIME_S = 3.0
 PARTITION_SHAPES = ("replica", "region", "partial", "one_way")
 CONCURRENT_PARTITION_RATIO = 0.35
+# These faults get no random partition: they have their own, or wait for a repair from a peer.
+SELF_CONTAINED_FAULTS = ("partition", "clocks", "slow_link", "read_error")
+CLOCK_OFFSETS_S = (3, 40, 7200, 86_400)
+SLOW_LINK_BYTES_PER_SECOND = 10_000_000 // 8
 # These faults end by themselves and lose no synced data.
 DISRUPTIONS = ("kill", "pause", "partition", "power_loss", "power_loss_all")
 
@@ -73,6 +80,9 @@ class FaultInjector:
                 for shape in PARTITION_SHAPES
             },
             "partition_reset": self._flap_links,
+            "slow_link": self._heal_over_slow_link,
+            "clocks_ahead": functools.partial(self._shift_clocks, 1),
+            "clocks_behind": functools.partial(self._shift_clocks, -1),
             "kill": self._kill_replicas,
             "pause": self._pause_replica,
             "compact": self._compact_logs,
@@ -85,18 +95,25 @@ class FaultInjector:
                 f"flip_{name}": functools.partial(self._flip_bit, name)
                 for name in ("log", "rows", "index")
             },
+            "read_error": self._fail_read,
             "power_loss": functools.partial(self._cycle_power, False, False),
             "power_loss_all": functools.partial(self._cycle_power, True, False),
             "power_loss_all_and_wipe": functools.partial(self._cycle_power, True, True),
         }
         for name in self.faults:
-            if name.startswith("power_loss") and not cluster.options.loop_disk_bytes:
+            if (
+                name.startswith(("power_loss", "read_error"))
+                and not cluster.options.loop_disk_bytes
+            ):
                 self.skip_reasons[name] = "needs loop mounts"
         if cluster.options.replicas_per_region < 2:
-            for name in ("restore_old_disk", "flip_log"):
+            for name in ("restore_old_disk", "flip_log", "read_error"):
                 self.skip_reasons[name] = "needs 2 replicas per region"
         if len(cluster.replicas) < 3:
-            self.skip_reasons["flip_log"] = "needs 3 replicas"
+            self.skip_reasons |= dict.fromkeys(("flip_log", "read_error"), "needs 3 replicas")
+        if min(cluster.options.region_count, cluster.options.replicas_per_region) < 2:
+            for name in ("slow_link", "clocks_ahead", "clocks_behind"):
+                self.skip_reasons[name] = "needs 2 x 2 replicas"
 
     def add_operations(self, operations: dict[str, Fault]) -> None:
         """An operation gets no random partition; it calls `run_disrupted` for its steps."""
@@ -163,7 +180,9 @@ class FaultInjector:
         await self.sleep_interval()
         await self.cluster.wait_until_replicated()
         start = time.monotonic()
-        allows_partition = not name.startswith("partition") and name not in self._operation_names
+        allows_partition = (
+            not name.startswith(SELF_CONTAINED_FAULTS) and name not in self._operation_names
+        )
         with contextlib.ExitStack() as stack:
             if allows_partition and self.rng.random() < CONCURRENT_PARTITION_RATIO:
                 links = self._draw_links(self.rng.choice(PARTITION_SHAPES))
@@ -210,6 +229,39 @@ class FaultInjector:
                 await self.sleep_interval(0.3)
             await asyncio.sleep(self.rng.uniform(0, 0.4))
         return self.cluster.network.get_blocked_count() > blocked_count
+
+    async def _heal_over_slow_link(self) -> bool:
+        """The link has twice the rate of the load, and 10 Mbit/s for a large batch."""
+        cluster, network = self.cluster, self.cluster.network
+        region = cluster.get_region(self.target.region)
+        links = cluster.get_inbound_links(region)
+        initial_bytes, start = network.get_forwarded_bytes(links), time.monotonic()
+        await asyncio.sleep(0.5)
+        load_rate = (network.get_forwarded_bytes(links) - initial_bytes) / (
+            time.monotonic() - start
+        )
+        with network.limit_bandwidth(links, 2 * load_rate + SLOW_LINK_BYTES_PER_SECOND):
+            with partition_links(cluster, cluster.get_boundary_links(region), is_reset=True):
+                source = self.rng.choice([each for each in cluster.replicas if each not in region])
+                await write_large_batch(cluster, source, 2 * SLOW_LINK_BYTES_PER_SECOND)
+                await self.sleep_interval()
+            await cluster.wait_until_replicated()
+        return True
+
+    async def _shift_clocks(self, sign: int) -> bool:
+        """Restarts a cut-off region with wrong clocks, which it still has after the heal."""
+        cluster, offset_s = self.cluster, sign * self.rng.choice(CLOCK_OFFSETS_S)
+        region = cluster.get_region(self.target.region)
+        await self.wait_for_repairs()
+        with partition_links(cluster, cluster.get_boundary_links(region), is_reset=True):
+            await cluster.restart_with_clocks(region, offset_s)
+            event = await wait_for_write(cluster, self.target)
+            has_fired = (event["server_time"] / 1e9 - time.time()) / offset_s > 0.5
+            await self.sleep_interval(1.0)
+        await cluster.wait_until_replicated()
+        await self.sleep_interval(1.0)
+        await cluster.restart_with_clocks(region, 0)
+        return bool(has_fired)
 
     async def _kill_replicas(self) -> bool:
         replicas = self.cluster.replicas
@@ -273,6 +325,24 @@ class FaultInjector:
         await self.cluster.wait_until(f"file in {subdirectory}/ of {self.target.name}", try_flip)
         if should_restart:
             await self.cluster.restart_replica(self.target)
+        return True
+
+    async def _fail_read(self) -> bool:
+        await self.wait_for_repairs()
+        self._damaged_replicas.add(self.target)
+
+        async def try_injecting() -> bool:
+            sizes = self._replicated_log_sizes
+            if subdirectory := self.rng.choice([None, None, "rows", "index"]):
+                sizes = self.target.get_file_sizes(subdirectory)
+            # A write to the block would fail too, so it is not the one that the log is filling.
+            if not (paths := [path for path, size in sizes.items() if size > 2 * BLOCK_BYTES]):
+                return False
+            path, should_restart = self.rng.choice(paths), self.rng.random() < 0.5
+            offset = self.rng.randrange(sizes[path] - 2 * BLOCK_BYTES)
+            return await inject_read_error(self.cluster, self.target, path, offset, should_restart)
+
+        await self.cluster.wait_until(f"read error on {self.target.name}", try_injecting)
         return True
 
     async def _cycle_power(self, affects_all: bool, should_wipe: bool) -> bool:

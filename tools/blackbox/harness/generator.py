@@ -10,10 +10,22 @@ from tools.blackbox.recording import Json
 
 # An archive is never erased, so that searches also cover large assistants.
 ASSISTANT_WEIGHTS = {"chat": 6.0, "notes": 2.0, "archive": 2.0}
-MEMORY_IDS = ["m0", "m/1 ü", *(f"m{index}" for index in range(2, 40))]
+MEMORY_IDS = ["m0", "m/1 ü", "..", "-", *(f"m{index}" for index in range(4, 40))]
+PATCHED_KEYS = ["owner", "review"]
+# This memory gets many updates and few puts, so that concurrent updates have to merge.
+SHARED_MEMORY_ID = "shared"
+PATCH_FIELDS = [
+    ("metadata",),
+    ("metadata_patch",),
+    ("embedding",),
+    ("text", "embedding"),
+    ("text", "embedding", "metadata"),
+]
 TAGS = ["travel", "food", "work", "family"]
 KINDS = ["fact", "event", "preference"]
 BUCKET_COUNT = 12
+# A put with a built-in embedding is refused if the memory has a client embedding.
+BUILTIN_RATIOS = {"add": 0.3, "put": 0.06, "update": 0.0}
 
 
 def list_assistants(tenant: str) -> list[str]:
@@ -49,12 +61,20 @@ class RequestGenerator(random.Random):
             metadata["tags"] = self.sample(TAGS, self.randrange(3))
         if self.draw_bool(0.3):
             metadata["source"] = {"pinned": self.choice([True, False, 1])}
+        if self.draw_bool(0.1):
+            metadata["source.pinned"] = self.draw_bool(0.5)
         return metadata
 
-    def draw_body(self, marker: str, allow_builtin: bool = True) -> Json:
+    def draw_metadata_patch(self, marker: str) -> Json:
+        """Has keys that only patches write, and keys that filters test."""
+        patch: Json = {self.choice(PATCHED_KEYS): {"marker": marker}}
+        extras: list[Json] = [{}, {}, {"kind": self.choice(KINDS)}, {"tags": None}]
+        return patch | self.choice(extras)
+
+    def draw_body(self, marker: str, builtin_ratio: float = 0.0) -> Json:
         """`marker` is unique, so that a stored body identifies the write that sent it."""
         metadata = self.draw_metadata(marker)
-        if allow_builtin and self.draw_bool(0.25):
+        if self.draw_bool(builtin_ratio):
             return {"text": self.choice(BUILTIN_TEXTS), "metadata": metadata}
         text = f"Note {marker} on {self.choice(TAGS)}" + "." * self.choice([0, 0, 0, 40, 600])
         embedding = None if self.draw_bool(0.05) else self.draw_embedding_seed()
@@ -65,9 +85,11 @@ class RequestGenerator(random.Random):
         if op not in ("add", "erase"):
             operation["id"] = self.draw_zipf(MEMORY_IDS)
         if op not in ("delete", "erase"):
-            # An update names every field, so its result does not depend on the version it read.
-            operation |= self.draw_body(marker, allow_builtin=op != "update")
+            operation |= self.draw_body(marker, BUILTIN_RATIOS[op])
         return operation
+
+    def draw_key_update(self, memory_id: str, marker: str) -> Json:
+        return {"op": "update", "id": memory_id, "metadata_patch": self.draw_metadata_patch(marker)}
 
     def draw_write(self, kind: str, tenant: str, key: str) -> Write:
         write = Write(kind, self.draw_assistant(tenant), key, [])
@@ -76,6 +98,10 @@ class RequestGenerator(random.Random):
                 ["add", "put", "delete", "update"], [8, 8, 3, 1], k=self.randint(2, 8)
             )
             write.operations = [self.draw_operation(op, f"{key}/{i}") for i, op in enumerate(ops)]
+            if "id" in write.operations[0] and self.draw_bool(0.2):
+                write.operations.append(self.draw_key_update(write.operations[0]["id"], f"{key}/p"))
+        elif kind == "patch_metadata":
+            write.operations = [self.draw_key_update(self.draw_zipf(MEMORY_IDS), key)]
         elif kind == "delete_by_filter":
             write.filter = {"bucket": self.randrange(BUCKET_COUNT), "$and": [self.draw_filter()]}
         elif kind == "replace":
@@ -87,9 +113,8 @@ class RequestGenerator(random.Random):
         return write
 
     def draw_patch(self, memory: Json, key: str) -> Write:
-        fields = self.choice(
-            [{"metadata": self.draw_metadata(key)}, self.draw_body(key, allow_builtin=False)]
-        )
+        values = self.draw_body(key) | {"metadata_patch": self.draw_metadata_patch(key)}
+        fields = {name: values[name] for name in self.choice(PATCH_FIELDS)}
         return Write(
             "patch",
             memory["assistant"],
@@ -97,6 +122,7 @@ class RequestGenerator(random.Random):
             [{"op": "update", "id": memory["id"], **fields}],
             if_match=f'"{memory["etag"]}"',
             base=(memory["origin"], memory["sequence"]),
+            base_body=(memory["text"], memory["metadata"]),
         )
 
     def draw_filter(self, depth: int = 0) -> Json:
@@ -113,8 +139,8 @@ class RequestGenerator(random.Random):
             {"kind": {self.choice(["$in", "$nin"]): self.sample(KINDS, 2)}},
             {"tags": {self.choice(["$contains", "$eq", "$ne"]): self.choice(TAGS)}},
             {"tags": {"$exists": self.draw_bool(0.5)}},
-            {"source.pinned": True},
-            {"$text": {"$icontains": self.choice(TAGS).upper()}},
+            {"source.pinned": {self.choice(["$eq", "$ne"]): True}},
+            {"$text": {"$icontains": self.choice([*TAGS, "zoe\u0308"]).upper()}},
         ]
         return self.choice(filters)
 
@@ -147,8 +173,10 @@ class RequestGenerator(random.Random):
                 "limit": self.choice([3, 10, 30]),
                 "order": self.choice(["id", "id", "newest"]),
             }
+        elif kind == "conflicts":
+            return assistants, {"limit": 1000}
         else:
-            return assistants, {"id": self.draw_zipf(MEMORY_IDS)}
+            return assistants, {"id": self.draw_zipf([SHARED_MEMORY_ID, *MEMORY_IDS])}
         if self.draw_bool(0.4):
             query["filter"] = self.draw_filter()
         if self.draw_bool(0.05):

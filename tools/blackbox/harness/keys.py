@@ -91,21 +91,21 @@ class KeyWorkload:
         while not self._is_stopping:
             body = {"name": next(names), "role": rng.choice(ROLES), **rng.choice(SCOPES)}
             event = {"kind": "create_key", "name": body["name"], "body": body}
-            key = await self._send_change(rng, event, "POST", "/v1/keys")
+            key = await self._send_change(rng, event, "/v1/keys")
             if key:
                 self._keys.append(key)
             await asyncio.sleep(rng.uniform(0, MAX_KEY_LIFETIME_S))
             # A second revocation is an operator's repeat, possibly across a partition.
             for _ in range(rng.choice([0, 1, 1, 1, 2]) if key else 0):
-                event = {"kind": "revoke_key", "id": key["id"]}
-                await self._send_change(rng, event, "DELETE", f"/v1/keys/{key['id']}")
+                event = {"kind": "revoke_key", "id": key["id"], "body": {"id": key["id"]}}
+                await self._send_change(rng, event, f"/v1/keys/{key['id']}/revoke")
 
-    async def _send_change(self, rng: random.Random, event: Json, method: str, path: str) -> Json:
+    async def _send_change(self, rng: random.Random, event: Json, path: str) -> Json:
         """Returns an empty object if no attempt was acknowledged."""
         headers = {"Idempotency-Key": event["name"]} if "name" in event else {}
         receipt: Json = {}
         for replica in rng.choices(self._replicas, k=rng.randint(1, 3)):
-            status, response = await self._send_request(event, replica, method, path, headers)
+            status, response = await self._send_request(event, replica, "POST", path, headers)
             if status == 200:
                 receipt = response
                 if rng.random() < 0.8:
@@ -118,7 +118,7 @@ class KeyWorkload:
         event = {"kind": "create_key", "name": body["name"], "body": body}
         key: Json = {}
         while not self._is_stopping:
-            if key := key or await self._send_change(rng, event, "POST", "/v1/keys"):
+            if key := key or await self._send_change(rng, event, "/v1/keys"):
                 replica, count = rng.choice(self._replicas), rng.randint(1, 3 * body["rate_limit"])
                 probes = (self._send_probe(replica, key, STATUS_PROBE) for _ in range(count))
                 await asyncio.gather(*probes)

@@ -8,13 +8,18 @@ import itertools
 import multiprocessing
 import socket
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
+from multiprocessing.synchronize import Lock
 
 LOOPBACK = "127.0.0.1"
 UNLIMITED_BYTES = 1 << 62
 PROXIES_PER_PROCESS = 16
 POLL_INTERVAL_S = 0.05
+CHUNK_BYTES = 64 << 10
+LIMITED_CHUNK_BYTES = 8 << 10
+# A proxy that wakes late can use this much of the bottleneck's idle time.
+BURST_S = 0.05
 
 Link = tuple[str, str]
 """One direction of traffic: (sender, receiver), whichever of them dialed."""
@@ -27,7 +32,23 @@ class LinkState(ctypes.Structure):
         ("forwarded_bytes", ctypes.c_int64),
         ("blocked_count", ctypes.c_int64),
         ("delay_s", ctypes.c_double),
+        ("is_limited", ctypes.c_bool),
     )
+
+
+@dataclass
+class Bottleneck:
+    """The bandwidth that all connections of the limited links share, across proxy processes."""
+
+    bytes_per_second: ctypes.c_double
+    busy_until: ctypes.c_double
+    lock: Lock
+
+    async def transmit_bytes(self, byte_count: int) -> None:
+        with self.lock:
+            start = max(self.busy_until.value, time.monotonic() - BURST_S)
+            end = self.busy_until.value = start + byte_count / self.bytes_per_second.value
+        await asyncio.sleep(end - time.monotonic())
 
 
 @dataclass
@@ -50,6 +71,8 @@ class Network:
         states = context.RawArray(LinkState, len(self.links))
         self._states: dict[Link, LinkState] = dict(zip(self.links, states, strict=True))
         self.heal_links()
+        rate, busy_until = (context.RawValue(ctypes.c_double) for _ in range(2))
+        self._bottleneck = Bottleneck(rate, busy_until, context.Lock())
         self.proxy_ports: dict[Link, int] = {}
         proxies = []
         for index, link in enumerate(self.links):
@@ -58,7 +81,7 @@ class Network:
             proxies.append(Proxy(listener, peer_ports[link[1]], index, index ^ 1))
         self._processes = []
         for index in range(0, len(proxies), PROXIES_PER_PROCESS):
-            arguments = (proxies[index : index + PROXIES_PER_PROCESS], states)
+            arguments = (proxies[index : index + PROXIES_PER_PROCESS], states, self._bottleneck)
             self._processes.append(context.Process(target=run_proxies, args=arguments, daemon=True))
             self._processes[-1].start()
         for proxy in proxies:
@@ -92,8 +115,18 @@ class Network:
             state.byte_limit = UNLIMITED_BYTES
             state.is_reset = False
 
-    def get_forwarded_bytes(self) -> int:
-        return sum(state.forwarded_bytes for state in self._states.values())
+    @contextlib.contextmanager
+    def limit_bandwidth(self, links: list[Link], bytes_per_second: float) -> Iterator[None]:
+        """All connections of `links` share the rate, as on one line between two sites."""
+        self._bottleneck.bytes_per_second.value = bytes_per_second
+        for link in links:
+            self._states[link].is_limited = True
+        yield
+        for link in links:
+            self._states[link].is_limited = False
+
+    def get_forwarded_bytes(self, links: Iterable[Link] | None = None) -> int:
+        return sum(self._states[link].forwarded_bytes for link in links or self.links)
 
     def get_blocked_count(self) -> int:
         return sum(state.blocked_count for state in self._states.values())
@@ -104,11 +137,13 @@ class Network:
             process.join()
 
 
-def run_proxies(proxies: list[Proxy], states: "ctypes.Array[LinkState]") -> None:
+def run_proxies(
+    proxies: list[Proxy], states: "ctypes.Array[LinkState]", bottleneck: Bottleneck
+) -> None:
     async def serve_until_orphaned() -> None:
         for proxy in proxies:
             directions = states[proxy.outbound_index], states[proxy.inbound_index]
-            handler = functools.partial(proxy_connection, proxy, *directions)
+            handler = functools.partial(proxy_connection, proxy, bottleneck, *directions)
             await asyncio.start_server(handler, sock=proxy.listener)
         parent = multiprocessing.parent_process()
         assert parent is not None
@@ -120,6 +155,7 @@ def run_proxies(proxies: list[Proxy], states: "ctypes.Array[LinkState]") -> None
 
 async def proxy_connection(
     proxy: Proxy,
+    bottleneck: Bottleneck,
     outbound: LinkState,
     inbound: LinkState,
     dialer_reader: asyncio.StreamReader,
@@ -141,7 +177,7 @@ async def proxy_connection(
                 (target_reader, dialer_writer, inbound),
             ):
                 queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(maxsize=256)
-                tasks.create_task(receive_chunks(reader, queue, state.delay_s))
+                tasks.create_task(receive_chunks(reader, queue, state, bottleneck))
                 tasks.create_task(send_chunks(queue, writer, state))
     except* OSError:
         pass
@@ -168,10 +204,16 @@ async def wait_for_allowance(state: LinkState) -> int:
 
 
 async def receive_chunks(
-    reader: asyncio.StreamReader, queue: asyncio.Queue[tuple[float, bytes]], delay_s: float
+    reader: asyncio.StreamReader,
+    queue: asyncio.Queue[tuple[float, bytes]],
+    state: LinkState,
+    bottleneck: Bottleneck,
 ) -> None:
+    delay_s = state.delay_s
     with contextlib.suppress(OSError):
-        while chunk := await reader.read(1 << 16):
+        while chunk := await reader.read(LIMITED_CHUNK_BYTES if state.is_limited else CHUNK_BYTES):
+            if state.is_limited:
+                await bottleneck.transmit_bytes(len(chunk))
             await queue.put((time.monotonic() + delay_s, chunk))
     await queue.put((time.monotonic() + delay_s, b""))
 

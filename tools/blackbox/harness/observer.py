@@ -75,7 +75,8 @@ class LogFollower:
                 self.cursors[origin] = entry["sequence"]
                 self.assistants.add(entry["assistant"])
                 tenant = get_tenant(entry["assistant"])
-                self._cluster.recorder.record_event(tenant, {"type": "entry", **entry})
+                event = {"type": "entry", "time": time.monotonic(), **entry}
+                self._cluster.recorder.record_event(tenant, event)
 
 
 async def fetch_log_page(
@@ -102,7 +103,7 @@ async def record_builtin_embeddings(cluster: Cluster) -> None:
     session = Session("builtin", cluster.transport, cluster.recorder)
     replica = cluster.replicas[0].name
     operations: list[Json] = [{"op": "add", "text": text, "metadata": {}} for text in BUILTIN_TEXTS]
-    write = Write("batch", "builtin-texts", "builtin", operations, is_bounded=False)
+    write = Write("batch", "builtin-texts", "builtin", operations)
 
     async def try_recording() -> bool:
         if (await session.send_write(write, [replica]))["status"] != 200:

@@ -15,6 +15,7 @@ from pathlib import Path
 import tomli_w
 
 from tools.blackbox.harness.disk import LoopDisk
+from tools.blackbox.harness.wall_clock import build_clock_prefix
 from tools.blackbox.recording import Json, Recorder
 
 DATA_DIRECTORY = "disk/data"
@@ -28,6 +29,8 @@ class Replica:
         self.config_path = directory / "replica.toml"
         self.data_directory = directory / DATA_DIRECTORY
         self.disk: LoopDisk | None = None
+        self.clock_offset_s = 0
+        """The error of the wall clock, from the next start on."""
         self._binary = binary
         self._copy_directory = directory / "old-data"
         self.output_path = directory.parent.parent / f"{self.name}.log"
@@ -52,15 +55,28 @@ class Replica:
     def start(self) -> None:
         assert self._process is None, f"{self.name} is already running"
         self._is_killed = False
-        self._recorder.record_control("start", replica=self.name)
+        self._recorder.record_control(
+            "start", replica=self.name, clock_offset_s=self.clock_offset_s
+        )
+        command = build_clock_prefix(self.directory.parent, self.clock_offset_s)
+        command += [str(self._binary), "serve", "--config", str(self.config_path)]
         with self.output_path.open("ab") as output:
-            command = [str(self._binary), "serve", "--config", str(self.config_path)]
             self._process = subprocess.Popen(command, stdout=output, stderr=output)
 
     def send_signal(self, number: signal.Signals) -> None:
         assert self._process is not None, f"{self.name} is not running"
         self._process.send_signal(number)
         self._is_killed |= number == signal.SIGKILL
+
+    @contextlib.contextmanager
+    def pause_process(self) -> Iterator[None]:
+        assert self._process is not None, f"{self.name} is not running"
+        self.send_signal(signal.SIGSTOP)
+        os.waitid(os.P_PID, self._process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        try:
+            yield
+        finally:
+            self.send_signal(signal.SIGCONT)
 
     def get_resident_bytes(self) -> int:
         """Leaves out mapped files, whose pages the kernel can reclaim."""
@@ -128,7 +144,14 @@ class Replica:
         if not file_sizes:
             return False
         [path] = rng.choices(list(file_sizes), list(file_sizes.values()))
-        offset, bit = rng.randrange(file_sizes[path]), rng.randrange(8)
+        return self.flip_bit_at(path, rng.randrange(file_sizes[path]), rng.randrange(8))
+
+    def find_in_log(self, pattern: bytes) -> list[tuple[Path, int]]:
+        """Returns each log file that has `pattern`, with its offset."""
+        offsets = ((path, path.read_bytes().find(pattern)) for path in self.get_file_sizes("log"))
+        return [(path, offset) for path, offset in offsets if offset >= 0]
+
+    def flip_bit_at(self, path: Path, offset: int, bit: int = 0) -> bool:
         try:
             with path.open("r+b", buffering=0) as file:
                 if not (original := os.pread(file.fileno(), 1, offset)):

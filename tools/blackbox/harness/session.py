@@ -1,16 +1,18 @@
 """A client session that follows the documented token and retry rules and records each request."""
 
 import asyncio
+import base64
 import time
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
 from tools.blackbox.embeddings import encode_embedding
 from tools.blackbox.harness.transport import Transport
 from tools.blackbox.recording import (
+    CLOCK_BOUND_NS,
     Json,
     Outcome,
     Recorder,
@@ -19,16 +21,14 @@ from tools.blackbox.recording import (
     get_tenant,
 )
 
-ATTEMPT_LIFETIME_NS = 250_000_000
-MAX_ATTEMPT_LIFETIME_NS = 4_000_000_000
+TIMESTAMPED_KEY_PREFIX = "recallstore-v2."
+TIMESTAMP_STEP_NS = 1000
 RETRY_BACKOFF_S = 0.02
 OPTION_HEADERS = {
-    "not_after": "Recall-Not-After",
+    # Replicas must ignore this header, which older clients send.
     "after": "Recall-After",
-    "replay_after": "Recall-Replay-After",
     "durability": "Recall-Durability",
     "if_match": "If-Match",
-    "key": "Idempotency-Key",
     "token": "Recall-Token",
 }
 ROUTES = {
@@ -36,10 +36,11 @@ ROUTES = {
     "put": ("PUT", "/memories/{id}"),
     "replace": ("PUT", "/memories/{id}"),
     "patch": ("PATCH", "/memories/{id}"),
+    "patch_metadata": ("PATCH", "/memories/{id}"),
     "delete": ("DELETE", "/memories/{id}"),
     "batch": ("POST", "/batch"),
     "delete_by_filter": ("POST", "/delete?full_watermark=true"),
-    "erase": ("DELETE", ""),
+    "erase": ("POST", "/erase"),
     "get": ("GET", "/memories/{id}?full_watermark=true"),
     "get_embedding": ("GET", "/memories/{id}?full_watermark=true&include_embedding=true"),
     "trace": ("GET", "/memories/{id}/trace?full_watermark=true"),
@@ -55,14 +56,20 @@ class Write:
     kind: str
     assistant: str
     key: str
+    """Names the write in the history. It is the opaque key, or the nonce of a timestamped one."""
     operations: list[Json]
     filter: Json | None = None
     if_match: str | None = None
     base: tuple[str, int] | None = None
     """The origin and sequence of the version that `if_match` names."""
+    base_body: tuple[str, Json] | None = None
+    """The text and metadata of that version."""
     durability: str = "replica"
-    is_bounded: bool = True
-    """Whether attempts carry the timestamp bounds of guarantee T2."""
+    timestamp: int | None = None
+    """The time in a timestamped key."""
+    has_external_timestamp: bool = False
+    """Whether `timestamp` does not come from the clock and token of the session that sends it."""
+    has_key: bool = True
 
 
 @dataclass
@@ -74,41 +81,51 @@ class Session:
     """Keyed by replica, event type and result code."""
     token: str | None = None
 
+    def choose_timestamp(self) -> int:
+        now = self.transport.get_cluster_time_ns()
+        seen = parse_token_timestamp(self.token or "")
+        return seen + TIMESTAMP_STEP_NS if now <= seen <= now + CLOCK_BOUND_NS else now
+
     async def send_write(
-        self, write: Write, replicas: Iterable[str], in_doubt: Json | None = None
+        self, write: Write, replicas: Iterable[str], is_in_doubt: bool = False
     ) -> Json:
         """Tries `replicas` in order until a result is final, and returns the last event.
 
-        `in_doubt` holds the bounds of an earlier attempt that may still arrive.
+        `is_in_doubt` says that an earlier attempt may still arrive, so the key must not change.
         """
         event: Json = {}
-        lifetime_ns = ATTEMPT_LIFETIME_NS
         for replica in replicas:
-            bounds = self.create_bounds(in_doubt, lifetime_ns) if write.is_bounded else {}
-            event = await self.send_attempt(write, replica, bounds)
+            if write.timestamp is None or is_in_doubt:
+                event = await self._send_retry(write, replica)
+            else:
+                event = await self._send_first_attempt(write, replica)
             outcome = classify_outcome(event["status"], event["response"])
-            is_retryable = event["response"].get("error", {}).get("retryable", True)
-            if outcome is Outcome.ACKNOWLEDGED or not is_retryable:
+            error = event["response"].get("error", {})
+            can_retry = error.get("retryable", True) or error["code"] == "invalid_timestamp"
+            is_in_doubt |= outcome is Outcome.UNKNOWN
+            if (
+                outcome is Outcome.ACKNOWLEDGED
+                or not can_retry
+                or (is_in_doubt and not write.has_key)
+            ):
                 break
-            if outcome is Outcome.UNKNOWN:
-                in_doubt = bounds
-                # `Recall-After` must be at most one initial lifetime ahead of the clock.
-                ahead_ns = bounds.get("not_after", 0) - self.transport.get_cluster_time_ns()
-                await asyncio.sleep((ahead_ns - ATTEMPT_LIFETIME_NS) / 1e9)
-            elif get_result_code(event["status"], event["response"]) == "not_after_exceeded":
-                lifetime_ns = min(2 * lifetime_ns, MAX_ATTEMPT_LIFETIME_NS)
             await asyncio.sleep(RETRY_BACKOFF_S)
         return event
 
-    def create_bounds(self, in_doubt: Json | None, lifetime_ns: int = ATTEMPT_LIFETIME_NS) -> Json:
-        not_after = self.transport.get_cluster_time_ns() + lifetime_ns
-        if not in_doubt:
-            return {"not_after": not_after}
-        return {
-            "not_after": max(not_after, in_doubt["not_after"] + 1_000_000),
-            "after": in_doubt["not_after"],
-            "replay_after": in_doubt.get("after"),
-        }
+    async def _send_first_attempt(self, write: Write, replica: str) -> Json:
+        write.timestamp = self.choose_timestamp()
+        event = await self.send_attempt(write, replica, {"is_first_attempt": True})
+        if timestamp := event["response"].get("error", {}).get("timestamp"):
+            write.timestamp = int(timestamp)
+            event = await self._send_retry(write, replica)
+        return event
+
+    async def _send_retry(self, write: Write, replica: str) -> Json:
+        """With wrong clocks, only the checks of a first attempt order it after the session."""
+        seen = parse_token_timestamp(self.token or "")
+        is_unordered = write.timestamp is not None and write.timestamp <= seen
+        needs_header = is_unordered and not write.has_external_timestamp
+        return await self.send_attempt(write, replica, {"is_first_attempt": needs_header})
 
     async def send_attempt(self, write: Write, replica: str, options: Json) -> Json:
         body: Json | None = None
@@ -116,7 +133,9 @@ class Session:
             body = {"operations": [self._encode_body(each) for each in write.operations]}
         elif write.kind == "delete_by_filter":
             body = {"filter": write.filter}
-        elif write.kind not in ("delete", "erase"):
+        elif write.kind == "erase":
+            body = {"assistant": write.assistant}
+        elif write.kind != "delete":
             fields = self._encode_body(write.operations[0]).items()
             body = {name: value for name, value in fields if name not in ("op", "id")}
         memory_id = write.operations[0].get("id") if write.operations else None
@@ -129,7 +148,11 @@ class Session:
     ) -> Json:
         """`query` is the request body, or `{"id": ...}`. `assistants` are those that it selects."""
         is_wide = "assistants" in query or "assistant_prefix" in query
-        method, path = build_route(kind, None if is_wide else assistants[0], query.get("id"))
+        if kind == "conflicts":
+            parameters = query | {"assistant": assistants[0], "full_watermark": "true"}
+            method, path = "GET", f"/v1/conflicts?{urlencode(parameters)}"
+        else:
+            method, path = build_route(kind, None if is_wide else assistants[0], query.get("id"))
         body = self._encode_body(query) if method == "POST" else None
         event = {"type": "read", "kind": kind, "assistants": assistants, "query": query, **context}
         return await self._exchange(assistants[0], replica, method, path, body, event)
@@ -159,17 +182,43 @@ class Session:
     ) -> Json:
         event |= {"session": self.name, "token": self.token, "replica": replica}
         event = {name: value for name, value in event.items() if value is not None}
-        headers = {OPTION_HEADERS[name]: str(event[name]) for name in OPTION_HEADERS.keys() & event}
+        headers = build_headers(event)
         event["start"] = time.monotonic()
-        status, response = await self.transport.send_request(replica, method, path, body, headers)
-        event |= {"end": time.monotonic(), "status": status, "response": response}
+        event |= await self.transport.exchange_request(replica, method, path, body, headers)
+        event["end"] = time.monotonic()
+        status, response = event["status"], event["response"]
         self.recorder.record_event(get_tenant(assistant), event)
         self.result_counts[replica, event["type"], get_result_code(status, response)] += 1
         self.token = response.get("token", self.token)
         return event
 
 
+def build_headers(event: Json) -> dict[str, str]:
+    headers = {OPTION_HEADERS[name]: str(event[name]) for name in OPTION_HEADERS.keys() & event}
+    if "timestamp" in event:
+        headers["Idempotency-Key"] = f"{TIMESTAMPED_KEY_PREFIX}{event['timestamp']}.{event['key']}"
+    elif event.get("has_key"):
+        headers["Idempotency-Key"] = event["key"]
+    if event.get("is_first_attempt"):
+        headers["Recall-First-Attempt"] = "true"
+    return headers
+
+
+def parse_token_timestamp(token: str) -> int:
+    """Returns the LEB128 integer with which a token starts."""
+    timestamp = 0
+    for index, byte in enumerate(base64.urlsafe_b64decode(token + "==")):
+        timestamp |= (byte & 0x7F) << (7 * index)
+        if byte < 0x80:
+            break
+    return timestamp
+
+
 def build_route(kind: str, assistant: str | None, memory_id: str | None) -> tuple[str, str]:
     method, suffix = ROUTES[kind]
     prefix = f"/v1/assistants/{quote(assistant, safe='')}" if assistant else "/v1"
+    if memory_id in (".", "..", "-") and "{id}" in suffix:
+        # A dot segment would be normalized, so the segment `-` refers to the query.
+        suffix += ("&" if "?" in suffix else "?") + urlencode({"id": memory_id})
+        memory_id = "-"
     return method, prefix + suffix.format(id=quote(memory_id or "", safe=""))

@@ -8,6 +8,8 @@ import orjson
 
 from tools.blackbox.recording import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Json
 
+REQUEST_TIMEOUT_S = 3.0
+
 
 @dataclass(frozen=True)
 class Endpoints:
@@ -39,8 +41,21 @@ class Transport:
         path: str,
         body: Json | None = None,
         headers: dict[str, str] | None = None,
-        timeout_s: float = 3.0,
+        timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> tuple[int, Json]:
+        result = await self.exchange_request(replica, method, path, body, headers, timeout_s)
+        return result["status"], result["response"]
+
+    async def exchange_request(
+        self,
+        replica: str,
+        method: str,
+        path: str,
+        body: Json | None,
+        headers: dict[str, str] | None,
+        timeout_s: float = REQUEST_TIMEOUT_S,
+    ) -> Json:
+        """Returns an event's `status` and `response`, and its `server_time` if there is one."""
         try:
             async with self._http.request(
                 method,
@@ -51,15 +66,17 @@ class Transport:
             ) as response:
                 content = await response.read()
         except aiohttp.ClientConnectorError:
-            return STATUS_NOT_SENT, {}
+            return {"status": STATUS_NOT_SENT, "response": {}}
         except (aiohttp.ClientError, TimeoutError):
-            return STATUS_NO_RESPONSE, {}
-        if cluster_time := response.headers.get("Recall-Time"):
-            self._clock_offset_ns = int(cluster_time) - time.monotonic_ns()
+            return {"status": STATUS_NO_RESPONSE, "response": {}}
+        result: Json = {"status": response.status}
+        if server_time := response.headers.get("Recall-Time"):
+            result["server_time"] = int(server_time)
+            self._clock_offset_ns = int(server_time) - time.monotonic_ns()
         try:
-            return response.status, orjson.loads(content)
+            return result | {"response": orjson.loads(content)}
         except orjson.JSONDecodeError:
-            return response.status, {"invalid_json": content.decode(errors="replace")}
+            return result | {"response": {"invalid_json": content.decode(errors="replace")}}
 
     async def aclose(self) -> None:
         await self._http.close()

@@ -8,22 +8,34 @@ from collections import Counter
 from collections.abc import AsyncIterator
 from dataclasses import dataclass, field, replace
 
-from tools.blackbox.harness.generator import RequestGenerator
+from tools.blackbox.harness.generator import SHARED_MEMORY_ID, RequestGenerator
 from tools.blackbox.harness.session import Session, Write
 from tools.blackbox.harness.transport import Transport
-from tools.blackbox.recording import Json, Recorder
+from tools.blackbox.recording import Json, Outcome, Recorder, classify_outcome
 
-READ_WEIGHTS = {"search": 28.0, "get": 10.0, "list": 7.0, "trace": 1.0, "get_embedding": 1.0}
+READ_WEIGHTS = {
+    "search": 28.0,
+    "get": 10.0,
+    "list": 7.0,
+    "trace": 1.5,
+    "get_embedding": 1.0,
+    "conflicts": 0.7,
+}
 WRITE_WEIGHTS = {
     "add": 12.0,
     "put": 16.0,
     "replace": 4.0,
-    "patch": 6.0,
+    "patch": 8.0,
+    "patch_metadata": 5.0,
     "delete": 6.0,
     "batch": 5.0,
     "delete_by_filter": 2.0,
     "erase": 0.4,
 }
+KEY_WEIGHTS = {"timestamped": 68.0, "opaque": 22.0, "none": 3.0, "hostile": 7.0}
+# The three offsets next to zero are within the clock bound.
+HOSTILE_OFFSETS_S = (-(10**9), -7200, -3, -0.3, 0.2, 0.45, 2, 9, 86_400, 10**9)
+LATE_ATTEMPT_DELAYS_S = (0, 0.02, 0.1, 0.2, 0.6, 2)
 ATTEMPT_LIMIT = 5
 OPERATIONS_PER_SESSION = 40
 
@@ -114,10 +126,24 @@ class Client:
         kind = self._rng.draw_weighted(self._workload.options.weights)
         if kind in READ_WEIGHTS:
             await self._run_read(kind)
+        elif kind.startswith("patch") and self._rng.draw_bool(0.5):
+            await self._update_shared_memory(kind, key)
         elif kind != "patch":
             await self._run_write(self._rng.draw_write(kind, self._tenant, key))
         elif memories := (await self._run_read("search")).get("results"):
             await self._run_write(self._rng.draw_patch(self._rng.choice(memories), key))
+
+    async def _update_shared_memory(self, kind: str, key: str) -> None:
+        assistant, query = self._rng.draw_assistant(self._tenant), {"id": SHARED_MEMORY_ID}
+        event = await self._session.send_read("get", self._draw_replica(), [assistant], query)
+        if event.get("status") == 404 or self._rng.draw_bool(0.03):
+            operations = [self._rng.draw_operation("put", key) | query]
+            await self._run_write(Write("put", assistant, key, operations))
+        elif kind == "patch_metadata":
+            operations = [self._rng.draw_key_update(SHARED_MEMORY_ID, key)]
+            await self._run_write(Write(kind, assistant, key, operations))
+        elif "etag" in event["response"]:
+            await self._run_write(self._rng.draw_patch(event["response"], key))
 
     def _draw_replica(self) -> str:
         is_home = self._rng.draw_bool(0.7)
@@ -142,26 +168,54 @@ class Client:
         return response
 
     async def _run_write(self, write: Write) -> None:
-        write.is_bounded = self._rng.draw_bool(0.75)
+        key_type, is_in_doubt = self._rng.draw_weighted(KEY_WEIGHTS), False
         if self._rng.draw_bool(self._workload.options.region_durability_ratio):
             write.durability = "region"
-        late_bounds = None
-        if write.is_bounded and self._rng.draw_bool(0.04):
-            late_bounds = self._session.create_bounds(None)
-            self._workload.tasks.create_task(self._send_late_attempt(write, late_bounds))
-        event = await self._session.send_write(write, self._draw_route(), late_bounds)
+        write.has_key = key_type != "none"
+        if key_type == "timestamped":
+            write.timestamp = self._session.choose_timestamp()
+        if key_type == "hostile":
+            event = await self._send_hostile_attempt(write)
+            is_in_doubt = (
+                classify_outcome(event["status"], event["response"]) is not Outcome.REFUSED
+            )
+        elif write.has_key and self._rng.draw_bool(0.04):
+            # The client abandons its first attempt, which the network delivers later.
+            is_in_doubt = True
+            self._schedule_attempt(write, self._session.token, is_first_attempt=True)
+        event = await self._session.send_write(write, self._draw_route(), is_in_doubt)
         if event["status"] != 200 or not self._rng.draw_bool(0.25):
             return
         # An immediate read on another replica races with replication.
         replica = self._rng.choice(self._workload.replicas)
         query = {"id": event["response"].get("id", "m0")}
         await self._session.send_read("get", replica, [write.assistant], query)
-        if not write.is_bounded:
-            await self._session.send_write(write, [replica])
+        if write.has_key and self._rng.draw_bool(0.4):
+            # Another process repeats the write with nothing but its key.
+            self._schedule_attempt(write, None, is_first_attempt=False)
 
-    async def _send_late_attempt(self, write: Write, bounds: Json) -> None:
-        """Delivers a first attempt that the client has abandoned, before or after its deadline."""
-        session = replace(self._session, name=f"{write.key}.late", token=None)
+    async def _send_hostile_attempt(self, write: Write) -> Json:
+        now = self._session.transport.get_cluster_time_ns()
+        timestamp = now + int(self._rng.choice(HOSTILE_OFFSETS_S) * 1e9)
+        if self._rng.draw_bool(0.2):
+            options = {"after": timestamp}
+        else:
+            write.timestamp, write.has_external_timestamp = timestamp, True
+            options = {"is_first_attempt": self._rng.draw_bool(0.5)}
+        return await self._session.send_attempt(write, self._draw_replica(), options)
+
+    def _schedule_attempt(self, write: Write, token: str | None, is_first_attempt: bool) -> None:
+        name = f"{write.key}.{'late' if is_first_attempt else 'repeat'}"
+        session = replace(self._session, name=name, token=token)
         replica = self._rng.choice(self._workload.replicas)
-        await asyncio.sleep(self._rng.choice([0, 0.02, 0.1, 0.2, 0.6]))
-        await session.send_attempt(write, replica, bounds | {"is_late": True})
+        delay_s = self._rng.choice(LATE_ATTEMPT_DELAYS_S)
+        options = {
+            "is_first_attempt": is_first_attempt and write.timestamp is not None,
+            "token_session": self._session.name,
+        }
+
+        async def send_attempt() -> None:
+            await asyncio.sleep(delay_s)
+            await session.send_attempt(write, replica, options)
+
+        self._workload.tasks.create_task(send_attempt())

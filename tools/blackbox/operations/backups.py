@@ -14,9 +14,9 @@ import orjson
 from tools.blackbox.harness.cluster import Cluster, start_cluster
 from tools.blackbox.harness.disk import run_command
 from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.probes import ASSISTANT, wait_for_write
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.session import build_route
-from tools.blackbox.operations.probes import ASSISTANT, wait_for_write
 from tools.blackbox.recording import Json, get_tenant
 
 PAGE_SIZE = 2000

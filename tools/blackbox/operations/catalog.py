@@ -3,7 +3,7 @@
 import functools
 
 from tools.blackbox.harness.faults import FaultInjector
-from tools.blackbox.operations import maintenance, overload, regions
+from tools.blackbox.operations import disks, maintenance, overload, regions
 from tools.blackbox.operations.backups import Backups
 from tools.blackbox.operations.membership import Membership
 from tools.blackbox.operations.rotation import replace_authority
@@ -28,7 +28,8 @@ def add_operations(injector: FaultInjector) -> None:
         replace_authority,
         overload.fill_queue,
         overload.starve_compaction,
-        overload.fill_disk,
+        disks.fill_disk,
+        disks.corrupt_all_copies,
         regions.isolate_region,
         regions.interrupt_refill,
     ]

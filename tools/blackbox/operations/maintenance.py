@@ -6,7 +6,7 @@ from collections import defaultdict
 from tools.blackbox.harness.cluster import combine_watermarks
 from tools.blackbox.harness.faults import FaultInjector
 from tools.blackbox.harness.file_scan import find_markers
-from tools.blackbox.operations.probes import wait_for_write
+from tools.blackbox.harness.probes import wait_for_write
 
 AUDIT_PATH = "/v1/cluster/audit"
 

@@ -154,12 +154,12 @@ class Membership:
         self, coordinator: Replica, kind: str, member: Json, is_unsafe: bool = False
     ) -> bool:
         """`kind` is "add" or a mode of removal. Returns whether the change was acknowledged."""
-        request: tuple[str, str, Json | None] = "POST", MEMBERS_PATH, member
+        path, body = MEMBERS_PATH, member
         if kind != "add":
-            request = "DELETE", f"{MEMBERS_PATH}/{member['name']}?mode={kind}", None
+            path, body = f"{path}/{member['name']}/remove", {"name": member["name"], "mode": kind}
         event = member | {"kind": kind, "replica": coordinator.name, "start": time.monotonic()}
         status, response = await self._cluster.transport.send_request(
-            coordinator.name, *request, timeout_s=CHANGE_TIMEOUT_S
+            coordinator.name, "POST", path, body, timeout_s=CHANGE_TIMEOUT_S
         )
         self._cluster.recorder.record_control(
             "member_change", **event, is_unsafe=is_unsafe, status=status, response=response

@@ -7,11 +7,15 @@ from collections.abc import AsyncIterator
 
 from tools.blackbox.harness.cluster import Cluster
 from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.probes import (
+    LARGE_TEXT_BYTES,
+    send_write,
+    wait_for_read,
+    wait_for_write,
+)
 from tools.blackbox.harness.replica import Replica
-from tools.blackbox.operations.probes import send_write, wait_for_read, wait_for_write
 from tools.blackbox.recording import Json
 
-TEXT_BYTES = 60_000
 REFUSAL_COUNT = 10
 # Three times the memory budget of `fill_queue`, which no queue or backlog may exceed.
 MAX_REQUEST_COUNT = 800
@@ -38,18 +42,6 @@ async def starve_compaction(injector: FaultInjector) -> bool:
     return True
 
 
-async def fill_disk(injector: FaultInjector) -> bool:
-    cluster, target = injector.cluster, await prepare_target(injector)
-    assert target.disk is not None
-    await asyncio.to_thread(target.disk.fill_free_space)
-    await send_until_refused(cluster, target, "disk_full", concurrency=10)
-    await wait_for_read(cluster, target)
-    await injector.sleep_interval(1.0)
-    await asyncio.to_thread(target.disk.release_space)
-    await wait_for_write(cluster, target)
-    return True
-
-
 async def prepare_target(injector: FaultInjector) -> Replica:
     """A repair or a rebuild could not finish during the overload, and may refuse requests."""
     await injector.wait_for_repairs()
@@ -72,8 +64,10 @@ async def send_until_refused(
 ) -> None:
     counts: Counter[str] = Counter()
     while counts[code] < REFUSAL_COUNT and counts.total() < MAX_REQUEST_COUNT:
-        puts = (send_write(cluster, replica, text_bytes=TEXT_BYTES) for _ in range(concurrency))
-        counts.update(await asyncio.gather(*puts))
+        puts = (
+            send_write(cluster, replica, text_bytes=LARGE_TEXT_BYTES) for _ in range(concurrency)
+        )
+        counts.update(event["code"] for event in await asyncio.gather(*puts))
     cluster.recorder.record_control(
         "overload", replica=replica.name, code=code, result_counts=counts
     )

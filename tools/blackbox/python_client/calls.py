@@ -15,6 +15,7 @@ METHOD_NAMES = {
     "put": "put_memory",
     "replace": "put_memory",
     "patch": "update_memory",
+    "patch_metadata": "update_memory",
     "delete": "delete_memory",
     "batch": "write_batch",
     "delete_by_filter": "delete_matching",

@@ -13,10 +13,10 @@ import orjson
 from recallstore import AsyncClient, Client
 from recallstore._steps import Attempt, NoResponse, Response
 from recallstore._transport import AsyncTransport, BlockingTransport
-from tools.blackbox.harness.session import OPTION_HEADERS
+from tools.blackbox.harness.session import TIMESTAMPED_KEY_PREFIX
 from tools.blackbox.recording import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Json
 
-# Of a delay, and of a lost response, by attempt index. `Recall-Replay-After` needs two in a row.
+# Of a delay, and of a lost response, by attempt index.
 FAULT_PROBABILITIES = {0: 0.08, 1: 0.3, 2: 0.15}
 DELAYS_S = (0, 0.02, 0.1, 0.2, 0.6)
 TIME_TARGET = b"/v1/status"
@@ -69,16 +69,15 @@ class Call:
         event = self._build_event(attempt, time.monotonic(), await send(attempt))
         await self.finished.wait()
         event["session"] = f"{event['key']}.late{attempt_number}"
-        self.record_event(event | {"is_late": attempt_number < self.count_attempts()})
+        self.record_event(event | {"token_session": self.fields["session"]})
 
     def _build_event(self, attempt: Attempt, start: float, result: Result) -> Json:
         event = self.fields | {"replica": self.replica_names[attempt.address.url]}
-        headers = dict(attempt.headers)
-        for name in ("not_after", "after", "replay_after"):
-            if value := headers.get(OPTION_HEADERS[name].encode()):
-                event[name] = int(value)
-        # The checker of T2 exempts writes without bounds.
-        assert ("not_after" in event) == (event["type"] == "write"), event
+        if event["type"] == "write":
+            headers = dict(attempt.headers)
+            key = event["idempotency_key"] = headers[b"Idempotency-Key"].decode()
+            event["timestamp"] = int(key.removeprefix(TIMESTAMPED_KEY_PREFIX).partition(".")[0])
+            event["is_first_attempt"] = b"Recall-First-Attempt" in headers
         return event | {"start": start, "end": time.monotonic()} | describe_result(result)
 
     def add_watermark_parameter(self, attempt: Attempt) -> Attempt:

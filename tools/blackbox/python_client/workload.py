@@ -77,7 +77,7 @@ class PythonSession(Session):
     tasks: asyncio.TaskGroup
 
     async def send_write(
-        self, write: Write, replicas: Iterable[str], in_doubt: Json | None = None
+        self, write: Write, replicas: Iterable[str], is_in_doubt: bool = False
     ) -> Json:
         fields = {name: value for name, value in vars(write).items() if value is not None}
         call_method = build_write_call(write, self.transport.endpoints.dimension)
@@ -94,6 +94,8 @@ class PythonSession(Session):
     async def send_read(
         self, kind: str, replica: str, assistants: list[str], query: Json, **context: Any
     ) -> Json:
+        if kind == "conflicts":
+            return await super().send_read(kind, replica, assistants, query)
         fields = {"type": "read", "kind": kind, "assistants": assistants, "query": query}
         call = self._create_call(assistants[0], fields)
         if page_size := query.get("limit", 0):

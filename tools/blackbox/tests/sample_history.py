@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 
 import numpy as np
 
+from tools.blackbox.checks.fields import apply_operation
 from tools.blackbox.checks.report import check_history
 from tools.blackbox.embeddings import generate_embedding
 from tools.blackbox.recording import (
@@ -19,6 +20,7 @@ from tools.blackbox.recording import (
 FIRST, SECOND = "r1-1.a", "r2-1.b"
 ASSISTANT = "t-ada"
 DIMENSION = 8
+SECOND_NS = 10**9
 KEY_SCOPES = {"active": {"assistant": ASSISTANT}, "revoked": {"prefix": "t-"}}
 
 
@@ -41,6 +43,10 @@ def create_key_list():
         {"id": name, "name": name, "role": "read", "revoked_at": name == "revoked", **scope}
         for name, scope in KEY_SCOPES.items()
     ]
+
+
+def format_time(timestamp):
+    return datetime.fromtimestamp(timestamp / 1e9, UTC).isoformat()
 
 
 def compute_cosine(*seeds):
@@ -79,9 +85,9 @@ class SampleHistory:
         for name, base_name, seed in (("patch", "batch", 3), ("second patch", "patch", 4)):
             self.add_patch(name, self.commits[base_name][0], seed=seed)
         for name, origin in (("abandoned", SECOND), ("retry", FIRST)):
-            self.add_write(
-                name, "add", [create_operation("add", "z", 6)], origin, key="add", not_after=100_000
-            )
+            timestamp = self.commits["second patch"][0]["timestamp"] + SECOND_NS
+            operations = [create_operation("add", "z", 6)]
+            self.add_write(name, "add", operations, origin, key="add", timestamp=timestamp)
             del self.requests[name]["operations"][0]["id"]
         self.requests["abandoned"].update(
             status=504, response=create_error("replication_timeout", "unknown")
@@ -148,6 +154,15 @@ class SampleHistory:
         self.add_control(
             "cluster_audit", replica="r1-1", audit={"state": "passed", "finding_count": 0}
         )
+        self.add_control("stall", replica="r2-1", start=0, unready_time=1, watermark={FIRST: 1})
+        self.add_control(
+            "loss_report",
+            replica="r1-1",
+            unaccepted_entry_ids=[[FIRST, 1]],
+            losses=[{"origin": FIRST, "first_sequence": 1, "last_sequence": 1}],
+            lost_entry_count=1,
+            audit={"ok": False},
+        )
         self.add_control("output_scan", replica="r1-1", leaks=[])
         certificates = dict.fromkeys(("presented_certificate", "expected_certificate"), "new")
         self.add_control("handshake", replica="r1-1", alert="unknown CA", **certificates)
@@ -182,7 +197,7 @@ class SampleHistory:
             memories = [self.create_memory("batch", index) for index in indexes]
             self.restored_pages[name] = {"type": "restored", "name": name, "memories": memories}
 
-    def _add_final_state(self):
+    def _add_final_state(self, row_count=4):
         self.add_control("plan", faults=["kill"])
         self.add_control("fault", name="kill", has_fired=True)
         self.add_control("exit", replica="r1-1", exit_code=-9)
@@ -190,7 +205,7 @@ class SampleHistory:
         self.add_control("recorded", watermark=self._watermark)
         self.log_pages = []
         for replica in ("r1-1", "r2-1"):
-            audit = {"ok": True, "violations": [], "row_count": 4, "digest": "d"}
+            audit = {"ok": True, "violations": [], "row_count": row_count, "digest": "d"}
             self.add_control(
                 "final",
                 replica=replica,
@@ -207,35 +222,58 @@ class SampleHistory:
                 )
 
     def add_write(self, name, kind, operations, origin=FIRST, **fields):
-        timestamp = 1000 * (len(self.commits) + 1)
+        """Its timestamp is that of a timestamped key in `fields`, or else its start."""
         entries, receipts = self.commits.setdefault(name, []), []
-        for operation in operations:
-            self._watermark[origin] += 1
-            receipts.append({"origin": origin, "sequence": self._watermark[origin]})
-            version = dict.fromkeys(("generation", "revision"), 0 if kind == "add" else timestamp)
-            header = {"type": "entry", "assistant": ASSISTANT, "id": None, "timestamp": timestamp}
-            entries.append(header | version | receipts[-1] | operation)
         request = self._add_request(name, kind, get_replica_name(origin), {"receipts": receipts})
         request.update(type="write", assistant=ASSISTANT, key=name, durability="replica")
         request.update(fields, operations=operations)
+        timestamp = fields.get("timestamp", request["start"] * SECOND_NS)
+        for operation in operations:
+            self._watermark[origin] += 1
+            etag = f"{request['key']}/{operation.get('id')}"
+            receipts.append({"origin": origin, "sequence": self._watermark[origin], "etag": etag})
+            version = dict.fromkeys(("generation", "revision"), 0 if kind == "add" else timestamp)
+            header = {"type": "entry", "assistant": ASSISTANT, "id": None, "timestamp": timestamp}
+            entries.append(header | {"time": request["end"]} | version | receipts[-1] | operation)
+            entries[-1]["creation_timestamp"] = timestamp
+        if kind == "erase":
+            request["response"]["erased_count"] = 1
 
-    def add_patch(self, name, base, origin=FIRST, seed=30):
-        operations = [create_operation("update", base["id"], seed)]
-        self.add_write(name, "patch", operations, origin, base=[base["origin"], base["sequence"]])
-        self.commits[name][0]["generation"] = base["generation"]
+    def add_patch(self, name, base, origin=FIRST, seed=30, changes=None, **fields):
+        """Without `changes`, it writes every field."""
+        operation = create_operation("update", base["id"], seed)
+        if changes:
+            operation = {"op": "update", "id": base["id"], **changes}
+        body = base["text"], base["metadata"]
+        fields.update(base=[base["origin"], base["sequence"]], base_body=body)
+        self.add_write(name, "patch", [operation], origin, **fields)
+        [entry] = self.commits[name]
+        entry["text"], entry["metadata"] = apply_operation(*body, operation)
+        entry.update({field: base[field] for field in ("generation", "creation_timestamp")})
+        return entry
+
+    def refuse_write(self, name, status, code):
+        """Turns the latest write into a refusal, and returns its error."""
+        for entry in self.commits.pop(name):
+            self._watermark[entry["origin"]] -= 1
+        self.requests[name].update(status=status, response=create_error(code, is_retryable=False))
+        return self.get_response(name)["error"]
+
+    def include_in_final_state(self, row_count):
+        """Makes the final state reflect the writes that a test has added."""
+        self.control = [each for each in self.control if each["type"] not in ("final", "recorded")]
+        self._add_final_state(row_count)
 
     def create_memory(self, commit_name, index=0):
         entry = self.commits[commit_name][index]
-        time = datetime.fromtimestamp(entry["timestamp"] / 1e9, UTC).isoformat()
         memory = {
             name: entry[name]
-            for name in ("assistant", "id", "origin", "sequence", "text", "metadata")
+            for name in ("assistant", "id", "origin", "sequence", "text", "metadata", "etag")
         }
         return memory | {
             "vector_id": entry["id"],
-            "etag": "",
-            "created_at": time,
-            "updated_at": time,
+            "created_at": format_time(entry["creation_timestamp"]),
+            "updated_at": format_time(entry["timestamp"]),
         }
 
     def get_response(self, name):

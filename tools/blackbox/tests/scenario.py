@@ -10,6 +10,7 @@ import pytest
 from tools.blackbox.checks.report import check_history
 from tools.blackbox.harness.cluster import DEFAULT_BINARY, ClusterOptions
 from tools.blackbox.harness.disk import probe_loop_mounts
+from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.harness.generator import RequestGenerator
 from tools.blackbox.harness.observer import observe_cluster
 from tools.blackbox.harness.session import Session, Write
@@ -66,11 +67,35 @@ def create_put(memory_id, text, **options):
     return create_write("put", [operation], **options)
 
 
+def create_delete(memory_id, **options):
+    return create_write("delete", [{"op": "delete", "id": memory_id}], **options)
+
+
+def create_erase(**options):
+    return create_write("erase", [{"op": "erase"}], **options)
+
+
+def create_patch(memory, **fields):
+    """Returns an update with the ETag of `memory`."""
+    return create_write(
+        "patch",
+        [{"op": "update", "id": memory["id"], **fields}],
+        if_match=memory["etag"],
+        base=(memory["origin"], memory["sequence"]),
+        base_body=(memory["text"], memory["metadata"]),
+    )
+
+
+def isolate_region(cluster, region):
+    links = cluster.get_boundary_links(cluster.get_region(region))
+    return partition_links(cluster, links, is_reset=True)
+
+
 def create_batch(memory_count, assistant=ASSISTANT):
     key = next(_names)
     rng = RequestGenerator(key)
     operations = [rng.draw_operation("add", f"{key}/{index}") for index in range(memory_count)]
-    return Write("batch", assistant, key, operations, is_bounded=False)
+    return Write("batch", assistant, key, operations)
 
 
 def get_code(event):

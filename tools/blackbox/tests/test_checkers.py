@@ -4,19 +4,19 @@ from collections import Counter
 
 import pytest
 
-from tools.blackbox.checks import (
-    reads,
-)
 from tools.blackbox.checks.promises import PROMISES
 from tools.blackbox.checks.report import REQUIRED_KEY_RESULTS, check_key_progress, check_progress
-from tools.blackbox.tests.planted_faults import PLANTED_FAULTS
+from tools.blackbox.tests.planted_faults import PLANTED_FAULTS, merge_faults, time_faults
 from tools.blackbox.tests.planted_faults.key_faults import send_limited_requests
-from tools.blackbox.tests.planted_faults.memory_faults import omit_sequences
+from tools.blackbox.tests.planted_faults.memory_faults import (
+    destroy_last_write,
+    omit_sequences,
+    read_without_last_write,
+    report_lost_write,
+)
 from tools.blackbox.tests.sample_history import (
     FIRST,
-    SECOND,
     SampleHistory,
-    create_operation,
 )
 
 
@@ -41,6 +41,30 @@ def test_valid_history_has_no_violations(tmp_path):
     assert SampleHistory().find_violations(tmp_path) == {}
 
 
+@pytest.mark.parametrize(
+    "extend_history",
+    [
+        merge_faults.add_merged_updates,
+        merge_faults.add_conflict,
+        merge_faults.add_erase_between_attempts,
+        time_faults.add_erase_of_future_dated_put,
+        time_faults.add_late_put,
+    ],
+)
+def test_history_is_valid_before_a_fault_is_planted(tmp_path, extend_history):
+    history = SampleHistory()
+    extend_history(history)
+    assert history.find_violations(tmp_path) == {}
+
+
+def test_session_may_continue_after_it_is_told_of_a_lost_write(tmp_path):
+    history = SampleHistory()
+    for extend_history in (destroy_last_write, report_lost_write, read_without_last_write):
+        extend_history(history)
+    history.include_in_final_state(row_count=4)
+    assert history.find_violations(tmp_path) == {}
+
+
 def test_compacted_logs_cause_no_violations(tmp_path):
     history = SampleHistory()
     for commit in history.commits.values():
@@ -49,51 +73,6 @@ def test_compacted_logs_cause_no_violations(tmp_path):
     history.log_pages.append(history.log_pages[0] | {"is_final": False})
     history.log_pages[0].update(sequences=[4, 5], fingerprints=[4, 5])
     assert history.find_violations(tmp_path) == {}
-
-
-@pytest.mark.parametrize(
-    ("base_name", "time_source", "is_winner_applied", "is_valid"),
-    [
-        ("retry", "abandoned", True, True),
-        ("retry", "abandoned", False, True),
-        ("abandoned", "retry", False, True),
-        ("abandoned", "retry", True, False),
-        ("retry", "retry", True, False),
-        ("retry", "update", False, False),
-        ("retry", "batch", False, False),
-    ],
-)
-def test_update_keeps_created_at_of_the_winning_add_attempt(
-    tmp_path, base_name, time_source, is_winner_applied, is_valid
-):
-    """The attempt "abandoned" wins over "retry", which the update's origin committed."""
-    history = SampleHistory()
-    [base] = history.commits[base_name]
-    operations = [create_operation("update", "z", 8)]
-    history.add_write("update", "patch", operations, base=[base["origin"], base["sequence"]])
-    [update], [retry] = history.commits["update"], history.commits["retry"]
-    update["generation"] = 0
-    for event in history.control:
-        if event["type"] == "final":
-            event["watermark"][FIRST] = update["sequence"]
-    created_at = history.create_memory(time_source)["created_at"]
-    responses = {
-        "get loser": history.create_memory("retry") | {"watermark": {FIRST: retry["sequence"]}},
-        "get update": history.create_memory("update")
-        | {"created_at": created_at, "watermark": {FIRST: update["sequence"], SECOND: 1}},
-    }
-    for name, write_name in (("get loser", "retry"), ("get update", "update")):
-        time = history.requests[write_name]["end"]
-        history.requests[name] = history.requests["get"] | {
-            "query": {"id": "z"},
-            "start": time + 0.1,
-            "end": time + 0.2,
-            "response": responses[name],
-        }
-    if not is_winner_applied:
-        history.requests["update"]["start"] = history.requests["get loser"]["end"] + 0.1
-    violations = history.find_violations(tmp_path)
-    assert (reads.check_memory_times.__name__ not in violations) == is_valid
 
 
 @pytest.mark.parametrize(("plant_fault", "checker"), PLANTED_FAULTS)

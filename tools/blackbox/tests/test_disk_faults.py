@@ -7,6 +7,13 @@ import pytest
 
 from tools.blackbox.harness.disk import LoopDisk
 from tools.blackbox.harness.faults import cut_power, partition_links
+from tools.blackbox.harness.read_errors import inject_read_error
+from tools.blackbox.operations.disks import (
+    accept_loss,
+    destroy_entry,
+    observe_stall,
+    wait_for_loss_count,
+)
 from tools.blackbox.recording import is_covered
 from tools.blackbox.tests.scenario import (
     KIB,
@@ -122,7 +129,6 @@ async def test_full_disk_refuses_writes_and_recovers_without_a_restart(tmp_path)
     async with (
         run_scenario(tmp_path, **LOOP_DISK_OPTIONS) as cluster,
         run_load(cluster, replicas=("r1-1",), operations_per_second=100) as load,
-        run_load(cluster, replicas=("r1-2",), operations_per_second=100, seed=1) as peer_load,
     ):
         replica, peer, _ = cluster.replicas
         await wait_for_results(cluster, load, "write", replica=replica)
@@ -133,8 +139,15 @@ async def test_full_disk_refuses_writes_and_recovers_without_a_restart(tmp_path)
             cluster, "disk_full", lambda: session.send_write(create_batch(200), [replica.name])
         )
         await wait_for_results(cluster, load, "write", "disk_full", replica=replica)
+        # It serves reads only until its peers have entries that it cannot store.
         await wait_for_results(cluster, load, "read", replica=replica)
-        await wait_for_results(cluster, peer_load, "write", count=100, replica=peer)
+        async with run_load(
+            cluster, replicas=(peer.name,), operations_per_second=100, seed=1
+        ) as peer_load:
+            await asyncio.gather(
+                observe_stall(cluster, replica, duration_s=1),
+                wait_for_results(cluster, peer_load, "write", count=100),
+            )
         replica.disk.release_space()
         await wait_for_results(cluster, load, "write", replica=replica)
 
@@ -160,6 +173,40 @@ async def test_scrub_repairs_a_flipped_bit(tmp_path, subdirectory):
         await peer.delete_data()
         for each in cluster.replicas:
             await cluster.restart_replica(each)
+
+
+async def test_read_error_in_the_unflushed_log_is_repaired_at_a_start(tmp_path):
+    require_loop_mounts()
+    async with run_scenario(tmp_path, **LOOP_DISK_OPTIONS) as cluster:
+        replica = cluster.replicas[0]
+        for index in range(30):
+            await write_until(cluster, replica, create_put(f"m{index}", f"text {index}."))
+        await cluster.wait_until_replicated()
+        [(path, offset)] = replica.find_in_log(b"text 10.")
+        assert await inject_read_error(cluster, replica, path, offset, should_restart=True)
+        assert (await get_until(cluster, replica, "m10"))["text"] == "text 10."
+
+
+async def test_corruption_of_the_last_copy_loses_only_that_entry(tmp_path):
+    async with run_scenario(tmp_path, replicas_per_region=2) as cluster:
+        corrupt, wiped = cluster.replicas
+        receipts = [
+            await write_until(cluster, corrupt, create_put(f"m{index}", f"text {index}."))
+            for index in range(100)
+        ]
+        await cluster.wait_until_recorded(corrupt)
+        for replica in cluster.replicas:
+            await replica.kill()
+        await wiped.delete_data()
+        destroy_entry(cluster, [corrupt], "text 10.", receipts[10])
+
+        # The report also survives a restart.
+        for _ in range(2):
+            for replica in cluster.replicas:
+                await cluster.restart_replica(replica)
+            await get_until(cluster, wiped, "m99")
+            await wait_for_loss_count(cluster, 1)
+        await accept_loss(cluster, receipts[10])
 
 
 async def test_replica_that_is_catching_up_is_not_a_second_copy(tmp_path):

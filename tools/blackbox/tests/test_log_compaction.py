@@ -8,11 +8,11 @@ import pytest
 from tools.blackbox.embeddings import generate_embedding
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.harness.observer import fetch_log_page
-from tools.blackbox.recording import is_covered
 from tools.blackbox.tests.scenario import (
     ASSISTANT,
     KIB,
     add_memories,
+    create_delete,
     create_put,
     create_session,
     create_write,
@@ -36,10 +36,6 @@ def create_marked_write(memory_id, assistant=ASSISTANT):
         "embedding": int(digest[48:60], 16),
     }
     return create_write("put", [{"op": "put", "id": memory_id, **body}], assistant)
-
-
-def create_delete(memory_id):
-    return create_write("delete", [{"op": "delete", "id": memory_id}])
 
 
 def find_body_files(cluster, replica, write):
@@ -77,21 +73,13 @@ def assert_erased(cluster, replicas, writes):
     assert not list_remains(cluster, replicas, writes)
 
 
-async def wait_until_recorded(cluster, replica):
-    watermark = (await cluster.wait_until_ready(replica))["watermark"]
-    await cluster.wait_until(
-        f"record of the log of {replica.name}",
-        lambda: is_covered(watermark, cluster.recorded_watermark),
-    )
-
-
 async def compact_side(cluster, side):
     """A body stays while a member in contact lacks what superseded it, so the rest must be out."""
     for replica in side:
         for absent in set(cluster.replicas) - set(side):
             await cluster.wait_until_unreachable(replica, absent)
     await cluster.wait_until_replicated(side)
-    await wait_until_recorded(cluster, side[0])
+    await cluster.wait_until_recorded(side[0])
     await asyncio.gather(*map(cluster.compact_log, side))
 
 
@@ -164,7 +152,7 @@ async def test_log_size_follows_the_live_data(tmp_path):
             for group in range(10):
                 puts = [create_put(f"{group}.{index}", "text").operations[0] for index in range(40)]
                 await write_until(cluster, writer, create_write("batch", puts))
-            await wait_until_recorded(cluster, writer)
+            await cluster.wait_until_recorded(writer)
 
         def get_log_bytes():
             return max(sum(each.get_file_sizes("log").values()) for each in cluster.replicas)
@@ -248,7 +236,7 @@ async def test_replica_that_missed_a_compaction_converges(tmp_path, absence):
             receipt = await write_until(cluster, absent, unique)
             update = create_write("replace", [dead.operations[0] | {"op": "update"}], if_match="*")
             await write_until(cluster, absent, update)
-            await wait_until_recorded(cluster, absent)
+            await cluster.wait_until_recorded(absent)
             await absent.kill()
             await cluster.restart_without_data(neighbor)
         present = cluster.replicas[:-1]

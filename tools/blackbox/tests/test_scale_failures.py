@@ -5,12 +5,14 @@ import random
 
 import pytest
 
-from tools.blackbox.harness.faults import partition_links
+from tools.blackbox.harness.faults import SLOW_LINK_BYTES_PER_SECOND, partition_links
+from tools.blackbox.harness.probes import write_large_batch
 from tools.blackbox.tests.scenario import (
     KIB,
     MIB,
     add_memories,
     create_put,
+    isolate_region,
     run_load,
     run_scenario,
     wait_for_results,
@@ -102,6 +104,29 @@ async def test_replay_does_not_cause_index_backlog_refusals(tmp_path):
             await cluster.wait_until_replicated()
             await wait_for_results(cluster, load, "write")
     assert load.count_results("write", "index_backlog") == 0
+
+
+async def test_backlog_crosses_a_slow_link_once(tmp_path):
+    async with run_scenario(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        sources, network = cluster.get_region("r1"), cluster.network
+        links = cluster.get_inbound_links(cluster.get_region("r2"))
+
+        async def fetch_log_bytes():
+            await cluster.wait_until_replicated(sources)
+            return (await cluster.wait_until_ready(sources[0]))["counters"]["log_bytes"]
+
+        await cluster.wait_until_replicated()
+        with network.limit_bandwidth(links, SLOW_LINK_BYTES_PER_SECOND):
+            with isolate_region(cluster, "r2"):
+                initial_log_bytes = await fetch_log_bytes()
+                for source in sources:
+                    await write_large_batch(cluster, source, 2 * MIB)
+                backlog_bytes = await fetch_log_bytes() - initial_log_bytes
+                initial_link_bytes = network.get_forwarded_bytes(links)
+            await cluster.wait_until_replicated()
+        link_bytes = network.get_forwarded_bytes(links) - initial_link_bytes
+        print(f"{link_bytes / backlog_bytes:.3f} times the backlog of {backlog_bytes} bytes")
+        assert link_bytes <= 1.1 * backlog_bytes
 
 
 async def are_links_idle(cluster):

@@ -173,3 +173,16 @@ def refuse_within_the_burst(history):
 @detected_by(keys.check_rate_limits)
 def limit_key_without_a_rate_limit(history):
     history.use_key("active", "r1-1", 429)
+
+
+@detected_by(keys.check_traced_content)
+def trace_deleted_content_for_a_read_key(history):
+    history.use_key("active", "r1-1")["response"] = history.get_response("trace")
+
+
+@detected_by(keys.check_traced_content)
+def trace_overwritten_content_for_a_read_key(history):
+    [current] = history.commits["second patch"]
+    replaced = current | {"generation": 1}
+    trace = {"current": current, "history": [replaced], "fields": {"text": current}}
+    history.use_key("active", "r1-1")["response"] = trace

@@ -7,6 +7,7 @@ from tools.blackbox.checks import (
     held_versions,
     ordering,
     reads,
+    versions,
     writes,
 )
 from tools.blackbox.tests.planted_faults.registry import detected_by
@@ -47,8 +48,8 @@ def commit_attempt_twice(history):
 
 
 @detected_by(writes.check_commit_sources)
-def commit_after_deadline(history):
-    history.requests["abandoned"]["not_after"] = 1
+def commit_attempt_with_its_own_timestamp(history):
+    history.commits["abandoned"][0]["timestamp"] += 1
 
 
 @detected_by(writes.check_durability, writes.check_commit_sources, reads.check_memory_contents)
@@ -209,7 +210,7 @@ def drop_trace_of_live_memory_after_retention(history):
     history.get_response("trace").update(current=None, history=[])
 
 
-@detected_by(reads.check_memory_times)
+@detected_by(versions.check_memory_times)
 def report_time_of_no_attempt(history):
     time = "2000-01-01T00:00:00Z"
     history.get_response("list newest")["memories"][0].update(created_at=time, updated_at=time)
@@ -231,19 +232,25 @@ def serve_damaged_text(history):
     history.get_response("get")["text"] += "?"
 
 
-@detected_by(reads.check_returned_embeddings)
+@detected_by(versions.check_returned_embeddings)
 def serve_damaged_embedding(history):
     history.get_response("get_embedding")["embedding"][0] *= -1
 
 
 @detected_by(ordering.check_causal_order)
 def order_delete_before_its_put(history):
-    history.commits["delete"][0].update(timestamp=2500, generation=2500, revision=2500)
+    set_timestamp(history, "delete", history.commits["batch"][0]["timestamp"] - 1)
 
 
-@detected_by(ordering.check_erase_order)
+@detected_by(ordering.check_causal_order, held_versions.check_held_versions)
 def order_erase_before_earlier_put(history):
-    history.commits["erase"][0].update(timestamp=50, generation=50, revision=50)
+    set_timestamp(history, "erase", history.commits["erased"][0]["timestamp"] - 1)
+    history.requests["erase"]["is_first_attempt"] = True
+
+
+def set_timestamp(history, name, timestamp):
+    history.requests[name]["timestamp"] = timestamp
+    history.commits[name][0].update(timestamp=timestamp, generation=timestamp, revision=timestamp)
 
 
 @detected_by(writes.check_version_fields)
@@ -267,11 +274,6 @@ def write_replicated_attempt_again(history):
 @detected_by(writes.check_generated_ids)
 def generate_second_id_for_retry(history):
     history.commits["retry"][0]["id"] = "y"
-
-
-@detected_by(writes.check_abandoned_attempts)
-def commit_abandoned_attempt_after_retry(history):
-    history.commits["abandoned"][0]["timestamp"] = 90_000
 
 
 @detected_by(writes.check_preconditions)
@@ -331,22 +333,10 @@ def accept_etag_that_a_replicated_update_outdated(history):
     history.add_patch("stale", history.commits["batch"][1])
 
 
-@detected_by(held_versions.check_repeated_updates)
-def overwrite_later_update_with_a_repeat(history):
-    history.add_patch("original", history.commits["batch"][1])
-    [original] = history.commits["original"]
-    history.add_patch("later", original, seed=31)
-    history.add_patch("repeat", history.commits["batch"][1])
-    history.requests["original"].update(status=0, response={})
-    history.requests["repeat"].update(key="original", replay_after=original["timestamp"])
-
-
 @detected_by(held_versions.check_refused_preconditions)
 def refuse_current_etag(history):
     history.add_patch("refused", history.commits["batch"][1])
-    del history.commits["refused"]
-    error = create_error("precondition_failed", is_retryable=False)
-    history.requests["refused"].update(status=412, response=error)
+    history.refuse_write("refused", 412, "precondition_failed")
 
 
 @detected_by(reads.check_exact_reads)
@@ -367,3 +357,56 @@ def refuse_filter_at_the_limit(history):
     error = create_error("invalid_request", is_retryable=False)
     history.requests["search"].update(status=400, response=error)
     history.requests["search"]["query"]["filter"] = {"$and": [{"n": {"$ne": []}}] * 32}
+
+
+@detected_by(held_versions.check_embedding_kinds)
+def drop_client_embedding_in_a_put(history):
+    history.add_write("text only", "put", [{"op": "put", "id": "b", "text": "t", "metadata": {}}])
+
+
+@detected_by(held_versions.check_erased_counts)
+def count_dead_memories_in_an_erase(history):
+    history.get_response("erase")["erased_count"] = 2
+
+
+@detected_by(writes.check_deletion_snapshots)
+def acknowledge_empty_delete_that_read_an_unreplicated_entry(history):
+    history.add_write("unreplicated", "delete", [{"op": "delete", "id": "z"}])
+    history.requests["unreplicated"].update(status=0, response={})
+    history.add_write("empty", "delete_by_filter", [], filter={"n": 6})
+    watermark = {FIRST: history.commits["unreplicated"][0]["sequence"], SECOND: 1}
+    history.get_response("empty").update(deleted_count=0, has_more=False, watermark=watermark)
+
+
+def report_lost_write(history):
+    history.add_read("error", "get", {"id": "z"}, {})
+    error = create_error("session_write_lost", is_retryable=False)
+    history.requests["error"].update(status=410, response=error | {"token": "new"})
+
+
+def destroy_last_write(history):
+    history.add_write("lost", "delete", [{"op": "delete", "id": "absent"}])
+    history.add_control("destroyed_entry", **history.get_response("lost")["receipts"][0])
+
+
+def read_without_last_write(history):
+    history.add_read("after loss", "get", {"id": "absent"}, {}, "r2-1")
+    history.get_response("after loss")["watermark"][FIRST] -= 1
+
+
+@detected_by(ordering.check_lost_write_errors)
+def report_loss_of_a_write_that_survived(history):
+    report_lost_write(history)
+
+
+@detected_by(ordering.check_lost_write_errors)
+def report_lost_write_twice(history):
+    destroy_last_write(history)
+    report_lost_write(history)
+    history.requests["second error"] = history.requests["error"]
+
+
+@detected_by(ordering.check_read_your_writes)
+def continue_silently_after_a_lost_write(history):
+    destroy_last_write(history)
+    read_without_last_write(history)

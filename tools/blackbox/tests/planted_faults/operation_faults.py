@@ -3,6 +3,7 @@
 from tools.blackbox.checks import (
     backups,
     cluster,
+    disks,
     erasure,
     members,
     reads,
@@ -149,3 +150,28 @@ def back_up_part_of_a_batch(history):
 @detected_by(reads.check_vector_ids)
 def renumber_vector_in_restore(history):
     history.restored_pages["plain"]["memories"][1]["vector_id"] = "renumbered"
+
+
+@detected_by(backups.check_restored_memories)
+def restore_other_metadata(history):
+    history.restored_pages["plain"]["memories"][0]["metadata"] = {}
+
+
+@detected_by(disks.check_stalled_replicas)
+def serve_old_data_from_a_full_disk(history):
+    history.get_last_control("stall")["watermark"] = {FIRST: 99}
+
+
+@detected_by(disks.check_stall_readiness)
+def stay_ready_with_a_full_disk(history):
+    history.get_last_control("stall")["unready_time"] = None
+
+
+@detected_by(disks.check_loss_reports)
+def lose_entries_after_the_corrupt_one(history):
+    history.get_last_control("loss_report")["losses"][0]["last_sequence"] = 9
+
+
+@detected_by(disks.check_loss_reports)
+def pass_audit_despite_a_lost_entry(history):
+    history.get_last_control("loss_report")["audit"]["ok"] = True
