@@ -58,6 +58,9 @@ The tests' `client` fixture runs through both real proxies. With the 0.1.0 clien
 the slash, four through Traefik, and none directly or through nginx without it. My first version of these tests also failed without a proxy, because it asserted
 `erased_count`, and so proved nothing about paths.
 
+nginx also refuses a header line over 8 KiB, which the 32 parts of a busy session's token can exceed. Only a response shortens the token, so that session
+would fail for good. The client now divides the parts among several `Recall-Token` lines.
+
 ## One timestamp for a write
 
 The timestamp moved into the idempotency key, which removed the windows, their widening, and the delay before a retry. While no attempt is in doubt, each attempt

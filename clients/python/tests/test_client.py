@@ -213,6 +213,14 @@ async def test_tasks_share_a_session_whose_token_stays_bounded(cluster, assistan
         assert listed_ids == sorted(ids)
 
 
+def test_token_of_many_concurrent_calls_is_accepted(client, assistant):
+    client.put_memory(assistant, "m", "text")
+    # 32 parts that name the origins of a large cluster have about this size.
+    part_count = 18_000 // (len(client.token) + 1)
+    session = client.create_session(",".join([client.token] * part_count))
+    assert session.get_memory(assistant, "m").text == "text"
+
+
 async def test_cancelled_call_leaves_the_client_usable(cluster, assistant):
     async with AsyncClient(directory=cluster.directory, timeout=60, max_concurrency=1) as client:
         await client.write_batch(assistant, [Put("a", "a"), Put("b", "b")])

@@ -49,6 +49,16 @@ async def test_dot_segments_are_traced(cluster, page):
     await expect(page.locator("#trace .user-text")).to_have_text([".", "Text of a dot"])
 
 
+async def test_trace_names_the_version_of_each_field(cluster, page):
+    await write_batch(cluster, "fields", [build_put("m", "Tea")])
+    await write_batch(cluster, "fields", [{"op": "update", "id": "m", "metadata_patch": {"a": 1}}])
+    await select_assistant(page, "fields")
+    await page.locator("#results .item").click()
+    versions = page.locator(".version")
+    await expect(versions.locator(".badge")).to_have_text(["Current", "Partly current"])
+    await expect(versions).to_contain_text(["metadata.a", "text, embedding, metadata"])
+
+
 async def test_memories_can_be_paged_searched_and_filtered(cluster, page):
     notes = [build_put(f"note-{index}", f"Note {index}", user=2**53) for index in range(60)]
     await write_batch(

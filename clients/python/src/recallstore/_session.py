@@ -43,7 +43,7 @@ from recallstore._responses import (
 from recallstore._retry import WriteAttempts, generate_key
 from recallstore._steps import Steps, T
 from recallstore._targets import build_target
-from recallstore._token import SessionToken
+from recallstore._token import SessionToken, build_token_headers
 
 PAGE_SIZE = 500
 LONG_BODY_BYTES = 64 << 10
@@ -303,7 +303,7 @@ class Session:
 
     def _send_lookup(self, request: Request, response_type: type[T]) -> Steps[T | None]:
         if sent_parts := self.token.parts:
-            request.headers.append((b"Recall-Token", b",".join(sent_parts)))
+            request.headers += build_token_headers(sent_parts)
         envelope, body = yield from self.dispatcher.dispatch_request(request)
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())

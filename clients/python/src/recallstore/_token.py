@@ -5,6 +5,10 @@ import binascii
 import threading
 
 from recallstore._inputs import encode_header
+from recallstore._steps import Headers
+
+# By default, nginx accepts four buffers of 8 KiB for the headers, and no line that exceeds one.
+MAX_LINE_BYTES = 2000
 
 
 class SessionToken:
@@ -29,6 +33,12 @@ class SessionToken:
         replaced = {*sent_parts, received}
         with self._lock:
             self.parts = (*[part for part in self.parts if part not in replaced], received)
+
+
+def build_token_headers(parts: tuple[bytes, ...]) -> Headers:
+    parts_per_line = max(1, MAX_LINE_BYTES // (max(map(len, parts)) + 1))
+    starts = range(0, len(parts), parts_per_line)
+    return [(b"Recall-Token", b",".join(parts[start : start + parts_per_line])) for start in starts]
 
 
 def decode_timestamp(token: bytes) -> int:
