@@ -3,7 +3,7 @@ from urllib.parse import quote
 
 
 async def write_batch(cluster, assistant, operations, replica="r1-1"):
-    path = f"/v1/assistants/{quote(assistant, safe='')}/batch"
+    path = f"/v1/assistants/-/batch?assistant={quote(assistant, safe='')}"
     body, headers = {"operations": operations}, {"Idempotency-Key": str(uuid.uuid4())}
 
     async def is_acknowledged():

@@ -51,12 +51,19 @@ async def test_dot_segments_are_traced(cluster, page):
 
 async def test_trace_names_the_version_of_each_field(cluster, page):
     await write_batch(cluster, "fields", [build_put("m", "Tea")])
+    await cluster.wait_until_replicated()
+    cluster.network.reset_links(cluster.get_boundary_links(cluster.get_region("r3")))
+    await write_batch(cluster, "fields", [{"op": "update", "id": "m", "text": "Coffee"}], "r3-1")
     await write_batch(cluster, "fields", [{"op": "update", "id": "m", "metadata_patch": {"a": 1}}])
+    cluster.network.heal_links()
+    await cluster.wait_until_replicated()
     await select_assistant(page, "fields")
     await page.locator("#results .item").click()
     versions = page.locator(".version")
-    await expect(versions.locator(".badge")).to_have_text(["Current", "Partly current"])
-    await expect(versions).to_contain_text(["metadata.a", "text, embedding, metadata"])
+    await expect(versions.locator(".badge")).to_have_text(
+        ["Current", "Partly current", "Superseded"]
+    )
+    await expect(versions).to_contain_text(["metadata.a", "text, embedding"])
 
 
 async def test_memories_can_be_paged_searched_and_filtered(cluster, page):
