@@ -98,8 +98,8 @@ pub struct Process {
     pub catching_up_since: Option<Duration>,
     /// The watermark at the latest request for a compaction, until that has finished.
     pub compaction_request: Option<VersionVector>,
-    /// The last bare or removed entry of the commit that is in progress.
-    pub compacted_append: Option<EntryId>,
+    /// The last bare, removed or merged entry of the commit that is in progress.
+    pub entry_to_probe: Option<EntryId>,
     /// The entries that arrived as skips, until a greater version has arrived too.
     pub skipped_winners: Vec<EntryId>,
 }
@@ -160,7 +160,7 @@ impl Simulation {
                     watermarks_at_addition: BTreeMap::new(),
                     catching_up_since: Some(self.now),
                     compaction_request: None,
-                    compacted_append: None,
+                    entry_to_probe: None,
                     skipped_winners: Vec::new(),
                 });
                 checkers::observe_start(self, node);
@@ -276,7 +276,7 @@ impl Simulation {
                 Output::WakeWorker(worker) => self.wake_worker(node, worker),
                 Output::WatermarkChanged => {
                     checkers::observe_commit(self, node);
-                    self.probe_compacted_entry(node);
+                    self.probe_new_entry(node);
                 }
                 Output::WriteResult(attempt, result) => self.finish_attempt(attempt, node, *result),
             }

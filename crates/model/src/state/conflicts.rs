@@ -3,6 +3,8 @@
 //! Each entry names its *parents*: the newest entries of its memory that its replica or session
 //! had seen. A write lost if the first entry that overrode it does not descend from it.
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 
 use super::revisions::Rank;
@@ -12,8 +14,8 @@ use crate::{
     VersionVector,
 };
 
-/// The attempts of one request, and the versions that overtook a late attempt, are adjacent in a
-/// history. Looking only this far for them keeps the cost linear for a contended memory.
+/// The attempts of one request are adjacent in a history, as are a text and an embedding that it
+/// beat. Looking only this far for them keeps the cost linear for a contended memory.
 const NEIGHBOR_COUNT: usize = 64;
 
 /// A write that lost, wholly or in one field, and the write that beat it. Both are header-only.
@@ -43,7 +45,8 @@ impl From<Entry<'_>> for WriteSummary {
         let writer = entry.request().map(|request| WriterId::new(&request.to_seed(), 0));
         // The entry of a late attempt has a greater timestamp than the fields that it wrote.
         let written = revisions.iter().filter(|(field, revision)| {
-            ![FieldId::ROOT, FieldId::UPDATED_AT].contains(field)
+            entry.version().is_update()
+                && ![FieldId::ROOT, FieldId::UPDATED_AT].contains(field)
                 && (revision.timestamp == entry.timestamp()
                     || writer.is_some_and(|writer| writer.is_same_request(revision.writer)))
         });
@@ -101,7 +104,13 @@ impl WriteSummary {
 pub fn find_conflicts(history: &[WriteSummary], watermark: &VersionVector) -> Vec<(usize, usize)> {
     let adds = history.iter().take_while(|write| write.version.generation == Timestamp(0));
     let add_creation = adds.map(|write| write.creation).min().unwrap_or_default();
-    let history = History { writes: history, watermark, add_creation };
+    let ids = history.iter().map(|write| write.version.entry_id());
+    let (mut max_indexes, mut previous) = (BTreeMap::from_iter(ids.zip(0..)), None);
+    for ((origin, _), index) in &mut max_indexes {
+        previous = previous.max(Some((*origin, *index)));
+        *index = previous.map_or(0, |(_, max_index)| max_index);
+    }
+    let history = History { writes: history, watermark, add_creation, max_indexes };
     (0..history.writes.len())
         .filter_map(|index| Some((index, history.find_winner(index)?)))
         .collect()
@@ -112,6 +121,8 @@ struct History<'a> {
     watermark: &'a VersionVector,
     /// The timestamp of the earliest add, which counts for all its attempts and their updates.
     add_creation: Timestamp,
+    /// For each entry, the greatest index of it and the earlier entries of its origin.
+    max_indexes: BTreeMap<(Incarnation, Sequence), usize>,
 }
 
 impl History<'_> {
@@ -180,8 +191,12 @@ impl History<'_> {
             let Version { incarnation, sequence, .. } = self.writes[index].version;
             ancestors.contains(incarnation, sequence)
         };
-        let end = self.writes.len().min(winner_index + NEIGHBOR_COUNT);
-        for index in (lost_index.saturating_sub(NEIGHBOR_COUNT)..end).rev() {
+        // The parents of a late attempt have greater versions than it.
+        let parent_indexes = ancestors.iter().filter_map(|(origin, sequence)| {
+            self.max_indexes.range((origin, Sequence(0))..=(origin, sequence)).next_back()
+        });
+        let last_index = parent_indexes.map(|(_, index)| *index).fold(winner_index, Ord::max);
+        for index in (lost_index.saturating_sub(NEIGHBOR_COUNT)..=last_index).rev() {
             if is_ancestor(&ancestors, lost_index) {
                 return false;
             }

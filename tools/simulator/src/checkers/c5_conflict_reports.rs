@@ -121,6 +121,7 @@ impl<'a> History<'a> {
                 OperationKind::Erase => creation >= other.revision,
                 _ if is_update && other.generation == record.generation => {
                     other.fields.get_rank(field) <= record.fields.get_rank(field)
+                        || other.revision == other.generation
                         || !self.has_written(other_index, field)
                 }
                 _ => other_index <= index,
@@ -216,10 +217,14 @@ pub fn check_conflicts(
         tracing::debug!("check: a reported conflict");
         reported.push(lost);
     }
+    // A write may be removed, and so need not be reported, once it and a greater version expire.
+    let is_expired = |index: usize| get_expiry(index) <= window.max_time;
+    let last_expired = (0..records.len()).rfind(|index| is_expired(*index));
     for lost in (0..records.len()).filter(|index| is_complete && !reported.contains(index)) {
         for winner in history.list_overriders(lost) {
             // The greatest attempt stands for its request.
-            let is_missing = get_expiry(lost).max(get_expiry(winner)) > window.max_time
+            let is_missing = (!is_expired(lost)
+                || Some(lost) == last_expired && !is_expired(winner))
                 && history.is_concurrent(lost, winner, watermark)
                 && history.iter_attempts(lost).last() == Some(lost);
             let [lost, winner] = [lost, winner].map(|index| records[index].0);

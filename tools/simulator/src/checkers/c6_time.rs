@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{DateTime, MAX_CLOCK_ERROR, OperationKind, Timestamp};
+use recallstore_model::{DateTime, MAX_CLOCK_ERROR, OperationKind};
 
 use super::commit::{Change, Commit, STEP_TOLERANCE, add_duration};
 use crate::Simulation;
@@ -60,13 +60,15 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
         .filter(|record| record.entry.as_entry().assistant() == assistant)
         .filter(|record| holds_entry(held, record.entry.as_entry()))
         .map(|record| record.creation);
-    let accepted = write.key_timestamp.into_iter().chain(tokens).chain(creations);
+    let accepted = write.key_timestamp.into_iter().chain(tokens.clone()).chain(creations);
     let max_timestamp = (accepted.filter(|timestamp| !window.is_future_dated(*timestamp)))
         .fold(window.max_time.max(history), Ord::max);
     let max_age = match write.key_timestamp {
         None => Duration::ZERO,
+        // A time that is not above the token has `Recall-First-Attempt` in its retries too.
+        Some(_) if commit.is_first_attempt() && tokens.max() < Some(timestamp) => MAX_CLOCK_ERROR,
         // A late erase cannot tell whether future-dated memories were written after its request.
-        Some(_) if commit.is_first_attempt() || is_erase && changes.len() > 1 => MAX_CLOCK_ERROR,
+        Some(_) if is_erase && changes.len() > 1 => MAX_CLOCK_ERROR,
         Some(_) => get_key_lifetime(simulation),
     };
     require!(

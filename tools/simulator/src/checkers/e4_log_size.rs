@@ -38,7 +38,12 @@ fn check_stored_entries(simulation: &Simulation, node: usize) {
         let kept = scan_entries(bytes)
             .filter(|entry| !entry.is_skip() && entry.assistant() != KEY_ASSISTANT);
         for record in kept.filter_map(|entry| model.find_record(get_entry_id(entry))) {
-            let is_held = |other: &Record| holds_entry(watermark, other.entry.as_entry());
+            // A removed entry has a superseder itself, unless a repair gave it up.
+            let is_held = |other: &Record| {
+                let entry = other.entry.as_entry();
+                holds_entry(watermark, entry)
+                    && !simulation.observations.compacted.is_removed(entry)
+            };
             require!(
                 "E4",
                 !allows_removal(model, record, is_held),

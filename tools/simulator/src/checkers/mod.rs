@@ -48,8 +48,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use recallstore_model::{
-    Entries, Entry, Incarnation, MemberChange, MemberRecord, Origin, OwnedEntry, Sequence,
-    VectorId, VersionVector,
+    Entries, Entry, Incarnation, MemberChange, MemberRecord, OperationKind, Origin, OwnedEntry,
+    Sequence, VectorId, VersionVector,
 };
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState, WriteAction};
 
@@ -167,10 +167,15 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
                 observe_new_frame(simulation, node, &frame);
             }
         }
+        simulation.get_process_mut(node).logged.advance_to(entry.origin(), entry.sequence());
+        let (model, logged) = (&simulation.model, &simulation.get_process(node).logged);
+        let is_merged = entry.operation() == OperationKind::Update
+            && model
+                .find_live(entry.assistant(), entry.id(), logged)
+                .is_some_and(|live| live.is_merged());
         let process = simulation.get_process_mut(node);
-        process.logged.advance_to(entry.origin(), entry.sequence());
-        if entry.is_bare() || entry.is_skip() {
-            process.compacted_append = Some(get_entry_id(entry));
+        if entry.is_bare() || entry.is_skip() || is_merged {
+            process.entry_to_probe = Some(get_entry_id(entry));
             process.skipped_winners.extend(list_entry_ids(entry).filter(|_| entry.is_skip()));
         }
     }

@@ -22,7 +22,7 @@ use crate::random::Draw;
 #[derive(Default)]
 pub struct Clients {
     pub sessions: Vec<Session>,
-    /// Reads what compacted entries may have changed. It writes nothing, so it never has to wait.
+    /// Reads what compacted or merged entries may have changed. It writes nothing, so it never has to wait.
     pub probe_session: Option<usize>,
     pub writes: Vec<Write>,
     pub writes_by_key: BTreeMap<[u8; 16], WriteIndex>,
@@ -82,7 +82,10 @@ impl Simulation {
         match self.rng.u32(..200) {
             0 => self.send_audit(node),
             1..4 => self.send_log_read(node),
-            4..110 if self.clients.sessions[session].unfinished_write_count < 2 => {
+            4..12 if self.clients.sessions[session].unfinished_write_count < 2 => {
+                self.send_concurrent_updates(session);
+            }
+            12..114 if self.clients.sessions[session].unfinished_write_count < 2 => {
                 let input = self.draw_write_input();
                 let write = self.create_write(session, input);
                 self.send_next_attempt(write);
@@ -94,5 +97,15 @@ impl Simulation {
         }
         let delay = self.rng.draw_millis(1, self.parameters.workload.max_request_gap_millis);
         self.schedule_fault_step(delay, move |this| this.run_session(session));
+    }
+
+    /// Updates one memory on several replicas at about the same time.
+    fn send_concurrent_updates(&mut self, session: usize) {
+        let Some(entry) = self.draw_live_entry() else { return };
+        for _ in 0..self.rng.usize(2..=3) {
+            let input = self.draw_update_input(entry.as_entry());
+            let (write, delay) = (self.create_write(session, input), self.rng.draw_micros(1, 4000));
+            self.schedule_fault_step(delay, move |this| this.send_next_attempt(write));
+        }
     }
 }

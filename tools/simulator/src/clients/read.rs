@@ -20,9 +20,10 @@ impl Simulation {
         self.schedule_on_process(node, delay, move |this| this.execute_query(session, node, query));
     }
 
-    /// Reads a memory whose compacted entry has just arrived, maybe before what superseded it.
-    pub(crate) fn probe_compacted_entry(&mut self, node: usize) {
-        let id = self.get_process_mut(node).compacted_append.take();
+    /// Reads a memory whose compacted entry has just arrived, maybe before what superseded it, or
+    /// whose updates have just merged. Both states are too brief for random reads.
+    pub(crate) fn probe_new_entry(&mut self, node: usize) {
+        let id = self.get_process_mut(node).entry_to_probe.take();
         let entry = id.and_then(|id| self.model.find_entry(id));
         let entry = entry.filter(|entry| entry.assistant() != KEY_ASSISTANT);
         let Some((session, entry)) = self.clients.probe_session.zip(entry) else { return };

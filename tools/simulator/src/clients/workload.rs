@@ -1,6 +1,6 @@
 //! Draws requests on a few assistants and ids, so that most writes conflict.
 
-use recallstore_model::{DateTime, EmbeddingKind, Entry, VersionVector};
+use recallstore_model::{DateTime, EmbeddingKind, Entry, OwnedEntry, VersionVector};
 use recallstore_replica::{
     Durability, EmbeddingInput, ListCursor, ListOrder, ListRequest, MemoryChanges, MemoryInput,
     Operation, Precondition, QueryInput, Scope, SearchRequest, WriteAction,
@@ -37,9 +37,38 @@ impl Simulation {
             }
             choice => {
                 let count = if choice < 33 { self.rng.usize(2..=6) } else { 1 };
-                WriteAction::Batch((0..count).map(|_| self.draw_operation(&assistant)).collect())
+                let draw_item = |_| {
+                    let id = self.draw_id(&assistant);
+                    self.draw_operation(&assistant, id, self.parameters.workload.update_percent)
+                };
+                WriteAction::Batch((0..count).map(draw_item).collect())
             }
         };
+        self.draw_write_options(assistant, action, condition)
+    }
+
+    /// Most live memories are seldom written again, so a merged state lasts through compaction.
+    pub(super) fn draw_live_entry(&mut self) -> Option<OwnedEntry> {
+        let watermark = self.draw_watermark();
+        Some(self.rng.choice(self.model.list_live(|_| true, &watermark))?.winner.entry.clone())
+    }
+
+    /// Draws an update of the memory of `entry`, or another operation if that seems to be gone.
+    pub(super) fn draw_update_input(&mut self, entry: Entry<'_>) -> WriteInput {
+        let update = self.draw_operation(entry.assistant(), entry.id().to_owned(), 100);
+        self.draw_write_options(
+            entry.assistant().to_owned(),
+            WriteAction::Batch(vec![update]),
+            None,
+        )
+    }
+
+    fn draw_write_options(
+        &mut self,
+        assistant: String,
+        action: WriteAction,
+        condition: Option<Condition>,
+    ) -> WriteInput {
         let ends_with_text = matches!(&action, WriteAction::Batch(operations)
             if matches!(operations.last(), Some(Operation::Add { .. } | Operation::Put { .. })));
         let style = match self.rng.u32(..10) {
@@ -97,9 +126,8 @@ impl Simulation {
         }
     }
 
-    fn draw_operation(&mut self, assistant: &str) -> Operation {
-        let (id, mut memory, watermark) =
-            (self.draw_id(assistant), self.draw_memory(), self.draw_watermark());
+    fn draw_operation(&mut self, assistant: &str, id: String, update_percent: u32) -> Operation {
+        let (mut memory, watermark) = (self.draw_memory(), self.draw_watermark());
         let live = self.model.find_live(assistant, &id, &watermark).as_ref().map(Memory::to_record);
         let kind = live.as_ref().map(|live| live.fields.get_text_values().embedding_kind);
         // A text without an embedding is refused for such a memory.
@@ -107,8 +135,7 @@ impl Simulation {
         if needs_embedding && matches!(memory.embedding, EmbeddingInput::BuiltIn) {
             memory.embedding = EmbeddingInput::None;
         }
-        let update_percent = live.as_ref().map_or(5, |_| self.parameters.workload.update_percent);
-        if self.rng.draw_percent(update_percent) {
+        if self.rng.draw_percent(if live.is_some() { update_percent } else { 5 }) {
             let tag = match self.rng.u32(..6) {
                 0..2 => live.map(|live| live.entry.as_entry().entity_tag()),
                 2 => self.clients.served_tags.get(&(assistant.to_owned(), id.clone())).copied(),
