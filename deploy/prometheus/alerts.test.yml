@@ -280,6 +280,20 @@ tests:
               summary: Damaged data has waited for repair for 10 minutes.
               runbook: docs/runbooks.md#a-dead-disk
 
+  - name: lost entries fire until they are accepted
+    interval: 1m
+    input_series:
+      - { series: 'recallstore_lost_entries{instance="bad"}', values: "0 2x120 0" }
+    alert_rule_test:
+      - alertname: RecallstoreEntriesLost
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: critical }
+            exp_annotations:
+              summary: Writes are lost, because no member has an intact copy of them.
+              runbook: docs/runbooks.md#lost-entries
+      - { alertname: RecallstoreEntriesLost, eval_time: 122m }
+
   - name: damage before the first scrape fires
     interval: 1m
     input_series:

@@ -141,6 +141,13 @@ groups:
           summary: Stored data failed its checksum in the last hour. Check the disk.
           runbook: docs/runbooks.md#a-dead-disk
 
+      - alert: RecallstoreEntriesLost
+        expr: recallstore_lost_entries > 0
+        labels: { severity: critical }
+        annotations:
+          summary: Writes are lost, because no member has an intact copy of them.
+          runbook: docs/runbooks.md#lost-entries
+
       - alert: RecallstoreDamageNotRepaired
         expr: recallstore_damage_pending > 0
         for: 10m

@@ -39,6 +39,9 @@ pub struct MemberReport {
     /// The sum of the watermark.
     pub entry_count: u64,
     pub lag: u64,
+    /// Entries of which no member has an intact copy, and whose loss no operator has accepted.
+    #[serde(default)]
+    pub lost_entry_count: u64,
     pub clock_offset_seconds: f64,
     /// Entries that no other region is known to hold. Null if there is no other region.
     pub single_region_entry_count: Option<u64>,

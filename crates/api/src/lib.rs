@@ -11,6 +11,7 @@ mod embedding;
 mod error;
 pub mod headers;
 mod keys;
+mod losses;
 mod members;
 mod memory;
 mod parse;
@@ -36,6 +37,7 @@ pub use error::{ErrorDetail, ErrorResponse, Outcome};
 pub use keys::{
     CreateKeyRequest, CreateKeyResponse, KeyDescription, KeyReceipt, KeysResponse, RevokeKeyRequest,
 };
+pub use losses::{AcceptLossesRequest, LossDescription, LossesResponse};
 pub use members::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
 pub use memory::{EntryId, FieldSources, LogEntry, Memory};
 pub use parse::parse_object;

@@ -24,6 +24,9 @@ pub struct StatusResponse {
     pub certificate_expires_at: DateTime,
     /// Entries that peers hold and this replica lacks.
     pub lag: u64,
+    /// Entries of which no member has an intact copy, and whose loss no operator has accepted.
+    #[serde(default)]
+    pub lost_entry_count: u64,
     /// This host's clock minus the median of the members' clocks.
     #[serde(default)]
     pub clock_offset_seconds: f64,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures_util::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
 use recallstore_client::api::{
@@ -12,6 +12,7 @@ use recallstore_client::api::{
 use recallstore_client::{Error, ReplicaClient};
 
 use crate::connection::ClientArguments;
+use crate::losses::warn_about_losses;
 use crate::output::{join_values, print_diagnostic, print_json, print_line, print_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -76,6 +77,10 @@ pub async fn run_cluster_audit(
         && report.findings.is_empty();
     if !is_success && !arguments.cancel {
         bail!(description);
+    }
+    if report.summary.state == AuditState::Passed && !arguments.cancel {
+        let loss_count = warn_about_losses(&client.create_client()?).await;
+        ensure!(loss_count == 0, "the members agree, but {loss_count} losses are not accepted");
     }
     if client.json { Ok(()) } else { print_line(&description) }
 }

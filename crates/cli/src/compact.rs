@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::answers::{Answer, query_replicas};
 use crate::connection::ClientArguments;
+use crate::losses::warn_about_losses;
 use crate::output::{format_progress, print_diagnostic, print_json, print_table};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -82,6 +83,9 @@ pub async fn run_compact(arguments: CompactArguments) -> Result<()> {
         print_table(["REPLICA", "COMPACTION"], rows)?;
     }
     ensure!(problems.is_empty(), "the compaction was {failure} on:{problems}");
+    if arguments.wait {
+        warn_about_losses(&client.create_client()?).await;
+    }
     Ok(())
 }
 

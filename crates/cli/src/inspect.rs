@@ -80,6 +80,9 @@ fn format_status(url: String, status: &StatusResponse) -> [String; 8] {
     for (job, progress) in [("rebuild", status.rebuild), ("compaction", status.compaction)] {
         state.extend(progress.map(|progress| format!(", {job} at {}", format_progress(progress))));
     }
+    if status.lost_entry_count > 0 {
+        state += &format!(", {} entries lost", status.lost_entry_count);
+    }
     let reachable_peers = status.peers.iter().filter(|peer| peer.state != PeerState::Unreachable);
     [
         url,

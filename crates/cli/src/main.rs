@@ -12,6 +12,7 @@ mod export;
 mod import;
 mod inspect;
 mod keys;
+mod losses;
 mod mcp;
 mod output;
 mod read;
@@ -72,6 +73,9 @@ enum Command {
     Status(connection::ClientArguments),
     /// Check that rows, index and log agree on each replica, or compare all replicas
     Audit(inspect::AuditArguments),
+    /// List or accept the entries of which no member has an intact copy
+    #[command(subcommand)]
+    Losses(losses::LossesCommand),
     /// Remove deleted and overwritten content from the files
     Compact(compact::CompactArguments),
     /// Create or verify a backup, or export the deletions since one
@@ -135,6 +139,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Mcp(arguments) => block_on(mcp::run_mcp(arguments)),
         Command::Status(arguments) => block_on(inspect::run_status(arguments)),
         Command::Audit(arguments) => block_on(inspect::run_audit(arguments)),
+        Command::Losses(command) => block_on(losses::run_losses(command)),
         Command::Compact(arguments) => block_on(compact::run_compact(arguments)),
         Command::Backup(command) => backup::run_backup(command),
         Command::Restore(command) => backup::run_restore(command),

@@ -12,6 +12,7 @@ mod error;
 mod export;
 mod health;
 mod keys;
+mod losses;
 mod members;
 mod request;
 mod routing;

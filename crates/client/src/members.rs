@@ -33,7 +33,10 @@ impl Client {
         self.send_member_request(request.into_write(WriteOptions::default())?).await
     }
 
-    async fn send_member_request<T: DeserializeOwned>(&self, request: Request) -> Result<T, Error> {
+    pub(crate) async fn send_member_request<T: DeserializeOwned>(
+        &self,
+        request: Request,
+    ) -> Result<T, Error> {
         let request = request.mark_long_if(true);
         let body: Bytes = dispatch_request(self, &request).await?;
         parse_body(StatusCode::OK, &body).map_err(|failure| request.build_error(failure))

@@ -12,6 +12,7 @@
  * @property {number} entry_count
  * @property {number} lag
  * @property {number | null} single_region_entry_count
+ * @property {number} lost_entry_count
  * @property {Peer[]} peers
  * @property {Progress | null} rebuild
  * @property {Progress | null} compaction

@@ -26,6 +26,7 @@ const PROBLEM_CHECKS = [
     "Disk space is low",
     ({ resources }) => (resources.disk_free_bytes ?? Infinity) < 2 * resources.disk_reserved_bytes,
   ],
+  ["critical", "Entries are lost", (report) => report.lost_entry_count],
   ["warning", "Damaged data is being repaired", (report) => report.counters.damage_pending_count],
   ["warning", "The index backlog delays writes", (report) => report.index.backlog >= 0.7],
   ["warning", "A replica is catching up", (report) => report.state !== "ready"],

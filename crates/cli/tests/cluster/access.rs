@@ -63,6 +63,7 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ),
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
+    ("GET /v1/losses", "", UnscopedAdmins),
     ("POST /v1/backups", "", UnscopedAdmins),
     ("GET /v1/backups/$BACKUP/pages/0", "", UnscopedAdmins),
     ("POST /v1/backups/0/close", "", UnscopedAdmins),

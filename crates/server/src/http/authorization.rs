@@ -48,6 +48,8 @@ impl Route {
             | Self::Audit
             | Self::Rebuild
             | Self::Compact
+            | Self::ListLosses
+            | Self::AcceptLosses
             | Self::Members(_)
             | Self::Cluster(
                 ClusterRoute::StartAudit | ClusterRoute::GetAudit | ClusterRoute::CancelAudit,

@@ -15,6 +15,7 @@ mod export;
 mod headers;
 mod history;
 mod keys;
+mod losses;
 mod lost_writes;
 mod members;
 mod observation;
@@ -199,6 +200,8 @@ impl Api {
             }
             Route::Cluster(route) => Box::pin(self.handle_cluster(route, body)).await,
             Route::Backup(route) => Box::pin(self.handle_backup(route, body)).await,
+            Route::ListLosses => Box::pin(losses::list_losses(self, body)).await,
+            Route::AcceptLosses => Box::pin(losses::accept_losses(self, body)).await,
             Route::Members(route) => Box::pin(self.handle_members(route, body)).await,
             Route::Metrics => Ok(self.handle_metrics()),
             Route::Console(file) => Ok(file.to_response()),

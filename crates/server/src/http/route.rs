@@ -23,6 +23,8 @@ pub(super) enum Route {
     Audit,
     Rebuild,
     Compact,
+    ListLosses,
+    AcceptLosses,
     Cluster(ClusterRoute),
     Backup(BackupRoute),
     Members(MemberRoute),
@@ -119,6 +121,7 @@ impl Route {
             Self::Members(route) => !matches!(route, MemberRoute::List),
             Self::Keys(route) => !matches!(route, KeyRoute::List),
             Self::Backup(route) => matches!(route, BackupRoute::Open),
+            Self::AcceptLosses => true,
             _ => false,
         }
     }
@@ -212,6 +215,8 @@ fn find_route(method: &str, path: &str) -> ApiResult<Option<Route>> {
         ("POST", ["v1", "audit"]) => Route::Audit,
         ("POST", ["v1", "index", "rebuild"]) => Route::Rebuild,
         ("POST", ["v1", "compact"]) => Route::Compact,
+        ("GET", ["v1", "losses"]) => Route::ListLosses,
+        ("POST", ["v1", "losses", "accept"]) => Route::AcceptLosses,
         ("GET", ["v1", "cluster"]) => Route::Cluster(ClusterRoute::Overview),
         ("POST", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::StartAudit),
         ("GET", ["v1", "cluster", "audit"]) => Route::Cluster(ClusterRoute::GetAudit),

@@ -68,6 +68,7 @@ impl MetricsSample {
             ("disk_reserved_bytes", "Free space below which writes are refused.", convert(resources.disk_reserved_bytes)),
             ("certificate_expiry_timestamp_seconds", "When the first of the replica's certificates expires.", Some(report.certificate_expires_at.0 as f64 / 1e6)),
             ("damage_pending", "Damaged entries and files that wait for repair.", convert(counters.damage_pending_count)),
+            ("lost_entries", "Entries without an intact copy, whose loss is not accepted.", convert(report.lost_entry_count)),
             ("cluster_audit_progress_ratio", "Progress of the latest cluster audit on its coordinator.", audit.map(|audit| audit.progress)),
             ("cluster_audit_findings", "Assistants that differ in the latest cluster audit.", audit.and_then(|audit| convert(audit.finding_count))),
             ("cluster_audit_passed_timestamp_seconds", "When the latest cluster audit started, if it passed.", passed_audit.map(|audit| audit.started_at.0 as f64 / 1e6)),

@@ -186,6 +186,16 @@ fn add_administration(document: &mut Document) {
         .with_summary("Start erasing deleted and overwritten content")
         .with_response::<OkResponse>();
     document
+        .add_operation("GET", "/v1/losses", "list_losses")
+        .with_summary("List the entries of which no member has an intact copy")
+        .with_response::<LossesResponse>();
+    document
+        .add_operation("POST", "/v1/losses/accept", "accept_losses")
+        .with_summary("Stop reporting losses in the status, the audit and the metrics")
+        .with_request::<AcceptLossesRequest>()
+        .with_response::<OkResponse>()
+        .with_errors(&[404, 504]);
+    document
         .add_operation("GET", "/v1/cluster", "get_cluster")
         .with_summary("Get the state of every member")
         .with_response::<ClusterResponse>();

@@ -1,0 +1,182 @@
+//! Corruption of the last copy of an entry, as an operator sees it.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use recallstore_testkit::{Cluster, ReplicaProcess, wait_until};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const MEMORY_COUNT: usize = 30;
+
+fn run_line(cluster: &Cluster, line: &str) -> CommandOutput {
+    let arguments: Vec<_> = line.split_whitespace().collect();
+    let mut command = build_command(BINARY, cluster.directory(), &arguments);
+    CommandOutput::capture(command.current_dir(cluster.directory()))
+}
+
+/// Starts a pair whose memories `m0` to `m29` of `ada` were written in batches of `batch_size`.
+fn start_filled_pair(batch_size: usize) -> Cluster {
+    // The slow scrub leaves it to each test which operation finds the corruption.
+    let builder = build_pair().with_dimension(8).with_tuning("scrub_bytes_per_second", 1);
+    let cluster = builder.start().unwrap();
+    let build_put =
+        |index| json!({"op": "put", "id": format!("m{index}"), "text": format!("note-{index:02}")});
+    for operations in Vec::from_iter((0..MEMORY_COUNT).map(build_put)).chunks(batch_size) {
+        let request = cluster["r1-1"].build_request("POST", "/v1/assistants/ada/batch");
+        request.with_body(json!({"operations": operations})).send().expect_ok();
+    }
+    cluster
+}
+
+/// Flips a bit of the last occurrence of `pattern` in the log.
+fn flip_bit(replica: &ReplicaProcess, pattern: &str) {
+    let files = fs::read_dir(replica.directory.join("data/log")).unwrap();
+    let occurrences = files.map(|file| file.unwrap().path()).filter_map(|path| {
+        let offset = memchr::memmem::rfind(&fs::read(&path).ok()?, pattern.as_bytes())?;
+        Some((path, offset as u64))
+    });
+    let (path, offset) = occurrences.max().unwrap();
+    let file = fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(&[pattern.as_bytes()[0] ^ 1], offset).unwrap();
+}
+
+fn destroy_last_copy(cluster: &Cluster, pattern: &str) {
+    cluster.replicas().iter().for_each(ReplicaProcess::kill);
+    flip_bit(&cluster["r1-1"], pattern);
+    cluster["r2-1"].wipe_data();
+    cluster.start_replicas().unwrap();
+    cluster.wait_until_converged();
+}
+
+fn list_missing_memories(replica: &ReplicaProcess) -> Vec<usize> {
+    let is_missing = |index: &usize| {
+        let path = format!("/v1/assistants/ada/memories/m{index}");
+        let response = replica.build_request("GET", &path).send();
+        response.status == 404 || response.expect_ok()["text"] != format!("note-{index:02}")
+    };
+    (0..MEMORY_COUNT).filter(is_missing).collect()
+}
+
+fn list_losses(cluster: &Cluster) -> Vec<Value> {
+    run_line(cluster, "losses list --json").expect_json()["losses"].as_array().unwrap().clone()
+}
+
+fn assert_lost_entry_count(cluster: &Cluster, expected: u64) {
+    for replica in cluster.replicas() {
+        assert_eq!(replica.get_status()["lost_entry_count"], expected);
+        let metrics = replica.build_request("GET", "/metrics").send().text;
+        assert!(metrics.contains(&format!("\nrecallstore_lost_entries {expected}")), "{metrics}");
+    }
+}
+
+#[test]
+fn only_the_corrupt_entry_is_lost_and_it_is_reported_until_it_is_accepted() {
+    for (batch_size, is_flushed) in [(1, false), (8, false), (8, true)] {
+        let cluster = start_filled_pair(batch_size);
+        if is_flushed {
+            run_line(&cluster, "compact --wait").expect_success();
+        }
+        destroy_last_copy(&cluster, "note-10");
+        for replica in cluster.replicas() {
+            assert_eq!(list_missing_memories(replica), [10]);
+        }
+        cluster["r2-1"].restart();
+        cluster.wait_until_connected();
+        assert_lost_entry_count(&cluster, 1);
+        assert!(run_line(&cluster, "status").expect_success().contains("1 entries lost"));
+        for line in ["audit", "audit --cluster"] {
+            run_line(&cluster, line).expect_failure(1, r#"the put of "m10" in assistant "ada""#);
+        }
+        let [loss] = &list_losses(&cluster)[..] else { panic!("expected one loss") };
+        assert_eq!((&loss["first_sequence"], &loss["memory_id"]), (&json!(11), &json!("m10")));
+
+        let id = loss["id"].as_str().unwrap();
+        run_line(&cluster, &format!("losses accept {id}0")).expect_failure(1, "is not known");
+        run_line(&cluster, &format!("losses accept {id}")).expect_success();
+        assert_lost_entry_count(&cluster, 0);
+        run_line(&cluster, "audit").expect_success();
+    }
+}
+
+#[test]
+fn backups_audits_and_compactions_work_after_corruption_on_every_replica() {
+    let cluster = start_filled_pair(1);
+    for line in ["compact --wait", "backup create intact", "delete ada m10"] {
+        run_line(&cluster, line).expect_success();
+    }
+    cluster.replicas().iter().for_each(|replica| flip_bit(replica, "note-10"));
+    let summary = run_line(&cluster, "backup create first --json").expect_json();
+    assert_eq!((&summary["memory_count"], &summary["losses"]), (&json!(29), &json!([])));
+    for line in ["compact --wait", "audit"] {
+        run_line(&cluster, line).expect_success();
+    }
+
+    cluster.replicas().iter().for_each(|replica| flip_bit(replica, "note-20"));
+    run_line(&cluster, "delete ada m21").expect_success();
+    for line in ["backup create second", "compact --wait"] {
+        let output = run_line(&cluster, line);
+        assert!(output.stderr.contains(r#"the put of "m20" in assistant "ada""#), "{output:?}");
+        output.expect_success();
+    }
+    run_line(&cluster, "audit").expect_failure(1, r#""m20""#);
+    // The delete that stands for the lost put must not hide the backup's copy.
+    let export = run_line(&cluster, "backup export-deletions deletions --since intact --json");
+    assert_eq!(export.expect_json()["deletion_count"], 2);
+
+    for line in ["delete ada m20", "audit"] {
+        run_line(&cluster, line).expect_success();
+    }
+    assert_lost_entry_count(&cluster, 1);
+    run_line(&cluster, "losses accept --all").expect_success();
+    assert_lost_entry_count(&cluster, 0);
+}
+
+#[test]
+fn a_lost_delete_is_written_again_if_it_has_a_row_and_is_reported_otherwise() {
+    for is_flushed in [true, false] {
+        let cluster = start_filled_pair(8);
+        run_line(&cluster, "delete ada m10 --replica r1-1").expect_success();
+        if is_flushed {
+            run_line(&cluster, "compact --wait").expect_success();
+        } else {
+            // The first periodic compaction may have flushed the delete.
+            cluster["r1-1"].kill();
+            for directory in ["data/rows", "data/index"] {
+                fs::remove_dir_all(cluster["r1-1"].directory.join(directory)).unwrap();
+            }
+        }
+        // An entry stores its replica, assistant and id one after another.
+        destroy_last_copy(&cluster, "r1-1adam10");
+        let losses = list_losses(&cluster);
+        if is_flushed {
+            assert_eq!((list_missing_memories(&cluster["r2-1"]), losses.len()), (vec![10], 0));
+        } else {
+            assert_eq!(
+                (&losses[0]["op"], &losses[0]["memory_id"]),
+                (&json!("delete"), &json!("m10"))
+            );
+        }
+    }
+}
+
+#[test]
+fn a_restored_replica_returns_a_lost_entry_to_all_members() {
+    let cluster = start_filled_pair(8);
+    run_line(&cluster, "backup create full").expect_success();
+    cluster["r1-1"].kill();
+    fs::remove_dir_all(cluster["r1-1"].directory.join("data/rows")).unwrap();
+    destroy_last_copy(&cluster, "note-10");
+    assert_eq!(list_missing_memories(&cluster["r1-1"]), [10]);
+
+    cluster["r2-1"].kill();
+    cluster["r2-1"].wipe_data();
+    run_line(&cluster, "restore replica full --config r2-1/replica.toml").expect_success();
+    cluster["r2-1"].start();
+    wait_until("the entry is recovered", || list_missing_memories(&cluster["r1-1"]).is_empty());
+    cluster.wait_until_connected();
+    run_line(&cluster, "losses accept --all").expect_success();
+    cluster.wait_until_converged();
+    run_line(&cluster, "audit").expect_success();
+}
