@@ -41,7 +41,7 @@ None of the rejected options was built.
 The first plan made every successor a delete. That turns one flipped bit in an unacknowledged update, which only its origin holds, into the loss of
 the acknowledged version before it. So the successor carries the previous version if that is still stored.
 
-The successor starts a new generation, one nanosecond above the lost entry's. Keeping the generation would let it merge with an update that another replica
+The successor of an add, put or update starts a new generation, one nanosecond above the lost entry's. Keeping the generation would let it merge with an update that another replica
 acknowledges during the repair. But its field revisions would be lower than those of the entry that it replaces, and the index merges on the rule that they only rise.
 
 ## Telling a torn write from corruption
@@ -64,6 +64,17 @@ Correcting a single bit from the CRC was rejected: about 4 in a million other co
 
 A segment whose end cannot be read is renamed to a salvage file instead of copied and truncated. Truncating inside a bad sector can fail, and a copy would make a temporary
 error permanent. The same rename lets a corrupt log open on a full disk. Salvage files are read sector by sector after an error.
+
+## What the simulator found in this design
+
+80 seeds with the last-copy fault passed its checker. A run of 12,000 then found four mistakes in six seeds.
+
+| Mistake | Correction |
+|---|---|
+| A lost erase was written again one nanosecond later, which hid a put with the erase's own timestamp. Equal timestamps had seemed negligible, but sessions that follow one version produce them. | A delete or erase keeps its timestamp, and wins by a greater incarnation. |
+| After a failed sync the zeros of a torn write can start within a sector, so it was reported as a loss. | A hole at the end of the file is torn if it ends with a zero. |
+| An origin that a power loss had dropped from the synced sequences never returned to them, so its last entry was lost silently much later. | Each start adds the origins of the unflushed entries, and none leaves before its flush. |
+| An erasure pass ended before the successor of a lost delete, and kept the deleted metadata in the index. | A repair extends a running erasure pass. |
 
 ## What remains
 

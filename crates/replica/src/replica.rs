@@ -8,7 +8,7 @@ use std::time::Duration;
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use recallstore_index::ViewCache;
-use recallstore_model::{ErrorCode, StoreError, Timestamp};
+use recallstore_model::{ErrorCode, StoreError, Timestamp, VersionVector};
 use recallstore_replication::{Action, Message, ReplicaState, Replicator};
 use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
 
@@ -99,8 +99,13 @@ impl Replica {
             next_maintenance_at: now,
         };
         let end = snapshot.log.end();
-        let writer =
+        let mut writer =
             LogWriter::new(volume.clone(), end, origin.incarnation, settings.segment_bytes);
+        let mut unflushed = VersionVector::default();
+        for tail in &snapshot.layout.row_tails {
+            unflushed.extend(tail.summary().iter_last_sequences());
+        }
+        writer.record_recovered_entries(&unflushed);
         let replica = Self {
             views: ViewCache::new(settings.cache_bytes / 2, config.hash_seed()),
             conflicts: ConflictCounter::new(end),

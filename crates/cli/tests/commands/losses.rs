@@ -161,6 +161,27 @@ fn a_lost_delete_is_written_again_if_it_has_a_row_and_is_reported_otherwise() {
     }
 }
 
+/// The erase was written again one nanosecond later.
+#[test]
+fn a_lost_erase_is_written_again_with_its_own_timestamp() {
+    let cluster = start_filled_pair(8);
+    let replica = &cluster["r1-1"];
+    let status = replica.build_request("GET", "/v1/status").send();
+    let time = status.get_header("recall-time").unwrap();
+    for (method, path, body) in [
+        ("PUT", "/v1/assistants/ada/memories/m0", json!({"text": "note-00"})),
+        ("POST", "/v1/assistants/ada/erase", json!({"assistant": "ada"})),
+    ] {
+        let key = format!("recallstore-v2.{time}.{method}");
+        let request = replica.build_request(method, path).with_header("idempotency-key", &key);
+        request.with_body(body).send().expect_ok();
+    }
+    run_line(&cluster, "compact --wait").expect_success();
+    destroy_last_copy(&cluster, "r1-1ada");
+    assert!(replica.read_output().contains("writing a deletion again"));
+    assert_eq!(list_missing_memories(&cluster["r2-1"]), Vec::from_iter(1..MEMORY_COUNT));
+}
+
 #[test]
 fn a_restored_replica_returns_a_lost_entry_to_all_members() {
     let cluster = start_filled_pair(8);

@@ -136,6 +136,11 @@ impl Replica {
     pub(super) fn discard_compaction_jobs(&self) {
         if let Some(pass) = &mut self.maintenance.compaction.state.lock().pass {
             pass.jobs = None;
+            // The successor of a lost delete may be all that still marks content as dead.
+            if pass.erasure.is_some() {
+                pass.end = self.snapshot.load().log.end();
+                self.request_seal(pass.end);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use recallstore_model::{
 };
 use recallstore_storage::{Damage, ReadMode, Row, RowKey, StorageError, StorageResult};
 
-use super::repair_origin::Successor;
+use super::repair_origin::{RepairOrigin, Successor};
 use crate::snapshot::Snapshot;
 use crate::{REVOCATION_SUFFIX, Replica};
 
@@ -62,8 +62,17 @@ impl LostEntry<'_> {
         heads: &Heads<Row>,
     ) -> StorageResult<(Incarnation, Sequence)> {
         let kind = self.row.operation().expect("the row is that of an entry");
-        // A delete that a put has replaced must stay below that put.
-        let offset = if heads.contains(&self.row) { 1 } else { -1 };
+        let offset = if !heads.contains(&self.row) {
+            // A delete that a put has replaced must stay below that put.
+            -1
+        } else if !kind.has_content()
+            && RepairOrigin::derive_incarnation(self.replica) > self.origin.incarnation
+        {
+            // A later erase would also hide the memories that were created at the same timestamp.
+            0
+        } else {
+            1
+        };
         let generation = Timestamp(self.row.version.generation.0.saturating_add_signed(offset));
         let parents = Vec::from_iter(heads.iter().map(|row| row.version.entry_id()));
         let build_successor = |operation| Successor {

@@ -58,6 +58,11 @@ pub(super) struct RepairOrigin {
 }
 
 impl RepairOrigin {
+    /// Its highest 16 bits are set, so it nearly always wins against an entry with an equal timestamp.
+    pub fn derive_incarnation(replica: &Replica) -> Incarnation {
+        Incarnation(!(replica.config.origin.incarnation.0 >> 16))
+    }
+
     /// Queues a frame with at least one of `loss` and `successor`, and returns its last entry.
     pub fn commit_frame(
         &self,
@@ -66,7 +71,7 @@ impl RepairOrigin {
         successor: Option<Successor<'_>>,
     ) -> (Incarnation, Sequence) {
         let own = replica.config.origin;
-        let incarnation = Incarnation(!own.incarnation.0);
+        let incarnation = Self::derive_incarnation(replica);
         let mut builder = FrameBuilder::new(Origin { incarnation, ..own }, None);
         if let Some(loss) = loss {
             tracing::error!(id = %loss.id, "entries are lost: no member has an intact copy");

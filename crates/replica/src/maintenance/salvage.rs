@@ -64,9 +64,12 @@ impl SalvageState {
             return Ok(true);
         }
         let watermark = replica.snapshot.load().watermark.clone();
-        catalog.remove_finished_files(volume, |origin, last| {
+        let is_finished = |origin: Origin, last: Sequence| {
             let torn_after = self.origins[&origin].torn_after.unwrap_or(last);
             watermark.contains(origin.incarnation, last.min(torn_after))
+        };
+        catalog.remove_finished_files(volume, is_finished, |&(origin, sequence)| {
+            self.synced.contains(origin, sequence) && !watermark.contains(origin, sequence)
         })?;
         let pending_count = self.count_pending(catalog.file_count(), &watermark);
         replica.maintenance.damage.lock().pending_salvage_count = pending_count;

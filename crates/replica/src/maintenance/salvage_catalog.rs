@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use recallstore_model::{Entries, LostOperation, Origin, Sequence};
+use recallstore_model::{Entries, Incarnation, LostOperation, Origin, Sequence};
 use recallstore_storage::{SalvageContents, SalvageExtent, SalvageFile, StorageResult, Volume};
 
 pub(super) enum SalvageLookup {
@@ -42,16 +42,19 @@ impl SalvageCatalog {
         Ok(true)
     }
 
-    /// Removes the files of which `is_finished` accepts the last sequence of every origin.
+    /// Removes the files of which `is_finished` accepts the last sequence of every origin. A file
+    /// also stays while it describes a corrupt entry for which `is_missing` holds.
     pub fn remove_finished_files(
         &self,
         volume: &Volume,
         is_finished: impl Fn(Origin, Sequence) -> bool,
+        is_missing: impl Fn(&(Incarnation, Sequence)) -> bool,
     ) -> StorageResult<()> {
         let is_file_finished = |contents: &SalvageContents| {
-            contents.extents.iter().all(|(origin, extents)| {
-                extents.last().is_none_or(|last| is_finished(*origin, *last.sequences.end()))
-            })
+            !contents.corrupt_operations.keys().any(&is_missing)
+                && contents.extents.iter().all(|(origin, extents)| {
+                    extents.last().is_none_or(|last| is_finished(*origin, *last.sequences.end()))
+                })
         };
         while let Some(file) = self.find_file(|contents| contents.is_some_and(is_file_finished)) {
             file.remove_file(volume)?;

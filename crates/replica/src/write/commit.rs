@@ -68,6 +68,7 @@ impl Replica {
         let writer = &mut *self.log_writer.lock();
         self.seal_log_on_request(writer);
         let snapshot = self.snapshot.load_full();
+        writer.record_flush(snapshot.layout.flushed_range().end);
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         let mut space = self.disk_space.measure_budget(&*self.volume.disk)?;
         let (mut local, foreign, is_filling) = self.update_core(|core, now| {

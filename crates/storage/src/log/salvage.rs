@@ -184,7 +184,9 @@ fn count_synced_bytes(volume: &Volume, bytes: &[u8], file_offset: u64) -> usize 
         intact_end = offset + entry.byte_count();
         frame_end = if entry.ends_frame() { intact_end } else { frame_end };
     }
-    let is_short = matches!(Entry::parse(&bytes[intact_end..]), Err(EntryError::Truncated { .. }));
+    // After a failed sync, the file can be longer than its data, which may end within a sector.
+    let is_short = bytes.last() == Some(&0)
+        || matches!(Entry::parse(&bytes[intact_end..]), Err(EntryError::Truncated { .. }));
     if is_short || has_unwritten_sector(intact_end..bytes.len()) { frame_end } else { bytes.len() }
 }
 

@@ -1,9 +1,9 @@
 //! Appends frames to the log under a group sync.
 
-use recallstore_model::{Entries, Incarnation, LogPosition};
+use recallstore_model::{Entries, Incarnation, LogPosition, VersionVector};
 
 use super::segment::{Segment, SegmentKind};
-use super::synced::SyncedSequences;
+use super::synced::{SyncedSequences, read_synced_sequences};
 use crate::{CachePolicy, Directory, LogReader, StorageError, StorageResult, Volume};
 
 /// Space is reserved in steps of this fraction of a segment, so most commits need no call.
@@ -16,8 +16,7 @@ pub struct LogWriter {
     end: LogPosition,
     /// The segment that this process appends to, and the file length that is reserved in it.
     active: Option<(Segment, u64)>,
-    /// Opened by the first append.
-    synced: Option<SyncedSequences>,
+    synced: SyncedSequences,
 }
 
 impl LogWriter {
@@ -28,7 +27,14 @@ impl LogWriter {
         incarnation: Incarnation,
         segment_bytes: u64,
     ) -> Self {
-        Self { volume, incarnation, segment_bytes, end, active: None, synced: None }
+        Self {
+            volume,
+            incarnation,
+            segment_bytes,
+            end,
+            active: None,
+            synced: SyncedSequences::default(),
+        }
     }
 
     /// Adds the synced frames to `log`. The writer keeps no list of segments, so compaction can
@@ -75,9 +81,10 @@ impl LogWriter {
         cache_policy.write_all_at(&*segment.file, &parts, offset).map_err(StorageError::Io)?;
         segment.file.sync_data().map_err(StorageError::Io)?;
         self.end = self.end + parts.iter().map(|part| part.len()).sum::<usize>();
-        if let Err(error) = self.record_synced_groups(&groups) {
-            tracing::debug!(%error, "cannot record the synced sequences");
+        for last in groups.iter().filter_map(|frames| frames.iter().last()) {
+            self.synced.advance_origin(last.origin(), last.sequence(), self.end);
         }
+        self.synced.write_file(&self.volume);
         Ok(())
     }
 
@@ -86,13 +93,23 @@ impl LogWriter {
         self.active.take_if(|(active, _)| active.start < self.end);
     }
 
-    fn record_synced_groups(&mut self, groups: &[&Entries]) -> StorageResult<()> {
-        let mut synced =
-            self.synced.take().map_or_else(|| SyncedSequences::open(&self.volume), Ok)?;
-        // After a failure, the next append opens the file again, and replaces it if it is corrupt.
-        synced.record_groups(groups)?;
-        self.synced = Some(synced);
-        Ok(())
+    /// Records the recovered entries that have no rows on disk, which a power loss may have left
+    /// out of the synced sequences. Call it before the first append.
+    pub fn record_recovered_entries(&mut self, unflushed: &VersionVector) {
+        for (origin, sequence) in read_synced_sequences(&self.volume) {
+            self.synced.advance_origin(origin, sequence, LogPosition(0));
+        }
+        for (origin, sequence) in unflushed.iter() {
+            self.synced.advance_origin(origin, sequence, self.end);
+        }
+        if !unflushed.is_empty() {
+            self.synced.write_file(&self.volume);
+        }
+    }
+
+    /// Reports that the entries before `flushed_end` have rows on disk, which would reveal their loss.
+    pub fn record_flush(&mut self, flushed_end: LogPosition) {
+        self.synced.remove_flushed_origins(flushed_end);
     }
 
     fn create_segment(&self) -> StorageResult<Segment> {

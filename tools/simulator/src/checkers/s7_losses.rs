@@ -36,7 +36,7 @@ impl Losses {
 
 /// Whether the process on `node` wrote `entry` for a repair.
 pub fn is_repair_entry(simulation: &Simulation, node: usize, entry: Entry<'_>) -> bool {
-    entry.incarnation().0 == !simulation.get_process(node).incarnation.0
+    entry.incarnation().0 == !(simulation.get_process(node).incarnation.0 >> 16)
 }
 
 pub fn is_loss_violation(violation: &str) -> bool {

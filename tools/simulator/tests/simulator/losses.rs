@@ -39,6 +39,22 @@ fn the_entries_after_a_lost_one_survive() {
     }
 }
 
+/// The power loss dropped the record of the synced sequences, and no later start renewed it.
+#[test]
+fn the_loss_of_a_last_entry_is_reported_after_an_earlier_power_loss() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    for round in 1..=3 {
+        cluster.compact_nodes([0, 1]);
+        cluster.put_memory(0, &format!("lost{round}"), "likes coffee").unwrap();
+        let id = get_latest_entry(&cluster);
+        cluster.crash_process(0, Crash::PowerLoss);
+        cluster.start_process(0);
+        cluster.wait_for_convergence();
+        cluster.destroy_entry(0, id, WIPE_AND_RESTART);
+        assert_eq!(count_lost_entries(&cluster), round);
+    }
+}
+
 #[test]
 fn a_lost_delete_or_erase_is_written_again() {
     for is_erase in [false, true] {
