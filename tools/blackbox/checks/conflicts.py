@@ -94,6 +94,8 @@ class ConflictModel:
             overriders = [each for each in entries if can_override(each, loser)]
             # A delete or another attempt that follows `loser` ends it without a conflict.
             others = [each for each in entries if each is not loser and each not in overriders]
+            # Within the conflict order, the updates of its own generation come first.
+            overriders = [each for each in overriders if each.op == "update"] or overriders
             first = min((each.write_timestamp for each in overriders), default=0)
             winners = [each for each in overriders if each.write_timestamp == first]
             if (
