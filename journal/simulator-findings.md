@@ -280,3 +280,35 @@ Once compaction kept each id's latest delete, E1 required the skip of a removed 
 as did 28 of about 41,000 from 7,400,000. In the ten that were traced, a damaged delete was repaired by a peer that had already removed it, and that peer's skip named only
 the greatest version, a put. A replica that was refilled from the repaired log could then have exported its deletions without either delete.
 The skip now also depends on the greatest delete. The rule had been added to compaction alone, although repair builds skips too.
+
+## Merged updates, timestamped keys and bounded time
+
+The first five rows came from comparing the code with the contract while writing the checkers. The others are failed seeds.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A repeated batch of an update and a put of one id ended with the update's text. | Compaction had removed the update, so the batch ran again. The update then read the batch's own put, whose timestamp is equal and not later. | A put with an equal timestamp counts as later. |
+| Two attempts of a text update had one ETag, but only one had an embedding. | Each inherits the embedding's kind from the state that it read. | Inheriting no embedding is recorded as a write of that field. |
+| A retry was acknowledged below its own session's put. | Under a wrong clock its time was below the token's, and the replica took that put for a later write. | Clients send `Recall-First-Attempt` with every attempt of such a key. Refusing on the replica instead would also refuse harmless late repeats. |
+| An update of a repeated add was erased without a conflict. | Its own creation was compared with the erase. | The earliest add counts. |
+| A write was marked as lost to an erase whose replica held it. | The erase named only live memories as parents, and had a lower timestamp than the erase before it. | It names tombstones too. |
+| A periodic purge removed content seconds after it was written. | Any timestamp ahead of the clock counted as future-dated. | Only one beyond the clock bound does. |
+| Sequential writes were reported as conflicts, in about a quarter of the first 100 seeds. | Compaction had removed the entry that linked them. | See below. |
+| A retry that stayed below a write of the same origin was not reported. | Histories with one origin were not examined. | They are, unless their sequences ascend with their versions. |
+| A late update that had written no field was reported, as was a batch that patched metadata which it had replaced. | | Neither is a conflict. |
+| A write was marked as lost to a retry that was over 64 versions late (1 of 12,000 seeds). | The search for the retry's ancestors ended before its parent. | It starts at the greatest parent. |
+
+Conflict detection follows parents, so it needs the entries between two writes.
+
+| Option, on paper unless chosen | Result |
+|---|---|
+| Report only if the winner is within the retention | Still wrong: a new text edit is the first remaining overrider of an old one. |
+| Stop at the entries that skips depend on | Needs no clock, but one late retry would hide an hour of its origin's conflicts. |
+| Name every head as a parent, also of the own origin, and stop at a missing one | Exact. It costs 16 bytes in most overwrites, and needs the session's parents stored apart. |
+| **Omit a write once it and a greater version are older than the retention** | Chosen. It is compaction's own rule. After a clock has been ahead by more than the retention, a report can still be false, which C5's checker accepts. |
+
+The first 12,000 seeds also had 35 failures that were attributed to the checkers. C5 demanded reports that this rule omits, and E4 counted an entry that
+a repair had given up as a superseder.
+
+One case is not reported. A retried update whose fields were all overridden on its own replica writes none, so its entry cannot show that it lost.
+Its replica had seen the winner, so the two are not concurrent.

@@ -18,8 +18,8 @@ The profile is flat: `memcmp` leads with 8%.
 
 ## A run
 
-1. The seed draws a topology, settings of a few entries each, a workload and a subset of 25 faults.
-2. Sessions write, read, retry and hedge under the shipped retry rule while the faults occur.
+1. The seed draws a topology, settings of a few entries each, a workload and a subset of the faults.
+2. Sessions write, read, retry and hedge under the documented retry rule while the faults occur.
    Replicas compact with a retention of 0 to 2 s or an hour, and on random requests.
 3. All faults end, except that clocks stay wrong. Within 60 s all replicas must be ready, at one
    watermark, free of flipped bits and down to heartbeats. Each must then acknowledge a write, pass
@@ -28,10 +28,10 @@ The profile is flat: `memcmp` leads with 8%.
 5. A tenth of the seeds go on to count the bytes that cross regions, and to write in a partition.
 
 Each promise has one file in `src/checkers/`. The ground truth is what clients sent and what the
-fake disks were given. The model derives each entry's rank from the documented rules, and
+fake disks were given. The model derives each entry's rank from the documented rules and its fields from the requests, and
 evaluates reads by brute force. An acknowledgement is checked by searching two devices' synced
-bytes for the frame. The model shares the entry parser, the embedder and the score function with
-the product.
+bytes for the frame. The model shares the entry parser, the embedder, the score function and the hash
+that orders equal timestamps with the product.
 
 `tracing` events are counted by message. The fixed seeds must emit every line of
 `tests/simulator/required-events.txt`; add a line there for each new rare path.
@@ -55,6 +55,20 @@ only for those entries. Random reads never met a bare winner in 400 seeds, so a 
 commit of a compacted entry. No fixed seed gives a skip to a ready replica before what superseded it,
 although restored disks are cut off for that purpose. Only a scenario covers this.
 
+**The model has one slot for each field.** Clients use three metadata keys, so replacing the metadata is three plain writes, and a merge takes the
+greatest rank of each slot. The product's sparse revision tables, heads and parents have no counterpart in it. Each new entry must equal the model's
+merge of what its replica held, plus its request. Compaction may shrink an entry only if the model resolves the same state without it.
+
+**A request is checked against every state since its arrival.** A write is planned, queued and committed while entries arrive and clocks jump. Each
+process therefore records its watermarks and clock offsets. An import's outcomes, an erase's count or a failed precondition must fit one of those
+watermarks exactly, and a timestamp must fit the range of those clocks.
+
+**Conflict reports have two bounds.** A writer has certainly seen what its replica held at the request's arrival, and certainly not what is outside
+the closure of its log and token. A report is forbidden in the first case, required in the second, and optional between them.
+
+**Merged states are sought out.** The next update ends one, so 400 seeds with random reads met only 577. Sessions now also update a random live memory
+on several replicas at once, and a read follows each commit that merges. That gave 2,186 in 150 seeds, ten times the rate.
+
 ## What is faked
 
 | Real | Fake | Not modelled |
@@ -62,9 +76,9 @@ although restored disks are cut off for that purpose. Only a scenario covers thi
 | `SystemDisk` and the kernel | Page cache and device per file, dirty sectors, unsynced names, capacity, write-back errors reported once per descriptor | Read errors, misdirected writes, failed removes, the directory lock |
 | Peer transport | Two ordered queues of encoded messages per link, with delay, stalls, resets and duplicates | TLS, handshake, framing, bandwidth, corrupt messages |
 | HTTP server | Direct calls, non-blocking first; `behind_token` is returned without the wait | Parsing, authentication, token signatures, throttling |
-| Clients | The shipped retry rule, with a random replica for each attempt | Health tracking, retry budgets, connection pools |
+| Clients | The documented retry rule, with a random replica for each attempt | Health tracking, retry budgets, connection pools |
 | Threads | Switches at disk calls only; one thread for blocking requests; recovery takes no time | Races between two in-memory steps, lock-order deadlocks |
-| Clocks and incarnations | Drawn from the seed; offsets and jumps of up to 20 minutes | Drift; the expiry of idempotency keys after hours |
+| Clocks and incarnations | Drawn from the seed; jumps of up to 20 minutes, and of up to 55 hours for a region that restarts | Drift |
 
 Data is small: a few hundred entries. Assistants that span many index chunks, and log reads of more
 than one buffer, are left to other tests. Three events of the product never occur in the fixed seeds:

@@ -214,6 +214,25 @@ fn damage_anywhere_in_a_compacted_segment_is_repaired() {
     cluster.check_recovery();
 }
 
+/// The peer's skip named only the greatest version, which E1 rejects if that is a put.
+#[test]
+fn a_damaged_delete_is_repaired_with_a_skip_that_depends_on_a_delete() {
+    let mut cluster = start_without_history(&[3]);
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    for node in 0..2 {
+        delete_memory(&mut cluster, node, "door");
+        cluster.wait_for_convergence();
+    }
+    cluster.put_memory(2, "door", "changed").unwrap();
+    cluster.wait_for_convergence();
+    cluster.compact_nodes(1..3);
+    let first_entry_offset = 100;
+    cluster.flip_bit(0, Directory::Log, 0, first_entry_offset);
+    cluster.run_for(5 * SECOND);
+    cluster.check_recovery();
+    assert!(get_count("replacing a damaged entry by a skip") > 0);
+}
+
 #[test]
 fn content_stays_while_a_peer_in_contact_lacks_its_superseder() {
     let mut cluster = start_without_history(&[3]);

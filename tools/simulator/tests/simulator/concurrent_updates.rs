@@ -97,3 +97,22 @@ fn sequential_writes_are_no_conflict_after_one_between_them_is_removed() {
     assert_eq!(trace.history.last().map(|entry| entry.as_entry().text()), Some("tea"));
     assert_eq!(trace.conflicts, []);
 }
+
+/// The search for the retry's ancestors ended 64 versions above it, before its parent.
+#[test]
+fn a_write_does_not_lose_to_a_much_later_retry_whose_replica_held_it() {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    let put = cluster.begin_put("drink", "milk");
+    let _lost = cluster.create_attempt(put, 2);
+    cluster.run_for(SECOND);
+    (0..100).for_each(|_| cluster.put_memory(1, "drink", "coffee").unwrap());
+    cluster.wait_for_convergence();
+    let receipt = send_attempt(&mut cluster, put, 2).unwrap().receipts.remove(0);
+
+    let page = cluster.get_replica(2).list_conflicts(None, None, 100, &Token::default()).unwrap();
+    let lost_origins =
+        page.value.conflicts.iter().map(|conflict| conflict.lost.as_entry().origin());
+    assert_eq!(Vec::from_iter(lost_origins), [receipt.origin]);
+}

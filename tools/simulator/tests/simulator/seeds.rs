@@ -23,13 +23,6 @@ fn fixed_seeds_with_membership_changes_keep_every_promise() {
 }
 
 /// Uses every core, which would otherwise idle after the short tests have finished.
-#[test]
-fn a_damaged_delete_is_repaired_with_a_skip_that_depends_on_a_delete() {
-    for seed in [10_136_027, 10_100_548] {
-        run_seed(seed).unwrap_or_else(|message| panic!("seed {seed}: {message}"));
-    }
-}
-
 fn run_seeds(seeds: Range<u64>) -> Report {
     let (seeds, total) = (Mutex::new(seeds), Mutex::new(Report::default()));
     let take_seed = || seeds.lock().unwrap().next();
