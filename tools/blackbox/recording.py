@@ -5,6 +5,7 @@ parallel. The `control` stream has faults and cluster state, `log` has log finge
 has the requests that change, list or use API keys.
 """
 
+import base64
 import enum
 import gzip
 import time
@@ -54,6 +55,18 @@ def get_tenant(assistant: str) -> str:
 
 def get_replica_name(origin: str) -> str:
     return origin.rpartition(".")[0]
+
+
+def parse_token_timestamp(token: str) -> int:
+    """Returns the greatest of the LEB128 integers with which the parts of `token` start."""
+    timestamps = []
+    for part in token.split(","):
+        timestamps.append(0)
+        for index, byte in enumerate(base64.urlsafe_b64decode(part + "==")):
+            timestamps[-1] |= (byte & 0x7F) << (7 * index)
+            if byte < 0x80:
+                break
+    return max(timestamps)
 
 
 def is_covered(target: Watermark, watermark: Watermark) -> bool:

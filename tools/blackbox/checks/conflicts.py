@@ -114,10 +114,14 @@ class ConflictModel:
         return loser.version[0] < other.version[0] <= winner.write_timestamp
 
     def _is_unseen(self, loser: Entry, winner: Entry) -> bool:
-        # A late update is not concurrent with the version that it read.
+        origins = self._history.origins
+        # A late attempt is not concurrent with the later version that its replica held.
+        can_be_late = winner.earliest_time < loser.latest_time
+        if can_be_late and origins.is_covered(winner.entry_id, self.get_seen_limit(loser)):
+            return False
         if any(winner.change in state.get_changes() for state in loser.states):
             return False
-        is_covered = self._history.origins.is_covered(loser.entry_id, self.get_seen_limit(winner))
+        is_covered = origins.is_covered(loser.entry_id, self.get_seen_limit(winner))
         return not is_covered or winner.latest_time < loser.earliest_time
 
     def _get_seen_limit(self, winner: Entry) -> Sequences:

@@ -91,7 +91,7 @@ def check_tenant(directory: Path, tenant: str) -> Report:
     report = Report(counts=history.counts)
     for promise in PROMISES:
         for checker in promise.tenant_checkers:
-            report.add_violations(checker.__name__, checker(history))
+            report.add_violations(checker.__name__, (f"{tenant}: {m}" for m in checker(history)))
     report.counts["total", "live_memories"] = count_final_rows(history)
     return report
 

@@ -1,12 +1,13 @@
 """Checks that no client and no entry moves a clock, and that timestamps stay near the clocks."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
-from tools.blackbox.recording import CLOCK_BOUND_NS, STEP_LIMIT_NS, Outcome
+from tools.blackbox.recording import CLOCK_BOUND_NS, STEP_LIMIT_NS, Outcome, parse_token_timestamp
 
 MIN_KEY_LIFETIME_S = 3600
 
@@ -36,7 +37,10 @@ def check_timestamp_bounds(history: TenantHistory) -> Iterator[str]:
 
 def get_maximum_age(history: TenantHistory, attempt: Attempt) -> int:
     retention_s: int = history.cluster.events["cluster"][0]["retention_s"]
-    return max(retention_s, MIN_KEY_LIFETIME_S) * 10**9 if attempt.is_retry else CLOCK_BOUND_NS
+    # A session whose token is future-dated sends every attempt as a first one.
+    seen = parse_token_timestamp(attempt.fields.get("token", ""))
+    can_be_old = attempt.is_retry or attempt.fields.get("timestamp", math.inf) <= seen
+    return max(retention_s, MIN_KEY_LIFETIME_S) * 10**9 if can_be_old else CLOCK_BOUND_NS
 
 
 def has_predecessor(history: TenantHistory, entries: list[Entry]) -> bool:
@@ -68,7 +72,9 @@ def check_timestamp_refusals(history: TenantHistory) -> Iterator[str]:
         if is_recorded and not can_refuse(history, attempt, entries):
             yield f"{attempt} with the valid timestamp {attempt.fields['timestamp']} got {error}"
         if attempt.kind not in ("erase", "delete_by_filter"):
-            for entry in entries:
+            # A delete need not follow an erase.
+            has_content = any(each["op"] != "delete" for each in attempt.fields["operations"])
+            for entry in (each for each in entries if has_content or each.op != "erase"):
                 is_later = entry.op != "add" and entry.timestamp >= int(error["timestamp"])
                 if is_later and is_held_winner(history, attempt, entry):
                     yield f"{attempt} got {error}, although its process held the later {entry}"

@@ -11,6 +11,7 @@ from tools.blackbox.checks.fields import State
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.inference import get_held_watermark
 from tools.blackbox.checks.model import Version, replay_reads
+from tools.blackbox.checks.writes import group_attempts
 from tools.blackbox.embeddings import generate_embedding
 from tools.blackbox.recording import CLOCK_BOUND_NS
 
@@ -138,6 +139,11 @@ def check_etags(history: TenantHistory) -> Iterator[str]:
         contents[entry.assistant, entry.id, etag].add(encode_canonical(state.body))
         if entry.op != "update":
             etags[entry.assistant, entry.id, state].add(etag)
+    for attempts in group_attempts(history):
+        if "base" in attempts[0].fields and "timestamp" in attempts[0].fields:
+            tags = {etag for attempt in attempts for etag in attempt.etags}
+            if len(tags) > 1:
+                yield f"the attempts of {attempts[0]} updated one version with the ETags {tags}"
     for key, bodies in contents.items():
         if len(bodies) > 1:
             yield f"the ETag of {key} names the contents {bodies}"

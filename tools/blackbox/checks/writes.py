@@ -85,7 +85,12 @@ def check_second_copy(history: TenantHistory) -> Iterator[str]:
 
 
 def check_commit_sources(history: TenantHistory) -> Iterator[str]:
+    """Only a memory whose entry was destroyed can be deleted without a request."""
+    destroyed = filter(None, map(history.entries.get, history.cluster.destroyed_entry_ids))
+    repairs = [[("delete", entry.assistant, entry.id)] for entry in destroyed]
     for commit in history.unexplained_commits:
+        if [(entry.op, entry.assistant, entry.id) for entry in commit] in repairs:
+            continue
         yield (
             f"no acknowledged or in-doubt attempt explains the {len(commit)} entries from "
             f"{commit[0]} with timestamp {commit[0].timestamp} and body {commit[0].logged_body}"

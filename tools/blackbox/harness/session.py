@@ -1,7 +1,6 @@
 """A client session that follows the documented token and retry rules and records each request."""
 
 import asyncio
-import base64
 import time
 from collections import Counter
 from collections.abc import Iterable
@@ -19,6 +18,7 @@ from tools.blackbox.recording import (
     classify_outcome,
     get_result_code,
     get_tenant,
+    parse_token_timestamp,
 )
 
 TIMESTAMPED_KEY_PREFIX = "recallstore-v2."
@@ -202,16 +202,6 @@ def build_headers(event: Json) -> dict[str, str]:
     if event.get("is_first_attempt"):
         headers["Recall-First-Attempt"] = "true"
     return headers
-
-
-def parse_token_timestamp(token: str) -> int:
-    """Returns the LEB128 integer with which a token starts."""
-    timestamp = 0
-    for index, byte in enumerate(base64.urlsafe_b64decode(token + "==")):
-        timestamp |= (byte & 0x7F) << (7 * index)
-        if byte < 0x80:
-            break
-    return timestamp
 
 
 def build_route(kind: str, assistant: str | None, memory_id: str | None) -> tuple[str, str]:

@@ -77,6 +77,7 @@ class Call:
             headers = dict(attempt.headers)
             key = event["idempotency_key"] = headers[b"Idempotency-Key"].decode()
             event["timestamp"] = int(key.removeprefix(TIMESTAMPED_KEY_PREFIX).partition(".")[0])
+            event["token"] = headers.get(b"Recall-Token", b"").decode()
             event["is_first_attempt"] = b"Recall-First-Attempt" in headers
         return event | {"start": start, "end": time.monotonic()} | describe_result(result)
 

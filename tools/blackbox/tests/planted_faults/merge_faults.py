@@ -89,6 +89,15 @@ def reset_created_at_in_an_update(history):
     memory["created_at"] = memory["updated_at"]
 
 
+@detected_by(versions.check_memory_times)
+def report_created_at_of_a_later_add_attempt(history):
+    operations = [create_operation("add", "y", 40)]
+    history.add_write("earlier", "add", operations, key="repeated")
+    history.add_write("later", "add", operations, SECOND, key="repeated", session="other")
+    history.add_patch("update", history.commits["later"][0], SECOND, session="other")
+    history.add_read("repeated", "get", {"id": "y"}, history.create_memory("update"))
+
+
 @detected_by(reads.check_exact_reads)
 def revive_erased_memory_with_a_repeated_add(history):
     add_erase_between_attempts(history)
