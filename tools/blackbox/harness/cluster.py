@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import fcntl
+import functools
 import inspect
 import itertools
 import os
@@ -9,6 +11,7 @@ import random
 import shutil
 import signal
 import socket
+import tempfile
 import time
 import tomllib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -319,6 +322,13 @@ def combine_watermarks(
     return {origin: select(each.get(origin, 0) for each in watermarks) for origin in origins}
 
 
+@functools.cache
+def open_port_locks() -> int:
+    """Concurrent runs reserve a port by locking its byte of this file until they exit."""
+    path = Path(tempfile.gettempdir()) / f"recallstore-blackbox-ports-{os.getuid()}.lock"
+    return os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
+
+
 def find_free_ports(port_count: int) -> int:
     """Stays below the ephemeral range, so no connection takes the port of a stopped replica."""
     while True:
@@ -329,6 +339,7 @@ def find_free_ports(port_count: int) -> int:
         with contextlib.suppress(OSError):
             for port in ports:
                 socket.create_server((LOOPBACK, port)).close()
+            fcntl.lockf(open_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, port_count, base_port)
             _reserved_ports.update(ports)
             return base_port
 
