@@ -15,8 +15,8 @@ const OUTLIER_THRESHOLD: Duration = Duration::from_millis(100);
 const JUMP_THRESHOLD: Duration = Duration::from_secs(1);
 /// Steady durations that differ by less are equal, because message delays blur them.
 const STEADY_DURATION_TOLERANCE: Duration = Duration::from_secs(1);
-/// The presumed greatest delay of a heartbeat that echoes none yet.
-const MAX_UNMEASURED_DELAY: Duration = Duration::from_secs(2);
+/// How long before a link opened here its peer can have sent a first heartbeat, which echoes none.
+const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(2);
 
 /// The part of a heartbeat that describes the sender's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +60,8 @@ impl OwnClock {
     /// `received` is the latest sample from the link on which the report is sent.
     pub fn build_report(&self, received: Option<ClockSample>) -> ClockReport {
         let echo_time = |sample: ClockSample| {
-            sample.report.monotonic_time.saturating_add(self.now.saturating_sub(sample.received_at))
+            // The own reading can be older than the sample, and the echo must then be older too.
+            sample.report.monotonic_time.saturating_add(self.now).saturating_sub(sample.received_at)
         };
         ClockReport {
             wall_time: self.wall_time,
@@ -80,6 +81,7 @@ impl OwnClock {
 pub(crate) struct ClockSample {
     pub report: ClockReport,
     pub received_at: Duration,
+    pub link_opened_at: Duration,
 }
 
 /// One member's part in the median.
@@ -95,11 +97,13 @@ impl Vote {
     const NEUTRAL: Self =
         Self { min_offset: i128::MIN, max_offset: i128::MAX, steady_duration: Duration::ZERO };
 
-    fn from_sample(ClockSample { report, received_at }: ClockSample, now: Duration) -> Self {
+    fn from_sample(sample: ClockSample, now: Duration) -> Self {
+        let ClockSample { report, received_at, link_opened_at } = sample;
         let min_offset = compute_offset(report.wall_time, received_at);
-        let max_delay = report
-            .echoed_time
-            .map_or(MAX_UNMEASURED_DELAY, |time| received_at.saturating_sub(time));
+        let max_delay = match report.echoed_time {
+            Some(time) => received_at.saturating_sub(time),
+            None => received_at.saturating_sub(link_opened_at) + MAX_HANDSHAKE_DELAY,
+        };
         Self {
             min_offset,
             max_offset: min_offset + max_delay.as_nanos() as i128,
@@ -188,6 +192,7 @@ mod tests {
                 ..ClockReport::default()
             },
             received_at: NOW,
+            link_opened_at: Duration::ZERO,
         };
         let steady_since = NOW - Duration::from_secs(own.1);
         let own = OwnClock { now: NOW, wall_time: Timestamp(own.0 * SECOND), steady_since };
