@@ -87,7 +87,8 @@ class ClusterHistory:
 class TenantHistory:
     def __init__(self, cluster: ClusterHistory, events: Iterable[Json]) -> None:
         self.cluster = cluster
-        self.origins = OriginTable(capacity=len(cluster.events["start"]))
+        # A process records losses under a second origin.
+        self.origins = OriginTable(capacity=2 * len(cluster.events["start"]))
         self.entries: dict[EntryId, Entry] = {}
         self.attempts: list[Attempt] = []
         self.reads: list[Read] = []

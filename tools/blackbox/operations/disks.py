@@ -89,6 +89,7 @@ async def accept_loss(cluster: Cluster, receipt: Json) -> None:
     losses = await record_loss_reports(cluster, [(receipt["origin"], receipt["sequence"])])
     body = {"ids": [loss["id"] for loss in losses]}
     await cluster.send_until_accepted(cluster.replicas[0], "POST", "/v1/losses/accept", body)
+    cluster.recorder.record_control("loss_acceptance", replica=cluster.replicas[0].name)
     await record_loss_reports(cluster, [])
 
 
