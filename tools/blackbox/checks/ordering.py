@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from tools.blackbox.checks.events import Attempt, Entry, EntryId, Read, Sequences
+from tools.blackbox.checks.events import Attempt, Entry, EntryId, Read, Sequences, parse_entry_id
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.writes import get_receipt_entries, group_attempts
 
@@ -65,7 +65,21 @@ def check_catch_up(history: TenantHistory) -> Iterator[str]:
             target = history.origins.encode_watermark(event["watermark"])
             minimums[scope] = np.maximum(minimums[scope], target)
         minimum = np.maximum(minimums["cluster"], minimums[read.replica, read.process_start])
+        for origin, sequence in list_undeclared_losses(history, read.start):
+            index = history.origins.get_index(origin)
+            minimum[index] = min(minimum[index], sequence - 1)
         yield from verify_watermark(history, read, minimum)
+
+
+def list_undeclared_losses(history: TenantHistory, time: float) -> list[EntryId]:
+    """Until a destroyed entry is declared lost, the later entries of its origin cannot apply."""
+    events = history.cluster.events
+    declared_count = sum(event["time"] < time for event in events["loss_declared"])
+    return [
+        parse_entry_id(each)
+        for each in events["destroyed_entry"][declared_count:]
+        if each["time"] < time
+    ]
 
 
 def iterate_session_writes(

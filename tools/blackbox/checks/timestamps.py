@@ -1,7 +1,6 @@
 """Checks that no client and no entry moves a clock, and that timestamps stay near the clocks."""
 
 import bisect
-import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -38,9 +37,13 @@ def check_timestamp_bounds(history: TenantHistory) -> Iterator[str]:
 def get_maximum_age(history: TenantHistory, attempt: Attempt) -> int:
     retention_s: int = history.cluster.events["cluster"][0]["retention_s"]
     # A session whose token is future-dated sends every attempt as a first one.
-    seen = parse_token_timestamp(attempt.fields.get("token", ""))
-    can_be_old = attempt.is_retry or attempt.fields.get("timestamp", math.inf) <= seen
+    can_be_old = attempt.is_retry or is_below_token(attempt)
     return max(retention_s, MIN_KEY_LIFETIME_S) * 10**9 if can_be_old else CLOCK_BOUND_NS
+
+
+def is_below_token(attempt: Attempt) -> bool:
+    seen = parse_token_timestamp(attempt.fields.get("token", ""))
+    return "timestamp" in attempt.fields and attempt.fields["timestamp"] <= seen
 
 
 def has_predecessor(history: TenantHistory, entries: list[Entry]) -> bool:
@@ -106,6 +109,8 @@ def can_refuse(history: TenantHistory, attempt: Attempt, entries: list[Entry]) -
     )
     future = physical.start + CLOCK_BOUND_NS
     if not physical.stop - get_maximum_age(history, attempt) <= timestamp <= future:
+        return True
+    if not attempt.is_retry and is_below_token(attempt):
         return True
     must_be_latest = not attempt.is_retry or "base" in attempt.fields
     return any(entry.timestamp >= (timestamp if must_be_latest else future) for entry in entries)

@@ -59,7 +59,7 @@ async def corrupt_all_copies(injector: FaultInjector) -> bool:
     destroy_entry(cluster, cluster.replicas, event["operations"][0]["text"], event["response"])
     for replica in cluster.replicas:
         await cluster.restart_replica(replica)
-    await injector.run_disrupted(wait_for_loss_count(cluster, 1))
+    await injector.run_disrupted(wait_for_loss(cluster))
     await accept_loss(cluster, event["response"])
     return True
 
@@ -77,11 +77,11 @@ def destroy_entry(cluster: Cluster, holders: list[Replica], text: str, receipt: 
     )
 
 
-async def wait_for_loss_count(cluster: Cluster, count: int) -> None:
+async def wait_for_loss(cluster: Cluster) -> None:
     for replica in cluster.replicas:
-        await cluster.wait_for_status(
-            replica, f"{count} lost entries", lambda status: status["lost_entry_count"] >= count
-        )
+        await cluster.wait_for_status(replica, "lost entry", lambda each: each["lost_entry_count"])
+    await cluster.wait_until_replicated()
+    cluster.recorder.record_control("loss_declared")
 
 
 async def accept_loss(cluster: Cluster, receipt: Json) -> None:

@@ -12,7 +12,7 @@ from tools.blackbox.operations.disks import (
     accept_loss,
     destroy_entry,
     observe_stall,
-    wait_for_loss_count,
+    wait_for_loss,
 )
 from tools.blackbox.recording import is_covered
 from tools.blackbox.tests.scenario import (
@@ -205,7 +205,7 @@ async def test_corruption_of_the_last_copy_loses_only_that_entry(tmp_path):
             for replica in cluster.replicas:
                 await cluster.restart_replica(replica)
             await get_until(cluster, wiped, "m99")
-            await wait_for_loss_count(cluster, 1)
+            await wait_for_loss(cluster)
         await accept_loss(cluster, receipts[10])
 
 
