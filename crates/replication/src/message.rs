@@ -121,7 +121,7 @@ pub struct RepairRefusal {
     pub request: RepairRequest,
     /// The next sequence of the origin that is intact in the sender's salvage files.
     pub next_intact: Option<Sequence>,
-    /// The sender's current versions of the same memory, unless the requested entry is one of them.
+    /// The sender's current versions of the same memory, unless it may be unable to ship them.
     pub current_versions: Dependencies,
 }
 

@@ -1,12 +1,13 @@
 //! Schedules passes over the log. A normal pass frees space where that is cheap. An erasure pass
 //! removes the content of every dead version from the log and from the index.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_model::{LogPosition, MAX_CLOCK_ERROR, Timestamp, VersionVector};
-use recallstore_storage::{Directory, LogRange, Marker, Run, StorageResult, Volume};
+use recallstore_storage::{Directory, LogRange, Marker, ReadMode, Row, Run, StorageResult, Volume};
 
 use super::dead_versions::GarbagePolicy;
 use super::garbage::{GarbageBudget, RewriteJob, find_garbage, select_jobs};
@@ -234,8 +235,17 @@ impl Replica {
             held_by_all: snapshot.cluster.held_by_all.clone(),
             header_cutoff,
         };
-        let segments =
-            find_garbage(&snapshot, LogRange { start: LogPosition(0), end: pass.end }, &policy)?;
+        let read_error = Cell::new(None);
+        let read_entry = |row: &Row| {
+            let result = snapshot.read_row_entry(row, ReadMode::Blocking);
+            result.map_err(|error| read_error.set(Some(error))).ok()
+        };
+        let range = LogRange { start: LogPosition(0), end: pass.end };
+        let segments = find_garbage(&snapshot, range, &policy, read_entry)?;
+        // A corrupt sibling may be dead or supersede another one, so an erasure waits for its repair.
+        if let Some(error) = read_error.take().filter(|_| pass.erasure.is_some()) {
+            return Err(error);
+        }
         let budget = GarbageBudget::new(&segments, self.config.settings.garbage_percent);
         *spare_bytes = budget.spare_bytes;
         let min_share = if pass.erasure.is_some() { 0.0 } else { budget.min_share };

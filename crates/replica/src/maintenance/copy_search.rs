@@ -16,8 +16,11 @@ use recallstore_storage::RowKey;
 use crate::{Replica, Worker};
 
 pub(super) const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
-/// A search starts again after this long, because a peer's read error may have been temporary.
-const SEARCH_LIFETIME: Duration = Duration::from_secs(20);
+/// A round starts again after this long, because a peer's read error may have been temporary.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(20);
+/// A finished search starts again sooner, because a peer may no longer be able to ship the versions
+/// that it named.
+const RESULT_LIFETIME: Duration = Duration::from_secs(3);
 /// Bounds the answers that wait for a check.
 const MAX_COPY_COUNT: usize = 16;
 
@@ -46,12 +49,14 @@ struct Search {
     copies: Vec<OwnedEntry>,
     request_count: usize,
     next_request_at: Duration,
+    expires_at: Duration,
 }
 
 impl Search {
     fn start_round(&mut self, is_second_round: bool, now: Duration) {
         self.round = (now.as_nanos() as u64).max(self.round + 1);
         self.is_second_round = is_second_round;
+        self.expires_at = now + ROUND_TIMEOUT;
         self.refusals.clear();
         self.absence = Absence::default();
     }
@@ -85,6 +90,7 @@ impl CopySearches {
                 && links.iter().all(|link| search.refusals.contains(link))
             {
                 if search.is_second_round {
+                    search.expires_at = search.expires_at.min(now + RESULT_LIFETIME);
                     return SearchResult::Absent(search.absence.clone());
                 }
                 search.start_round(true, now);
@@ -138,9 +144,7 @@ impl CopySearches {
 
     /// This also ends the searches that are no longer polled.
     pub(super) fn remove_expired_searches(&self, now: Duration) {
-        let is_current =
-            |search: &Search| now < Duration::from_nanos(search.round) + SEARCH_LIFETIME;
-        self.0.lock().retain(|_, search| is_current(search));
+        self.0.lock().retain(|_, search| now < search.expires_at);
     }
 }
 

@@ -2,7 +2,7 @@
 //! segments that are worth rewriting.
 
 use itertools::Itertools;
-use recallstore_model::{KEY_ASSISTANT, LogPosition, OperationKind};
+use recallstore_model::{KEY_ASSISTANT, LogPosition, OperationKind, OwnedEntry};
 use recallstore_storage::{
     LogRange, LogReader, ReadMode, Row, RowKey, RowRun, StorageResult, StoredForm,
 };
@@ -70,10 +70,12 @@ impl RewriteJob {
 }
 
 /// Returns one job for each segment of `range`, which consists of whole, flushed segments.
+/// `read_entry` is called only for concurrent versions.
 pub(super) fn find_garbage(
     snapshot: &Snapshot,
     range: LogRange,
     policy: &GarbagePolicy,
+    read_entry: impl Fn(&Row) -> Option<OwnedEntry>,
 ) -> StorageResult<Vec<RewriteJob>> {
     let create_job = |range| RewriteJob {
         range,
@@ -107,7 +109,7 @@ pub(super) fn find_garbage(
             });
         }
     };
-    let read_entry = |row: &Row| snapshot.try_read_row_entry(row);
+    let read_entry = |row: &Row| snapshot.has_entry(row).then(|| read_entry(row))?;
     let get_allowed_form = |row: &Row| policy.get_allowed_form(row);
     // The assistant's latest erase that allows content to go.
     let mut erase: Option<Row> = None;

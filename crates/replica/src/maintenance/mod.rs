@@ -22,7 +22,7 @@ mod scrub;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use parking_lot::Mutex;
 use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageResult, Volume};
@@ -46,6 +46,8 @@ pub(crate) struct Maintenance {
     damage: Mutex<damage::DamageRegistry>,
     /// The log segments that wait for peers' copies. Used by one worker alone, also during I/O.
     repairs: Mutex<Vec<repair::SegmentRepair>>,
+    /// Whether one of `repairs` waits for entries that peers must ship.
+    is_repair_awaiting_entries: AtomicBool,
     compaction: compaction::Compaction,
     /// The log position up to which the commit worker is asked to close segments and tails.
     seal_target: AtomicU64,
@@ -85,6 +87,7 @@ impl Maintenance {
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
             repairs: Mutex::default(),
+            is_repair_awaiting_entries: AtomicBool::default(),
             log_generation: AtomicU64::default(),
             min_pinned_generation: AtomicU64::default(),
             seal_target: AtomicU64::default(),

@@ -3,6 +3,7 @@
 //! is superseded, and then replaced by a skip.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{Dependencies, Incarnation, LogPosition, Origin, OwnedEntry, Sequence};
@@ -37,6 +38,8 @@ struct DamagedEntry {
 
 enum RepairState {
     Searching,
+    /// The latest answer is usable only with entries that this replica lacks. The search goes on.
+    AwaitingEntries,
     /// No member had a copy at the latest poll.
     Lost,
     /// It becomes a skip once its superseders are replicated.
@@ -49,10 +52,15 @@ impl DamagedEntry {
         if let RepairState::Replaced(replacement) = &self.state { Some(replacement) } else { None }
     }
 
+    fn is_awaiting_entries(&self) -> bool {
+        matches!(self.state, RepairState::AwaitingEntries)
+    }
+
     fn compute_next_state(
         &self,
         replica: &Replica,
         snapshot: &Snapshot,
+        searched: &SearchedEntries,
     ) -> StorageResult<RepairState> {
         let Self { origin, row, state } = self;
         let is_held = |entries: &Dependencies| {
@@ -77,10 +85,13 @@ impl DamagedEntry {
                     };
                     copy
                 }
-                _ => return Ok(RepairState::Searching),
+                SearchResult::Pending if !self.is_awaiting_entries() => {
+                    return Ok(RepairState::Searching);
+                }
+                _ => return Ok(RepairState::AwaitingEntries),
             };
-        let replacement = replica.choose_replacement(snapshot, row, copy)?;
-        Ok(replacement.map_or(RepairState::Searching, RepairState::Replaced))
+        let replacement = replica.choose_replacement(snapshot, row, copy, searched)?;
+        Ok(replacement.map_or(RepairState::AwaitingEntries, RepairState::Replaced))
     }
 
     /// The read error may have been temporary, and a salvage file may still have the entry.
@@ -97,6 +108,18 @@ impl DamagedEntry {
             _ => snapshot.read_row_entry(&self.row, ReadMode::Blocking).ok(),
         })
     }
+}
+
+fn collect_searched_entries(repairs: &[SegmentRepair]) -> SearchedEntries {
+    (repairs.iter().flat_map(|repair| repair.entries.values()))
+        .filter(|damaged| {
+            !matches!(damaged.state, RepairState::Searching | RepairState::AwaitingEntries)
+        })
+        .map(|damaged| {
+            let entry = damaged.replacement().map(|replacement| replacement.entry.clone());
+            (damaged.row.position, entry.filter(|entry| !entry.as_entry().is_skip()))
+        })
+        .collect()
 }
 
 impl Replica {
@@ -181,33 +204,30 @@ impl Replica {
     }
 
     fn collect_replacements(&self, repairs: &mut [SegmentRepair]) {
-        let snapshot = self.snapshot.load_full();
+        let (snapshot, searched) = (self.snapshot.load_full(), collect_searched_entries(repairs));
+        let mut is_awaiting_entries = false;
         for repair in repairs {
             let unreplaced =
                 repair.entries.values_mut().filter(|damaged| damaged.replacement().is_none());
             for damaged in unreplaced.take(MAX_SEARCH_COUNT) {
-                damaged.state =
-                    damaged.compute_next_state(self, &snapshot).unwrap_or_else(|error| {
+                damaged.state = damaged
+                    .compute_next_state(self, &snapshot, &searched)
+                    .unwrap_or_else(|error| {
                         self.report_storage_error(&error);
                         RepairState::Searching
                     });
+                is_awaiting_entries |= damaged.is_awaiting_entries();
             }
         }
+        self.maintenance.is_repair_awaiting_entries.store(is_awaiting_entries, Ordering::Relaxed);
     }
 
     fn supersede_lost_entries(&self, repairs: &mut [SegmentRepair]) -> StorageResult<()> {
         let is_lost = |damaged: &DamagedEntry| matches!(damaged.state, RepairState::Lost);
-        let entries = repairs.iter().flat_map(|repair| repair.entries.values());
-        if !entries.clone().any(is_lost) {
+        if !repairs.iter().flat_map(|repair| repair.entries.values()).any(is_lost) {
             return Ok(());
         }
-        let searched: SearchedEntries = entries
-            .filter(|damaged| !matches!(damaged.state, RepairState::Searching))
-            .map(|damaged| {
-                let entry = damaged.replacement().map(|replacement| replacement.entry.clone());
-                (damaged.row.position, entry.filter(|entry| !entry.as_entry().is_skip()))
-            })
-            .collect();
+        let searched = collect_searched_entries(repairs);
         let snapshot = &self.snapshot.load_full();
         let entries = repairs.iter_mut().flat_map(|repair| repair.entries.values_mut());
         for damaged in entries.filter(|damaged| is_lost(damaged)) {

@@ -1,5 +1,7 @@
 //! Answers a peer that needs a copy of an entry.
 
+use std::sync::atomic::Ordering;
+
 use bytes::Bytes;
 use recallstore_model::{Dependencies, Entry, OwnedEntry, Sequence, Skip};
 use recallstore_replication::{Message, RepairRefusal, RepairRequest};
@@ -44,12 +46,12 @@ pub(crate) fn answer_repair_request(
     if !is_logged && accepted >= sequence {
         return Ok(None);
     }
-    let heads = key.map(|key| snapshot.rows().find_heads(key, ReadMode::Blocking)).transpose()?;
-    let head_ids = heads.iter().flat_map(|heads| heads.iter().map(|row| row.version.entry_id()));
     let mut current_versions = Dependencies::default();
-    // Two replicas that both need the entry must not wait for each other's versions.
-    if head_ids.clone().all(|id| id != (origin.incarnation, sequence)) {
-        current_versions.extend(head_ids);
+    // No stream passes a corrupt entry, so two repairs that waited for each other would deadlock.
+    let may_be_awaited = !replica.maintenance.is_repair_awaiting_entries.load(Ordering::Relaxed);
+    if let Some(key) = key.filter(|_| may_be_awaited) {
+        let heads = snapshot.rows().find_heads(key, ReadMode::Blocking)?;
+        current_versions.extend(heads.iter().map(|row| row.version.entry_id()));
     }
     Ok(Some(Message::RepairRefusal(RepairRefusal { request, next_intact, current_versions })))
 }

@@ -4,6 +4,7 @@ use recallstore_model::{Dependencies, Heads, OperationKind, Origin, OwnedEntry, 
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, StoredForm};
 
 use super::dead_versions::visit_dead_rows;
+use super::lost_entry::SearchedEntries;
 use crate::Replica;
 use crate::snapshot::Snapshot;
 
@@ -60,6 +61,7 @@ impl Replica {
         snapshot: &Snapshot,
         row: &Row,
         copy: OwnedEntry,
+        searched: &SearchedEntries,
     ) -> StorageResult<Option<Replacement>> {
         let entry = copy.as_entry();
         tracing::trace!(?entry, is_bare = entry.is_bare(), position = %row.position, "checking a repair copy");
@@ -102,8 +104,11 @@ impl Replica {
             |row: &Row| replicated.contains(row.version.incarnation, row.version.sequence);
         let get_allowed_form =
             |row: &Row| if is_replicated(row) { StoredForm::Bare } else { StoredForm::Whole };
-        let read_entry = |other: &Row| {
-            if other == row { Some(copy.clone()) } else { snapshot.try_read_row_entry(other) }
+        // A sibling can be corrupt too, and is not stored again before its whole segment is repaired.
+        let read_entry = |other: &Row| match searched.get(&other.position) {
+            _ if other == row => Some(copy.clone()),
+            Some(replacement) => replacement.clone(),
+            None => snapshot.try_read_row_entry(other),
         };
         let (erase, mut dependencies) = (erases.iter().find(|erase| is_replicated(erase)), None);
         visit_dead_rows(&versions, erase, read_entry, get_allowed_form, |dead, supersession| {

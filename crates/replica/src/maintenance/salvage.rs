@@ -60,7 +60,12 @@ impl SalvageState {
     /// Scans one file, or commits the next entries. Returns whether to call again.
     pub fn run_step(&mut self, replica: &Replica) -> StorageResult<bool> {
         let (catalog, volume) = (&replica.maintenance.salvage_catalog, &replica.volume);
-        if catalog.scan_next_file(volume, |contents| self.add_contents(contents))? {
+        let add_origins = |contents: &SalvageContents| {
+            for origin in contents.extents.keys() {
+                self.origins.entry(*origin).or_default();
+            }
+        };
+        if catalog.scan_next_file(volume, &mut self.synced, add_origins)? {
             return Ok(true);
         }
         let watermark = replica.snapshot.load().watermark.clone();
@@ -84,13 +89,6 @@ impl SalvageState {
             self.origins.entry(origin).or_default();
         }
         self.advance_origins(replica, &required)
-    }
-
-    fn add_contents(&mut self, contents: &SalvageContents) {
-        self.synced.extend(contents.synced.iter());
-        for origin in contents.extents.keys() {
-            self.origins.entry(*origin).or_default();
-        }
     }
 
     /// Commits from one file at a time, so that each is removed before the next one is copied.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use recallstore_model::{Entries, Incarnation, LostOperation, Origin, Sequence};
+use recallstore_model::{Entries, Incarnation, LostOperation, Origin, Sequence, VersionVector};
 use recallstore_storage::{SalvageContents, SalvageExtent, SalvageFile, StorageResult, Volume};
 
 pub(super) enum SalvageLookup {
@@ -29,14 +29,17 @@ impl SalvageCatalog {
         self.0.lock().len()
     }
 
-    /// Scans one file and passes its contents to `observe`. Returns `false` if all are scanned.
+    /// Scans one file, adds its synced entries to `synced`, and passes its contents to `observe`.
+    /// Returns `false` if all files are scanned.
     pub fn scan_next_file(
         &self,
         volume: &Volume,
+        synced: &mut VersionVector,
         observe: impl FnOnce(&SalvageContents),
     ) -> StorageResult<bool> {
         let Some(file) = self.find_file(|contents| contents.is_none()) else { return Ok(false) };
-        let contents = file.scan_contents(volume)?;
+        let contents = file.scan_contents(volume, synced)?;
+        synced.extend(contents.synced.iter());
         observe(&contents);
         self.0.lock().insert(file, Some(contents));
         Ok(true)

@@ -9,6 +9,7 @@ use recallstore_model::{
 };
 
 use super::segment::{SEGMENT_SUFFIX, Segment};
+use super::synced::read_synced_sequences;
 use crate::volume::FILE_HEADER_BYTES;
 use crate::{Directory, File, ReadMode, StorageError, StorageResult, Volume};
 
@@ -65,16 +66,19 @@ impl SalvageFile {
         Ok(names.into_iter().filter(|name| name.ends_with(SALVAGE_SUFFIX)).map(Self).collect())
     }
 
-    /// Reads the whole file.
-    pub fn scan_contents(&self, volume: &Volume) -> StorageResult<SalvageContents> {
+    /// Reads the whole file. `synced` has entries that are known to have been synced.
+    pub fn scan_contents(
+        &self,
+        volume: &Volume,
+        synced: &VersionVector,
+    ) -> StorageResult<SalvageContents> {
         let bytes = read_content(volume, &self.0)?;
         let suffix = self.0.split('.').nth(1).unwrap_or_default();
         let synced_bytes = usize::from_str_radix(suffix, 16).unwrap_or(usize::MAX);
         let mut entries = Vec::from_iter(Entry::scan_intact(&bytes, volume.cluster_id));
-        // The unfinished last frame of a torn write is of no use.
         let last_index = entries
             .iter()
-            .rposition(|(offset, entry)| entry.ends_frame() || *offset < synced_bytes);
+            .rposition(|(offset, entry)| *offset < synced_bytes || is_committable(*entry, synced));
         entries.truncate(last_index.map_or(0, |index| index + 1));
         let (mut contents, mut intact_end) = (SalvageContents::default(), 0);
         for (offset, entry) in entries {
@@ -139,8 +143,11 @@ impl SalvageFile {
             return Ok(false);
         };
         let synced_bytes = is_last.then(|| count_synced_bytes(volume, &bytes, offset));
+        let mut synced = VersionVector::default();
+        synced.extend(read_synced_sequences(volume));
         if synced_bytes == Some(0)
-            && !Entry::scan_intact(&bytes, volume.cluster_id).any(|(_, entry)| entry.ends_frame())
+            && !Entry::scan_intact(&bytes, volume.cluster_id)
+                .any(|(_, entry)| is_committable(entry, &synced))
         {
             return Ok(true);
         }
@@ -162,6 +169,12 @@ impl SalvageFile {
             result => result.map(|()| true),
         }
     }
+}
+
+/// Whether `entry` is of use although no intact one follows it. The unfinished frame of a torn write
+/// is not, but a synced frame whose last entry is corrupt can look the same.
+fn is_committable(entry: Entry<'_>, synced: &VersionVector) -> bool {
+    entry.ends_frame() || synced.contains(entry.incarnation(), entry.sequence())
 }
 
 fn format_name(segment_name: &str, synced_bytes: Option<usize>) -> String {

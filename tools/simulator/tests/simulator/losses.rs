@@ -1,10 +1,10 @@
 //! S7: corruption of the last copy loses only that entry, and never silently.
 
 use recallstore_model::{ErrorCode, Incarnation, Sequence};
-use recallstore_replica::Directory;
+use recallstore_replica::{Directory, Operation, Worker};
 use recallstore_simulator::{Corruption, Crash, LastCopyFault, Simulation, get_count};
 
-use crate::{SECOND, UNTIL_HEALED, put_memories};
+use crate::{SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories};
 
 const WIPE_AND_RESTART: LastCopyFault =
     LastCopyFault { corruption: Corruption::BitFlip, wipes_others: true, restarts: true };
@@ -107,6 +107,105 @@ fn nothing_is_declared_lost_while_a_member_is_unreachable() {
         assert_eq!(cluster.get_text(1, "m0").unwrap(), "likes tea");
         assert_eq!(count_lost_entries(&cluster), 0);
     }
+}
+
+/// A last entry that ended with padding looked like a torn write, and took its batch with it.
+#[test]
+fn a_batch_survives_the_loss_of_its_last_entry_at_the_end_of_the_log() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    put_memories(&mut cluster, 0, 1);
+    let write =
+        cluster.begin_batch(["m0", "m10"].map(|id| Operation::Delete { id: id.into() }).into());
+    cluster.complete_write(write, 0).unwrap();
+    cluster.wait_for_convergence();
+    cluster.destroy_entry(0, get_latest_entry(&cluster), WIPE_AND_RESTART);
+    assert_eq!(cluster.get_text(1, "m0"), Err(ErrorCode::NotFound));
+    assert_eq!(count_lost_entries(&cluster), 1);
+}
+
+/// Each repair waited for the other replica's version of the memory.
+#[test]
+fn lost_entries_of_two_replicas_do_not_wait_for_each_other() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
+    for node in [0, 1] {
+        let write = cluster.begin_put("drink", "coffee");
+        let attempt = cluster.create_attempt(write, node);
+        cluster.deliver_attempt(attempt, node);
+    }
+    cluster.run_for(SECOND / 2);
+    // The requests flush the two puts, and the restarts empty the caches of recent frames.
+    [0, 1].into_iter().for_each(|node| cluster.start_compaction(node));
+    cluster.run_for(3 * SECOND);
+    for node in [0, 1] {
+        cluster.flip_bit(node, Directory::Log, 0, -1);
+        cluster.crash_process(node, Crash::PowerLoss);
+    }
+    cluster.check_recovery();
+    assert!(count_lost_entries(&cluster) > 0);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+}
+
+#[test]
+fn a_dependency_that_no_member_holds_is_declared_lost_after_the_timeout() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let session = cluster.create_session();
+    let write = cluster.begin_put_in_session(session, "first", "coffee");
+    cluster.complete_write(write, 0).unwrap();
+    let id = get_latest_entry(&cluster);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.start_process(0);
+    cluster.run_for(3 * SECOND);
+    let write = cluster.begin_put_in_session(session, "second", "tea");
+    cluster.complete_write(write, 0).unwrap();
+    assert_eq!(get_count("token: an entry depends on omitted writes"), 1);
+
+    // Without the synced sequences, only the dependency shows that the first entry existed.
+    cluster.heal_faults();
+    let files = cluster.list_files(0, Directory::Log);
+    let file_index = files.iter().position(|name| name == "synced").unwrap();
+    cluster.flip_bit(0, Directory::Log, file_index, -1);
+    cluster.destroy_entry(0, id, WIPE_AND_RESTART);
+    let reports = cluster.get_replica(1).list_losses().unwrap();
+    assert_eq!(reports[0].loss.id.to_string(), format!("unknown.{}:1-1", id.0));
+    assert_eq!(cluster.get_text(1, "second").unwrap(), "tea");
+}
+
+/// Ends the log of node 0 with a segment of two concurrent updates, of which the second is dead.
+fn start_with_dead_sibling() -> Simulation {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.compact_nodes([0]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    execute_operation(&mut cluster, 2, build_text_update("drink", "prefers milk"));
+    execute_operation(&mut cluster, 0, build_text_update("drink", "prefers coffee"));
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    cluster.starve_worker(0, Worker::Scrub, UNTIL_HEALED);
+    cluster
+}
+
+/// The erasure could not read the sibling, took it for live, and reported success.
+#[test]
+fn an_erasure_purges_a_corrupt_sibling() {
+    let mut cluster = start_with_dead_sibling();
+    cluster.corrupt_file(0, Directory::Log, 1, -200, Corruption::ReadError);
+    cluster.compact_nodes([0]);
+    assert!(!cluster.is_stored(0, "prefers milk"));
+}
+
+/// The repair could not tell that the header-only copy was dead, since its sibling was corrupt too.
+#[test]
+fn two_corrupt_siblings_are_repaired_from_compacted_peers() {
+    let mut cluster = start_with_dead_sibling();
+    cluster.compact_nodes(1..4);
+    [50, -1].into_iter().for_each(|offset| cluster.flip_bit(0, Directory::Log, 1, offset));
+    cluster.check_recovery();
+    assert_eq!(get_count("replacing a damaged whole entry by a bare one"), 1);
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "prefers coffee");
 }
 
 /// Every start failed, because the salvage read the unreadable sector again.
