@@ -87,8 +87,8 @@ struct Audit<'a> {
     /// Counts the opportunities for a lookup.
     visited_count: u64,
     violations: Vec<String>,
-    /// An assistant with a bare winner, whose live memories are not known yet.
-    incomplete_assistant: Option<String>,
+    /// The assistant and id of a memory whose content is not known yet.
+    bare_winner: Option<(String, String)>,
 }
 
 impl Replica {
@@ -106,15 +106,15 @@ impl Replica {
             siblings: BTreeMap::new(),
             visited_count: 0,
             violations: Vec::new(),
-            incomplete_assistant: None,
+            bare_winner: None,
         };
         let steps = [Audit::read_rows, Audit::check_log, Audit::check_index, Audit::check_losses];
         if let Err(error) = steps.into_iter().try_for_each(|step| step(&mut audit)) {
             self.report_storage_error(&error);
             audit.violations.push(error.to_string());
         }
-        if let Some(assistant) = audit.incomplete_assistant {
-            return Err(build_bare_winner_error(&assistant).into());
+        if let Some((assistant, id)) = audit.bare_winner {
+            return Err(build_bare_winner_error(&assistant, &id).into());
         }
         Ok(AuditReport {
             row_count: audit.memory_count,
@@ -300,8 +300,8 @@ impl Audit<'_> {
         let (expected_count, expected_sum) =
             expected.map_or((0, 0), |expected| (expected.count, expected.hash_sum));
         let view = self.snapshot.index().build_view(assistant)?;
-        if view.has_bare_winner() {
-            self.incomplete_assistant = Some(assistant.to_owned());
+        if let Some(id) = view.find_bare_winner() {
+            self.bare_winner = Some((assistant.to_owned(), id));
             return Ok(());
         }
         let (mut count, mut hash_sum) = (0, 0);

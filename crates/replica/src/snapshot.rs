@@ -233,10 +233,10 @@ impl EntrySource for CachedEntries<'_> {
     }
 }
 
-pub(crate) fn build_bare_winner_error(assistant: &str) -> StoreError {
+pub(crate) fn build_bare_winner_error(assistant: &str, id: &str) -> StoreError {
     tracing::debug!("refusing a read whose winning version is bare");
     let message = format!(
-        "assistant {assistant:?} has a compacted version whose successor has not arrived yet"
+        "memory {id:?} of assistant {assistant:?} has a compacted version whose successor has not arrived yet"
     );
     StoreError::new(ErrorCode::CatchingUp, message)
 }

@@ -66,7 +66,7 @@ impl StoredMemory {
             tracing::debug!("merging concurrent updates");
         }
         match sources.iter().map(OwnedEntry::as_entry).find(|entry| entry.is_bare()) {
-            Some(entry) => Err(build_bare_winner_error(entry.assistant()).into()),
+            Some(entry) => Err(build_bare_winner_error(entry.assistant(), entry.id()).into()),
             None => Ok(sources),
         }
     }

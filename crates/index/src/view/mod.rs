@@ -98,9 +98,11 @@ impl AssistantView {
         self.iter_chunks().map(ViewChunk::live_count).sum()
     }
 
-    /// Whether a memory's content is unknown: its winner arrived bare, before what superseded it.
-    pub fn has_bare_winner(&self) -> bool {
-        self.iter_chunks().any(ViewChunk::has_bare_winner)
+    /// Returns the id of a memory whose content is unknown: its winner is bare, and what superseded
+    /// it is missing.
+    pub fn find_bare_winner(&self) -> Option<String> {
+        let record = self.iter_chunks().find_map(ViewChunk::find_bare_winner)?;
+        Some(String::from_utf8_lossy(record.id).into_owned())
     }
 
     /// Yields the live memories, also those with a bare winner, in no particular order.

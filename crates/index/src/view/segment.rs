@@ -65,8 +65,8 @@ impl ViewChunk {
             .map(move |index| data.get_record(index))
     }
 
-    pub(super) fn has_bare_winner(&self) -> bool {
-        !self.bare.is_empty()
+    pub(super) fn find_bare_winner(&self) -> Option<Record<'_>> {
+        self.bare.iter().next().map(|index| self.chunk.data().get_record(index))
     }
 
     pub(super) fn winner_count(&self) -> usize {

@@ -213,8 +213,8 @@ impl Replica {
                 None if visited_count == 0 && !is_last => return Err(Failure::StaleSnapshot),
                 None => require_blocking(mode).and_then(|()| index.build_view(assistant))?,
             };
-            if view.has_bare_winner() {
-                return Err(build_bare_winner_error(assistant).into());
+            if let Some(id) = view.find_bare_winner() {
+                return Err(build_bare_winner_error(assistant, &id).into());
             }
             let (timestamp, version) = view.get_newest_version();
             attempt.observe_version(timestamp, version);
