@@ -64,6 +64,7 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("POST /v1/index/rebuild", "", UnscopedAdmins),
     ("POST /v1/compact", "", UnscopedAdmins),
     ("GET /v1/losses", "", UnscopedAdmins),
+    ("POST /v1/losses/accept", r#"{"ids": ["absent"]}"#, UnscopedAdmins),
     ("POST /v1/backups", "", UnscopedAdmins),
     ("GET /v1/backups/$BACKUP/pages/0", "", UnscopedAdmins),
     ("POST /v1/backups/0/close", "", UnscopedAdmins),
@@ -185,11 +186,12 @@ fn every_route_admits_exactly_the_permitted_keys_and_logs_no_secret() {
                 let (text, role, count) = (&response.text, caller.role, caller.assistant_count);
                 let context =
                     format!("{route} {body} by {role:?} of {count} assistants: {text:.2000}");
-                assert_eq!(
-                    response.status,
-                    caller.get_expected_status(permitted, index),
-                    "{context}"
-                );
+                let expected_status = match caller.get_expected_status(permitted, index) {
+                    // This cluster has no loss to accept.
+                    200 if route == "POST /v1/losses/accept" => 404,
+                    status => status,
+                };
+                assert_eq!(response.status, expected_status, "{context}");
                 if route == "POST /v1/compact" && response.status < 300 {
                     // An erasure closes the backups that were opened before its end.
                     crate::keys::run_erasure(replica);

@@ -28,18 +28,20 @@ fn run_audit_command(cluster: &Cluster, options: &[&str]) -> (i32, String) {
     (status.code().unwrap(), String::from_utf8([stdout, stderr].concat()).unwrap())
 }
 
-/// Replaces the last bytes of a log entry and corrects its checksum, as a bug would.
+/// Replaces the last content bytes of a log entry and corrects its checksum, as a bug would.
 fn alter_entry(replica: &ReplicaProcess, suffix: &str, replacement: &str) {
     for file in fs::read_dir(replica.directory.join("data/log")).unwrap() {
         let path = file.unwrap().path();
         let mut bytes = fs::read(&path).unwrap();
         let Some(offset) = memchr::memmem::find(&bytes, suffix.as_bytes()) else { continue };
-        let end = offset + suffix.len();
+        let content_end = offset + suffix.len();
         let compute_checksum = |covered: &[u8]| crc32fast::hash(covered).to_le_bytes();
-        let start = (4..offset)
-            .rfind(|&start| bytes[start - 4..start] == compute_checksum(&bytes[start..end]))
+        // The entry's extension follows its content, in words.
+        let ends = (content_end..=bytes.len().min(content_end + 128)).step_by(8);
+        let (start, end) = (ends.flat_map(|end| (4..offset).rev().map(move |start| (start, end))))
+            .find(|&(start, end)| bytes[start - 4..start] == compute_checksum(&bytes[start..end]))
             .unwrap();
-        bytes[offset..end].copy_from_slice(replacement.as_bytes());
+        bytes[offset..content_end].copy_from_slice(replacement.as_bytes());
         let checksum = compute_checksum(&bytes[start..end]);
         bytes[start - 4..start].copy_from_slice(&checksum);
         return fs::write(path, bytes).unwrap();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
 use recallstore_model::{Entry, LogLocation, OwnedEntry, merge_entries};
-use recallstore_storage::{ReadMode, StorageError, StorageResult};
+use recallstore_storage::{Damage, ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
 use crate::cancellation::check_not_cancelled;
@@ -74,6 +74,10 @@ impl<'a> Matcher<'a> {
         let entries = self.read_entries(&locations)?;
         if entries.len() == groups.clone().count() {
             return Ok(entries);
+        }
+        // Compaction trusts an entry's header to supersede, which a faulty peer's fields may not do.
+        if let Some(index) = entries.iter().position(|entry| entry.as_entry().is_bare()) {
+            return Err(Damage::LogEntry(locations[index].position).into());
         }
         let mut entries = entries.into_iter();
         Ok(groups
