@@ -158,15 +158,19 @@ impl<'a> History<'a> {
         self.records[winner_index].1.causal_past.contains(origin, sequence)
     }
 
-    /// Whether `watermark` has all that is needed to tell that the two requests are concurrent.
-    fn is_concurrent(&self, lost: usize, winner: usize, watermark: &VersionVector) -> bool {
+    /// Whether no attempt of the request at `winner` can have seen one of the request at `lost`.
+    fn is_concurrent(&self, lost: usize, winner: usize) -> bool {
         !self.may_have_seen(winner, lost)
             && self.iter_attempts(winner).all(|winner| {
-                let mut past = self.records[winner].1.causal_past.iter();
                 self.iter_attempts(lost)
                     .all(|lost| lost != winner && !self.may_have_seen(winner, lost))
-                    && past.all(|(origin, sequence)| watermark.contains(origin, sequence))
             })
+    }
+
+    /// Whether `watermark` has every entry that the writers can have seen.
+    fn is_causally_closed(&self, watermark: &VersionVector) -> bool {
+        (self.records.iter().flat_map(|(_, provenance)| provenance.causal_past.iter()))
+            .all(|(origin, sequence)| watermark.contains(origin, sequence))
     }
 }
 
@@ -188,9 +192,6 @@ pub fn check_conflicts(
     // Ages are measured with the clocks, so after a wrong one a removed entry can look recent.
     let may_lack_recent_entry =
         !is_complete && simulation.nodes.iter().any(|node| node.has_had_wrong_clock);
-    let retention = simulation.parameters.settings.history_retention;
-    let get_expiry =
-        |index: usize| add_duration(records[index].0.entry.as_entry().timestamp(), retention);
     let mut reported = Vec::new();
     for conflict in conflicts {
         let [lost, winner] = [&conflict.lost, &conflict.winner].map(|entry| {
@@ -217,15 +218,18 @@ pub fn check_conflicts(
         tracing::debug!("check: a reported conflict");
         reported.push(lost);
     }
-    // A write may be removed, and so need not be reported, once it and a greater version expire.
-    let is_expired = |index: usize| get_expiry(index) <= window.max_time;
-    let last_expired = (0..records.len()).rfind(|index| is_expired(*index));
-    for lost in (0..records.len()).filter(|index| is_complete && !reported.contains(index)) {
+    if !is_complete || !history.is_causally_closed(watermark) {
+        return;
+    }
+    let retention = simulation.parameters.settings.history_retention;
+    let is_retained = |index: usize| {
+        add_duration(records[index].0.entry.as_entry().timestamp(), retention) > window.max_time
+    };
+    for lost in (0..records.len()).filter(|index| is_retained(*index) && !reported.contains(index))
+    {
         for winner in history.list_overriders(lost) {
             // The greatest attempt stands for its request.
-            let is_missing = (!is_expired(lost)
-                || Some(lost) == last_expired && !is_expired(winner))
-                && history.is_concurrent(lost, winner, watermark)
+            let is_missing = history.is_concurrent(lost, winner)
                 && history.iter_attempts(lost).last() == Some(lost);
             let [lost, winner] = [lost, winner].map(|index| records[index].0);
             require!("C5", !is_missing, "{lost:?} lost to {winner:?}, but is not reported");

@@ -1,6 +1,6 @@
 //! T1: a replica that holds an attempt answers a repeat with its receipt or with `unknown`.
 
-use recallstore_model::{Entries, ErrorCode, OperationKind, StoreError, VersionVector};
+use recallstore_model::{Entries, ErrorCode, OperationKind, Sequence, StoreError, VersionVector};
 use recallstore_replica::{WriteAction, WriteResponse};
 
 use super::c6_time::get_key_lifetime;
@@ -20,7 +20,10 @@ fn find_unexpired_attempt<'a>(
     let time = compute_wall_time(simulation.now, simulation.max_clock_offset_nanoseconds);
     write.frames.iter().filter(|frame| holds_entry(held, get_last_entry(frame))).find(|frame| {
         frame.iter().all(|entry| {
+            // A replica cannot tell whether a lost entry was part of the frame that follows it.
+            let previous = (entry.incarnation(), Sequence(entry.sequence().0 - 1));
             entry.request().is_some()
+                && !simulation.observations.losses.abandoned.contains(&previous)
                 && !simulation.observations.compacted.is_removed(entry)
                 && add_duration(entry.timestamp(), get_key_lifetime(simulation)) > time
         })
