@@ -44,12 +44,14 @@ class AttemptIndex:
         return entry.entry_id in self._by_receipt
 
     def find_candidates(self, commit: Commit) -> list[Attempt]:
-        """Returns them in order of their start."""
         first = commit[0]
         replica = get_replica_name(first.entry_id[0])
         if holders := self._by_receipt.get(first.entry_id):
             pool = [each for each in holders if not each.is_replayed]
-            pool = pool or self._by_key[holders[0].fields["key"]]
+            if not pool:
+                # A new add is also `replayed` if its replica held only a later entry of its id.
+                has_add = any(entry.op == "add" for entry in commit)
+                pool = self._by_key[holders[0].fields["key"]] + (holders if has_add else [])
         else:
             pool = self._without_receipt[replica, first.assistant]
         return [

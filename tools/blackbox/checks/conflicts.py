@@ -102,10 +102,18 @@ class ConflictModel:
                 len(winners) == 1
                 and not any(self._can_hide_conflict(each, loser, winners[0]) for each in others)
                 and self._is_unseen(loser, winners[0])
-                and sum(each.write_key == loser.write_key for each in versions) == 1
+                and not any(self._has_duplicate(each, versions) for each in (loser, winners[0]))
             ):
                 conflicts.append((loser, winners[0]))
         return conflicts
+
+    def _has_duplicate(self, entry: Entry, versions: list[Entry]) -> bool:
+        """Another attempt of its request, or an entry with an equal timestamp, can stand for it."""
+        return any(
+            other.write_key == entry.write_key or other.write_timestamp == entry.write_timestamp
+            for other in (*versions, *self._history.list_versions(entry.assistant, ""))
+            if other is not entry
+        )
 
     def _can_hide_conflict(self, other: Entry, loser: Entry, winner: Entry) -> bool:
         """`winner` can have seen the fields of `loser` in an update that stores them."""
