@@ -15,8 +15,6 @@ const OUTLIER_THRESHOLD: Duration = Duration::from_millis(100);
 const JUMP_THRESHOLD: Duration = Duration::from_secs(1);
 /// Steady durations that differ by less are equal, because message delays blur them.
 const STEADY_DURATION_TOLERANCE: Duration = Duration::from_secs(1);
-/// How long before a link opened here its peer can have sent a first heartbeat, which echoes none.
-const MAX_HANDSHAKE_DELAY: Duration = Duration::from_secs(2);
 
 /// The part of a heartbeat that describes the sender's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,11 +33,12 @@ pub(crate) struct OwnClock {
     now: Duration,
     wall_time: Timestamp,
     steady_since: Duration,
+    started_at: Duration,
 }
 
 impl OwnClock {
     pub fn new(now: Duration) -> Self {
-        Self { now, wall_time: Timestamp(0), steady_since: now }
+        Self { now, wall_time: Timestamp(0), steady_since: now, started_at: now }
     }
 
     pub fn record_reading(&mut self, now: Duration, wall_time: Timestamp) {
@@ -81,7 +80,6 @@ impl OwnClock {
 pub(crate) struct ClockSample {
     pub report: ClockReport,
     pub received_at: Duration,
-    pub link_opened_at: Duration,
 }
 
 /// One member's part in the median.
@@ -97,17 +95,16 @@ impl Vote {
     const NEUTRAL: Self =
         Self { min_offset: i128::MIN, max_offset: i128::MAX, steady_duration: Duration::ZERO };
 
-    fn from_sample(sample: ClockSample, now: Duration) -> Self {
-        let ClockSample { report, received_at, link_opened_at } = sample;
+    fn from_sample(ClockSample { report, received_at }: ClockSample, own: &OwnClock) -> Self {
         let min_offset = compute_offset(report.wall_time, received_at);
-        let max_delay = match report.echoed_time {
-            Some(time) => received_at.saturating_sub(time),
-            None => received_at.saturating_sub(link_opened_at) + MAX_HANDSHAKE_DELAY,
-        };
+        // A link's first heartbeat echoes nothing, and can have waited through a pause of any length.
+        let max_delay = received_at.saturating_sub(report.echoed_time.unwrap_or(own.started_at));
         Self {
             min_offset,
             max_offset: min_offset + max_delay.as_nanos() as i128,
-            steady_duration: report.steady_duration.saturating_add(now.saturating_sub(received_at)),
+            steady_duration: report
+                .steady_duration
+                .saturating_add(own.now.saturating_sub(received_at)),
         }
     }
 }
@@ -130,7 +127,7 @@ impl PeerClocks {
     /// the own clock, so a minority of the members can never move it.
     pub(crate) fn new(own: &OwnClock, samples: impl Iterator<Item = Option<ClockSample>>) -> Self {
         let mut votes: Vec<Vote> = samples
-            .map(|sample| sample.map_or(Vote::NEUTRAL, |sample| Vote::from_sample(sample, own.now)))
+            .map(|sample| sample.map_or(Vote::NEUTRAL, |sample| Vote::from_sample(sample, own)))
             .chain([Vote { steady_duration: own.now - own.steady_since, ..Vote::NEUTRAL }])
             .collect();
         votes.sort_by_key(|vote| own.get_offset().clamp(vote.min_offset, vote.max_offset));
@@ -192,10 +189,14 @@ mod tests {
                 ..ClockReport::default()
             },
             received_at: NOW,
-            link_opened_at: Duration::ZERO,
         };
         let steady_since = NOW - Duration::from_secs(own.1);
-        let own = OwnClock { now: NOW, wall_time: Timestamp(own.0 * SECOND), steady_since };
+        let own = OwnClock {
+            now: NOW,
+            wall_time: Timestamp(own.0 * SECOND),
+            steady_since,
+            started_at: steady_since,
+        };
         let clocks = PeerClocks::new(&own, peers.iter().map(|peer| peer.map(build_sample)));
         own.get_corrected_time(&clocks).0 / SECOND
     }

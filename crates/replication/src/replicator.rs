@@ -349,11 +349,7 @@ impl Replicator {
         {
             connection.catch_up_target = durable.iter().collect();
         }
-        *clock = Some(ClockSample {
-            report: heartbeat.clock,
-            received_at: now,
-            link_opened_at: connection.opened_at,
-        });
+        *clock = Some(ClockSample { report: heartbeat.clock, received_at: now });
         self.finished.extend(&heartbeat.finished);
         for (origin, _) in changed {
             self.activate_origin(origin);
