@@ -274,3 +274,68 @@ The product kept the update, and the model expected the erase to hide it. A mode
 
 Two gaps remain. The checker excludes an attempt that is known to have lost on the update's replica, but does not prove that the replica held the other one.
 And the reverse false alarm is possible: a client reads the later attempt, its update descends from the earlier one, and the erase hides it before any response shows it.
+
+## Merges, timestamped keys, and the faults that the check lacked
+
+The first release passed this check and still lost data, because the check had no such faults and restated the old rules. A model that had not read the
+Rust code extended it from the written contract, before the implementation could run.
+
+### What fails on the released binary
+
+Each scenario ran against d1186ad, with the erase sent to its old route. For the last two rows, the requests and checks that need new fields were switched off.
+
+| Scenario (`pytest -k`) | Result on d1186ad |
+|---|---|
+| `late_attempts` | A repeat with only the key restores the text that a later put had replaced. |
+| `concurrent_updates` | An update of the metadata brings the old text back. |
+| `write_was_lost` | The session is not told of the loss within 25 s. |
+| `hostile_times` | 48 writes move `Recall-Time` 19.5 s ahead on both replicas. |
+| `wrong_clocks`, a day ahead | In a later partition, with all clocks right, an erase misses an earlier put. |
+| `read_error` | The start fails with `Input/output error`. |
+| `last_copy` | The last of 100 acknowledged puts is still unreadable after 25 s. |
+| `slow_link` | A backlog of 4.1 MB crosses a link of 10 Mbit/s 3.43 times. |
+| `wrong_clocks`, a day behind | The clocks of the other region stand still, and are 2.5 s behind when the scenario reads them. |
+| `full_disk` | After 11 s the replica still passes `/readyz`, and answers without what its peer offers. |
+
+### Injecting the faults
+
+| Fault | Choice | Rejected |
+|---|---|---|
+| A read error | `EXT4_IOC_MOVE_EXT` moves one block of the file to the end of the loop device, which then shrinks. The kernel fails every kind of read, and other blocks cost nothing. | The test kernel has no device mapper. `LD_PRELOAD` misses io_uring. A FUSE image would slow every run. |
+| A wrong clock | A preloaded `clock_gettime` of 30 lines. OpenSSL gets it too, so that certificates are valid on a replica that is behind. | Time namespaces do not cover the wall clock, and libfaketime would be one more package on each test machine. |
+| A shared link | All proxies reserve time on one shared schedule before they read more. | A limit for each connection, under which a second copy of the backlog costs no time. |
+
+A write to the unreadable block would fail too, unlike on a disk that remaps it. So the block is restored once its file no longer has it, and is never the one that the log is filling.
+
+### The model
+
+A memory is no longer one entry. An update stores the fields that it read, and can reach a replica before the entries that wrote them, so the expected answer depends on
+what its replica held. No response says that. The checker bounds it from below by the watermarks that the process had shown, and from above by what clients had sent,
+and keeps the states that have the logged text and metadata. In one tenant, 4,051 of 4,072 entries with content had one possible state, and none had more than four.
+A read must match one combination of the alternatives, which disappear once its watermark covers the entries in question.
+
+Equal timestamps looked negligible and are not: after a future-dated version, every replica picks the time just above it. So the entries of a request can no longer be found by origin
+and timestamp alone, and the model accepts either winner of a tie between fields. Equal watermarks must still give equal answers.
+
+### Findings in the product
+
+1. **By reading the contract:** a client that took its time from a replica that is behind could lose a retry to its own earlier write. Such attempts now all have `Recall-First-Attempt`.
+2. **That fix made the retries hopeless.** After a timeout they were always "more than 500 ms old", so each failover of a session with a future-dated token ended as unknown. The age limit no longer applies to them.
+3. **`error.timestamp` was not always acceptable.** For a time that was too old, it ignored future-dated versions, so the restamped attempt was refused again.
+4. **Undocumented:** the entry of a late update is just above the version that it read, although its fields have the key's time. A conflict appears only once the replica holds all that its winner
+   had seen. Having seen an entry includes the earlier ones of its origin.
+5. **While every copy of an entry is corrupt and its loss is not declared yet**, restarted replicas serve without the later writes of its origin. The check of R4 excuses exactly that origin and interval.
+
+### False alarms
+
+| Check | Wrong assumption |
+|---|---|
+| Conflicts | That an embedding can override a concurrent text edit. That a put is reported although its own side had updated it; the report names that update. That a tie, a second attempt or a late attempt leaves one possible winner. Those cases may now be reported, and need not be. |
+| Timestamps | That a delete must follow an erase, and that a first attempt at or below its session's token must be accepted. |
+| Commit sources | That `replayed` means that nothing was written. A repeated batch of adds has it too if its replica held only an update of one of them. |
+| Logs | That each process has one origin. It records a loss under a second one. |
+
+These checks accept more than before, because the contract does: a retry may stay below a version that is not future-dated; an erase need only follow the creation of live memories;
+an expired opaque key may add a second memory; and a replica with a full disk or starved compaction may refuse reads once it lags.
+
+Harness bug: concurrent runs took the ports of each other's stopped replicas. They now lock them in one file.

@@ -4,6 +4,7 @@ An attempt in doubt has no receipt, and a delete has no body, so this is a bipar
 Matched entries get their bodies from the requests, never from the server.
 """
 
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -122,6 +123,8 @@ def split_group(group: Commit, attempts: AttemptIndex) -> Iterator[Commit]:
 
 def is_other_request(deletes: Commit, attempts: AttemptIndex) -> bool:
     """An attempt with neither a timestamp nor a response would match the deletes of any erase."""
+    timestamp = deletes[0].timestamp
+    deletes = list(itertools.takewhile(lambda each: each.timestamp == timestamp, deletes))
     length = find_explained_length(deletes, attempts)
     candidates = attempts.find_candidates(deletes[:length]) if length else []
     return any("timestamp" in each.fields or each.status == 200 for each in candidates)
