@@ -97,10 +97,12 @@ impl<'a> History<'a> {
     }
 
     /// Whether the write at `later` has certainly seen the one at `index`, or is the same request.
+    /// An add names no id, so it never replaces a version knowingly.
     fn has_seen(&self, later: usize, index: usize) -> bool {
+        let is_add = self.records[later].0.get_operation() == OperationKind::Add;
         let ((record, provenance), later) = (self.records[index], self.records[later].1);
         provenance.write_index == later.write_index
-            || holds_entry(&later.watermark_at_arrival, record.entry.as_entry())
+            || !is_add && holds_entry(&later.watermark_at_arrival, record.entry.as_entry())
     }
 
     /// Lists the index of the first write that overrode each value of the write at `index`.
