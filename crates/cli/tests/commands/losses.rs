@@ -161,6 +161,47 @@ fn a_lost_delete_is_written_again_if_it_has_a_row_and_is_reported_otherwise() {
     }
 }
 
+#[test]
+fn a_lost_revocation_is_written_again() {
+    let cluster = start_filled_pair(MEMORY_COUNT);
+    let created =
+        run_line(&cluster, "keys create --role read --assistant ada --json").expect_json();
+    let [id, key] = ["id", "key"].map(|name| created[name].as_str().unwrap());
+    for line in [&format!("keys revoke {id}"), "compact --wait"] {
+        run_line(&cluster, line).expect_success();
+    }
+    destroy_last_copy(&cluster, "/revoked");
+    wait_until("the audit passes", || run_line(&cluster, "audit").stderr.is_empty());
+    for replica in ["r1-1", "r2-1"] {
+        let arguments = ["list", "ada", "--replica", replica];
+        let mut command = build_command(BINARY, cluster.directory(), &arguments);
+        CommandOutput::capture(command.env("RECALLSTORE_API_KEY", key))
+            .expect_failure(1, "was revoked");
+    }
+    assert!(cluster["r1-1"].read_output().contains("writing a deletion again"));
+    assert_lost_entry_count(&cluster, 0);
+}
+
+#[test]
+fn a_memory_that_was_purged_for_a_lost_entry_without_a_row_is_named_and_can_be_deleted() {
+    let cluster = start_filled_pair(MEMORY_COUNT);
+    let replica = &cluster["r1-1"];
+    let request = replica.build_request("PUT", "/v1/assistants/ada/memories/m10");
+    request.with_body(json!({"text": "replacement"})).send().expect_ok();
+    run_line(&cluster, "compact --wait").expect_success();
+    replica.kill();
+    fs::remove_dir_all(replica.directory.join("data/rows")).unwrap();
+    destroy_last_copy(&cluster, "replacement");
+    let response = replica.build_request("POST", "/v1/audit").send();
+    assert!(response.text.contains(r#"memory \"m10\" of assistant \"ada\""#), "{}", response.text);
+    for line in ["delete ada m10", "losses accept --all"] {
+        run_line(&cluster, line).expect_success();
+    }
+    cluster.wait_until_converged();
+    run_line(&cluster, "audit").expect_success();
+    assert_eq!(list_missing_memories(&cluster["r2-1"]), [10]);
+}
+
 /// The erase was written again one nanosecond later.
 #[test]
 fn a_lost_erase_is_written_again_with_its_own_timestamp() {
