@@ -13,7 +13,7 @@ use recallstore_model::{
     DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, LossTable, MemberRecord,
     ReplicaName, StoreError, Token, Version,
 };
-use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
+use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
 use crate::snapshot::Snapshot;
 use crate::{
@@ -108,16 +108,15 @@ impl KeyTable {
         }
     }
 
-    /// Continues after a damaged entry, so that the other membership changes are in force.
+    /// Continues after a damaged entry, so that the other membership changes are in force. It reads
+    /// every version, because the delete that replaces a lost entry must not hide a repeat of it.
     pub fn load_entries(&mut self, snapshot: &Snapshot) -> StorageResult<()> {
-        let (flushed, rows) = (snapshot.layout.flushed_range(), snapshot.rows());
-        let mut key_rows = rows.list_assistant_rows(KEY_ASSISTANT, flushed)?;
-        let assistant_hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
-        for row in rows.scan_entry_rows(LogRange { start: flushed.end, end: snapshot.log.end() }) {
-            key_rows.extend(Some(row?).filter(|row| row.key.assistant_hash == assistant_hash));
-        }
+        let hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
+        let mut key_rows: Vec<_> =
+            snapshot.rows().scan_hash_range(hash..=hash).collect::<StorageResult<_>>()?;
+        key_rows.retain(|row| row.is_operation() && snapshot.has_entry(row));
+        key_rows.sort_unstable_by_key(|row| row.position);
         let mut result = Ok(());
-        key_rows.retain(|row| snapshot.has_entry(row));
         for entry in
             key_rows.chunks(BATCH_ENTRY_COUNT).flat_map(|batch| snapshot.read_row_entries(batch))
         {
@@ -125,6 +124,15 @@ impl KeyTable {
         }
         self.is_loaded = result.is_ok();
         result
+    }
+
+    /// Returns the text of the key or member change whose entries have the id `entry_id`.
+    pub fn find_entry_text(&self, entry_id: &str) -> Option<String> {
+        if let Some(id) = KeyId::parse(entry_id) {
+            return Some(self.states.get(&id)?.key.as_ref()?.record.encode());
+        }
+        let mut entries = self.member_changes.iter().map(MemberRecord::encode);
+        entries.find_map(|(id, text)| (id == entry_id).then_some(text))
     }
 
     pub fn list_active_ids(&self) -> Result<Vec<KeyId>, StoreError> {

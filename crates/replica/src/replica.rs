@@ -77,9 +77,9 @@ impl Replica {
     ) -> StorageResult<Self> {
         let volume = Volume { disk, cluster_id: config.cluster_id };
         let snapshot = recover_snapshot(&volume, &config)?;
-        let maintenance = Maintenance::open(&volume, &snapshot)?;
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();
+        let maintenance = Maintenance::open(&volume, &snapshot, now)?;
         let durable = snapshot.watermark.clone();
         let mut replicator =
             Replicator::new(settings.protocol.clone(), *origin, members, durable, now);

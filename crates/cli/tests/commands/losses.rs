@@ -183,6 +183,22 @@ fn a_lost_revocation_is_written_again() {
 }
 
 #[test]
+fn a_lost_key_is_written_again_from_the_key_table() {
+    let cluster = start_filled_pair(MEMORY_COUNT);
+    let key = run_line(&cluster, "keys create --role read --assistant ada --name lost-key")
+        .expect_success();
+    run_line(&cluster, "compact --wait").expect_success();
+    cluster.replicas().iter().for_each(|replica| flip_bit(replica, "lost-key"));
+    wait_until("the audit passes", || run_line(&cluster, "audit").stderr.is_empty());
+    assert_lost_entry_count(&cluster, 0);
+    cluster["r2-1"].restart();
+    cluster.wait_until_converged();
+    let arguments = ["list", "ada", "--replica", "r2-1"];
+    let mut command = build_command(BINARY, cluster.directory(), &arguments);
+    CommandOutput::capture(command.env("RECALLSTORE_API_KEY", key)).expect_success();
+}
+
+#[test]
 fn a_memory_that_was_purged_for_a_lost_entry_without_a_row_is_named_and_can_be_deleted() {
     let cluster = start_filled_pair(MEMORY_COUNT);
     let replica = &cluster["r1-1"];

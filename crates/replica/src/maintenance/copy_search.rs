@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use recallstore_model::{Dependencies, Origin, OwnedEntry, Sequence};
-use recallstore_replication::{Channel, Link, Message, RepairRefusal, RepairRequest};
+use recallstore_replication::{Channel, Link, Message, RepairRefusal, RepairRequest, Replicator};
 use recallstore_storage::RowKey;
 
 use crate::{Replica, Worker};
@@ -21,6 +21,8 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(20);
 /// A finished search starts again sooner, because a peer may no longer be able to ship the versions
 /// that it named.
 const RESULT_LIFETIME: Duration = Duration::from_secs(3);
+/// Lets a member connect whose addition the others have lost.
+pub(super) const UNKNOWN_MEMBER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Bounds the answers that wait for a check.
 const MAX_COPY_COUNT: usize = 16;
 
@@ -62,11 +64,18 @@ impl Search {
     }
 }
 
-/// The lock is never held during I/O.
-#[derive(Default)]
-pub(crate) struct CopySearches(Mutex<BTreeMap<(Origin, Sequence), Search>>);
+pub(crate) struct CopySearches {
+    /// The lock is never held during I/O.
+    searches: Mutex<BTreeMap<(Origin, Sequence), Search>>,
+    /// Only a restart makes a replica forget a member.
+    started_at: Duration,
+}
 
 impl CopySearches {
+    pub(super) fn new(started_at: Duration) -> Self {
+        Self { searches: Mutex::default(), started_at }
+    }
+
     /// Starts or continues the search for one entry. `row_key` is `None` if the log lacks the entry.
     pub(super) fn poll_search(
         &self,
@@ -74,7 +83,7 @@ impl CopySearches {
         (origin, sequence): (Origin, Sequence),
         row_key: Option<RowKey>,
     ) -> SearchResult {
-        let searches = &mut *self.0.lock();
+        let searches = &mut *self.searches.lock();
         let search = searches.entry((origin, sequence)).or_default();
         replica.update_core(|core, now| {
             if search.round == 0 || search.row_key != row_key || !search.copies.is_empty() {
@@ -89,6 +98,11 @@ impl CopySearches {
                 && !replica.is_leaving()
                 && links.iter().all(|link| search.refusals.contains(link))
             {
+                if now < self.started_at + UNKNOWN_MEMBER_TIMEOUT
+                    && should_await_unknown_member(replica, &core.replicator, origin, sequence)
+                {
+                    return SearchResult::Pending;
+                }
                 if search.is_second_round {
                     search.expires_at = search.expires_at.min(now + RESULT_LIFETIME);
                     return SearchResult::Absent(search.absence.clone());
@@ -120,8 +134,8 @@ impl CopySearches {
 
     pub fn add_copy(&self, replica: &Replica, payload: Bytes) {
         let Ok(copy) = OwnedEntry::parse(payload) else { return };
-        let id = (copy.as_entry().origin(), copy.as_entry().sequence());
-        if let Some(search) = self.0.lock().get_mut(&id)
+        let id = (copy.as_entry().origin(), copy.as_entry().first_sequence());
+        if let Some(search) = self.searches.lock().get_mut(&id)
             && search.copies.len() < MAX_COPY_COUNT
         {
             search.copies.push(copy);
@@ -131,7 +145,7 @@ impl CopySearches {
 
     pub fn add_refusal(&self, replica: &Replica, link: Link, refusal: &RepairRefusal) {
         let RepairRequest { origin, sequence, round, .. } = refusal.request;
-        if let Some(search) = self.0.lock().get_mut(&(origin, sequence))
+        if let Some(search) = self.searches.lock().get_mut(&(origin, sequence))
             && search.round == round
         {
             let Absence { next_intact, current_versions } = &mut search.absence;
@@ -144,8 +158,24 @@ impl CopySearches {
 
     /// This also ends the searches that are no longer polled.
     pub(super) fn remove_expired_searches(&self, now: Duration) {
-        self.0.lock().retain(|_, search| now < search.expires_at);
+        self.searches.lock().retain(|_, search| now < search.expires_at);
     }
+}
+
+/// Whether the members may be incomplete, or the entry is a dependency. Tokens omit such an entry,
+/// so its session would get no error after a wrong decision.
+fn should_await_unknown_member(
+    replica: &Replica,
+    replicator: &Replicator,
+    origin: Origin,
+    sequence: Sequence,
+) -> bool {
+    let is_unknown = |Origin { replica: name, .. }| {
+        replicator.find_member(name).is_none() && !replicator.is_removed(name)
+    };
+    replicator.iter_members().count() < 2
+        || replicator.durable().iter().map(|(origin, _)| origin).chain([origin]).any(is_unknown)
+        || replica.snapshot.load().missing_dependencies.contains(origin.incarnation, sequence)
 }
 
 /// Wakes the workers that poll the searches: for corrupt segments, and for salvage files.

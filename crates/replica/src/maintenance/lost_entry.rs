@@ -53,7 +53,8 @@ impl LostEntry<'_> {
     }
 
     /// A delete, erase or revocation has no content, so its successor repeats it and nothing is
-    /// lost. For any other write the memory returns to its previous version, or is deleted.
+    /// lost. The same holds for a key or member change that is in the key table. For any other
+    /// write the memory returns to its previous version, or is deleted.
     fn commit_successor(
         &self,
         assistant: &str,
@@ -97,6 +98,14 @@ impl LostEntry<'_> {
             tracing::warn!("writing a deletion again that has no intact copy");
             return commit_frame(None, build_successor(kind));
         }
+        if assistant == KEY_ASSISTANT
+            && let Some(text) = self.snapshot.keys.find_entry_text(id)
+        {
+            tracing::warn!("writing a key or member change again that has no intact copy");
+            let mut successor = build_successor(OperationKind::Put);
+            successor.draft.content.text = &text;
+            return commit_frame(None, successor);
+        }
         let erase =
             self.snapshot.rows().find_winner(RowKey::for_erase(assistant), ReadMode::Blocking)?;
         let erase = erase.as_ref().map(Row::timestamp).unwrap_or_default();
@@ -114,7 +123,9 @@ impl LostEntry<'_> {
                 is_verified: true,
             }),
         });
-        let Some((sources, creation)) = self.read_previous_state(rows, erase)? else {
+        let previous =
+            if assistant == KEY_ASSISTANT { None } else { self.read_previous_state(rows, erase)? };
+        let Some((sources, creation)) = previous else {
             return commit_frame(loss, build_successor(OperationKind::Delete));
         };
         tracing::debug!("returning a memory to the version before a lost entry");

@@ -23,6 +23,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageResult, Volume};
@@ -67,7 +68,7 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn open(volume: &Volume, snapshot: &Snapshot) -> StorageResult<Self> {
+    pub fn open(volume: &Volume, snapshot: &Snapshot, now: Duration) -> StorageResult<Self> {
         let salvage = salvage::SalvageState::open(volume);
         let salvage_catalog = salvage_catalog::SalvageCatalog::open(volume)?;
         let pending_count =
@@ -81,7 +82,7 @@ impl Maintenance {
             scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),
             salvage: Mutex::new(salvage),
             salvage_catalog,
-            copy_searches: copy_search::CopySearches::default(),
+            copy_searches: copy_search::CopySearches::new(now),
             repair_origin: repair_origin::RepairOrigin::default(),
             found_entries: Mutex::default(),
             retired_layouts: Mutex::default(),

@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use recallstore_model::{Dependencies, Incarnation, LogPosition, Origin, OwnedEntry, Sequence};
+use recallstore_model::{
+    Dependencies, Entry, Incarnation, LogPosition, Origin, OwnedEntry, Sequence,
+};
 use recallstore_storage::{
     Damage, Directory, LogRange, ReadMode, Row, Run, SegmentRewriter, StorageResult, StoredForm,
     remove_run_file,
@@ -15,7 +17,6 @@ use recallstore_storage::{
 use super::copy_search::{REQUEST_INTERVAL, SearchResult};
 use super::lost_entry::{LostEntry, SearchedEntries};
 use super::repair_origin::SkipDependencies;
-use super::repair_request::copy_one_sequence;
 use super::replacement::Replacement;
 use super::salvage_catalog::SalvageLookup;
 use crate::Replica;
@@ -102,9 +103,7 @@ impl DamagedEntry {
     ) -> StorageResult<Option<OwnedEntry>> {
         let (catalog, sequence) = (&replica.maintenance.salvage_catalog, self.row.version.sequence);
         Ok(match catalog.read_entries(&replica.volume, self.origin, sequence)? {
-            SalvageLookup::Found(entries) => {
-                entries.iter().next().map(|entry| copy_one_sequence(entry, sequence))
-            }
+            SalvageLookup::Found(entries) => entries.iter().next().map(Entry::to_owned_entry),
             _ => snapshot.read_row_entry(&self.row, ReadMode::Blocking).ok(),
         })
     }

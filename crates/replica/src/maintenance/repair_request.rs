@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
-use recallstore_model::{Dependencies, Entry, OwnedEntry, Sequence, Skip};
+use recallstore_model::{Dependencies, Entry};
 use recallstore_replication::{Message, RepairRefusal, RepairRequest};
 use recallstore_storage::{Damage, ReadMode, RowKey, StorageError, StorageResult};
 
@@ -24,7 +24,7 @@ pub(crate) fn answer_repair_request(
         // A peer without a row lacks the entry, and gets it through replication.
         let Some(key) = key.filter(|_| sequence.0 > 0) else { return Ok(None) };
         match replica.read_repair_copy(&snapshot, key, origin, sequence) {
-            Ok(Some(copy)) => return Ok(Some(build_response(&copy))),
+            Ok(Some(copy)) => return Ok(Some(build_response(copy.as_entry()))),
             Ok(None) => {}
             Err(error @ StorageError::Damaged(Damage::LogEntry(_))) => {
                 replica.report_storage_error(&error);
@@ -36,8 +36,7 @@ pub(crate) fn answer_repair_request(
     let next_intact = match catalog.read_entries(&replica.volume, origin, sequence)? {
         SalvageLookup::Unknown => return Ok(None),
         SalvageLookup::Found(entries) => {
-            let copy = entries.iter().next().map(|entry| copy_one_sequence(entry, sequence));
-            return Ok(copy.as_ref().map(build_response));
+            return Ok(entries.iter().next().map(build_response));
         }
         SalvageLookup::Absent { next_intact } => next_intact,
     };
@@ -56,14 +55,6 @@ pub(crate) fn answer_repair_request(
     Ok(Some(Message::RepairRefusal(RepairRefusal { request, next_intact, current_versions })))
 }
 
-/// Copies `entry`, which starts at `sequence`. A skip is shortened to that sequence.
-pub(super) fn copy_one_sequence(entry: Entry<'_>, sequence: Sequence) -> OwnedEntry {
-    match Skip::from_entry(entry).filter(|skip| skip.last > sequence) {
-        Some(skip) => Skip { last: sequence, ends_frame: false, ..skip }.encode(),
-        None => entry.to_owned_entry(),
-    }
-}
-
-fn build_response(copy: &OwnedEntry) -> Message {
-    Message::RepairResponse { payload: Bytes::copy_from_slice(copy.as_entry().as_bytes()) }
+fn build_response(copy: Entry<'_>) -> Message {
+    Message::RepairResponse { payload: Bytes::copy_from_slice(copy.as_bytes()) }
 }

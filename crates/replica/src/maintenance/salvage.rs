@@ -13,14 +13,11 @@ use recallstore_model::{
 use recallstore_replication::FrameSpan;
 use recallstore_storage::{SalvageContents, StorageResult, Volume, read_synced_sequences};
 
-use super::copy_search::SearchResult;
+use super::copy_search::{SearchResult, UNKNOWN_MEMBER_TIMEOUT};
 use super::repair_origin::SkipDependencies;
 use super::salvage_catalog::SalvageLookup;
 use crate::Replica;
 
-/// How long all members must be connected before a dependency that none reports can be declared
-/// lost. It lets a member connect whose addition the others have lost together with the dependency.
-const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(30);
 /// The replica name of an origin that is known only from a dependency.
 const UNKNOWN_REPLICA: &str = "unknown";
 
@@ -118,7 +115,7 @@ impl SalvageState {
         Ok(has_advanced)
     }
 
-    /// Lists the entries that the log depends on and has lacked for `DEPENDENCY_TIMEOUT`.
+    /// Lists the entries that the log depends on and has lacked for `UNKNOWN_MEMBER_TIMEOUT`.
     fn list_overdue_dependencies(&mut self, replica: &Replica) -> VersionVector {
         let (snapshot, mut overdue) = (replica.snapshot.load_full(), VersionVector::default());
         let (is_connected, now) =
@@ -128,7 +125,7 @@ impl SalvageState {
             .all(|(origin, last)| snapshot.watermark.contains(origin.incarnation, last));
         let is_waiting = is_connected && is_restored && !snapshot.is_complete();
         self.incomplete_since = is_waiting.then(|| self.incomplete_since.unwrap_or(now));
-        if self.incomplete_since.is_some_and(|since| now >= since + DEPENDENCY_TIMEOUT) {
+        if self.incomplete_since.is_some_and(|since| now >= since + UNKNOWN_MEMBER_TIMEOUT) {
             overdue.extend(snapshot.missing_dependencies.iter().map(|(incarnation, sequence)| {
                 let replica = UNKNOWN_REPLICA.parse().expect("the name is valid");
                 let salvaged = self.origins.keys().find(|origin| origin.incarnation == incarnation);
@@ -158,7 +155,12 @@ impl OriginSalvage {
         required: &VersionVector,
     ) -> StorageResult<bool> {
         let (maintenance, next) = (&replica.maintenance, self.find_next_sequence(replica, origin));
-        let last_required = required.get(origin.incarnation);
+        let frame_start = self.partial_frame.iter().next().map_or(next, Entry::first_sequence);
+        let mut last_required = required.get(origin.incarnation);
+        if frame_start <= last_required {
+            // A frame is synced as a whole.
+            last_required = last_required.max(next);
+        }
         if let Some((id, record)) = self.declared_loss.take().filter(|(id, _)| id.first == next) {
             let Some(dependencies) = record.poll_replicated(replica) else {
                 self.declared_loss = Some((id, record));
@@ -174,7 +176,9 @@ impl OriginSalvage {
             match maintenance.salvage_catalog.read_entries(&replica.volume, origin, next)? {
                 SalvageLookup::Unknown => return Ok(true),
                 SalvageLookup::Found(entries) => return Ok(self.commit_entries(replica, entries)),
-                SalvageLookup::Absent { next_intact: None } if next > last_required => {
+                SalvageLookup::Absent { next_intact: None }
+                    if next > last_required && next == frame_start =>
+                {
                     return Ok(false);
                 }
                 SalvageLookup::Absent { next_intact } => next_intact,
@@ -192,9 +196,7 @@ impl OriginSalvage {
             }
             SearchResult::Absent(_) if next > last_required => {
                 tracing::info!(%origin, %next, "discarding the entries after a torn write");
-                let first_discarded =
-                    self.partial_frame.iter().next().map_or(next, Entry::first_sequence);
-                self.torn_after = Some(Sequence(first_discarded.0 - 1));
+                self.torn_after = Some(Sequence(frame_start.0 - 1));
             }
             SearchResult::Absent(absence) => {
                 let intact = next_intact.into_iter().chain(absence.next_intact);
