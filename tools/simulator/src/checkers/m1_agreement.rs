@@ -4,14 +4,14 @@ use recallstore_model::MemberChange;
 use recallstore_replica::Replica;
 
 use crate::Simulation;
-use crate::model::holds_entry;
+use crate::model::{get_entry_id, holds_entry};
 
 /// What the configuration and the log of one replica say about another node.
 #[derive(PartialEq)]
 pub enum ExpectedMembership {
     Member,
     Removed,
-    /// A greeting can add it, or its change may be unreadable.
+    /// A greeting can add it, or its change may be unreadable or lost.
     Undetermined,
 }
 
@@ -28,7 +28,8 @@ pub fn derive_membership(simulation: &Simulation, node: usize, other: usize) -> 
         let may_be_hidden = machine.has_had_bit_flip
             && holds_entry(&process.watermark_at_start, entry)
             && process.replica.has_hidden_member_changes();
-        let is_readable = !may_be_hidden;
+        let is_lost = simulation.observations.losses.abandoned.contains(&get_entry_id(entry));
+        let is_readable = !may_be_hidden && !is_lost;
         match change {
             MemberChange::Add(_) => is_added |= is_readable,
             _ if is_readable => return ExpectedMembership::Removed,

@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, Entry, KEY_ASSISTANT, Loss, LossRecord, OperationKind, Sequence, Token,
-    VersionVector,
+    Dependencies, Entries, Entry, KEY_ASSISTANT, Loss, LossRecord, MemberRecord, OperationKind,
+    Sequence, Token, VersionVector,
 };
 use recallstore_replica::{ReadMode, Replica};
 
 use super::commit::ExecutionWindow;
 use crate::Simulation;
+use crate::disk::scan_entries;
 use crate::model::{EntryId, Record, get_entry_id, list_entry_ids};
 
 /// The text, metadata and embedding of each live memory, by assistant and id.
@@ -49,9 +50,17 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
         if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry) {
             check_declared_loss(simulation, node, &loss);
         }
+        if let Some(MemberRecord { change, .. }) = MemberRecord::from_entry(entry) {
+            let changes = &mut simulation.observations.member_changes;
+            let is_repeat = changes.iter().any(|(earlier, _)| *earlier == change);
+            require!("S7", is_repeat, "{entry:?} has {change:?}, which was never written");
+            changes.push((change, entry.to_owned_entry()));
+        }
         let record = match entry.operation() {
             OperationKind::Update => {
-                find_restored_state(simulation, node, entry).restore_with(entry)
+                let record = find_restored_state(simulation, node, entry).restore_with(entry);
+                simulation.observations.entity_tags.check_written_tag(&record);
+                record
             }
             _ => Record::from_header(entry),
         };
@@ -65,11 +74,15 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
 fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_>) -> Record {
     let (model, observations) = (&simulation.model, &simulation.observations);
     let window = ExecutionWindow::new(simulation, node, Duration::ZERO);
+    // An entry without a copy on any disk can still be shipped from memory, and is then stored again.
+    let is_gone = |record: &Record, ids: &BTreeSet<EntryId>| {
+        ids.contains(&record.get_id()) && !is_stored_whole(simulation, record.entry.as_entry())
+    };
     for watermark in window.watermarks.iter().rev() {
         let versions = model.iter_versions(successor.assistant(), successor.id(), watermark);
         let versions = Vec::from_iter(
             (versions.take_while(|record| record.get_operation().has_content()))
-                .filter(|record| !observations.losses.abandoned.contains(&record.get_id())),
+                .filter(|record| !is_gone(record, &observations.losses.abandoned)),
         );
         // This replica may or may not have compacted what another one has.
         for (index, includes_compacted) in
@@ -78,7 +91,7 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
             let is_included = |other: &Record| {
                 versions[index..].iter().any(|version| version.get_id() == other.get_id())
                     && (includes_compacted || !observations.is_compacted(other.entry.as_entry()))
-                    && !observations.losses.unrecoverable.contains(&other.get_id())
+                    && !is_gone(other, &observations.losses.unrecoverable)
             };
             let state = model.resolve_with(versions[index], is_included).to_record();
             if state.fields.matches_entry(successor) {
@@ -90,6 +103,13 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
         "violation S7: {successor:?} restores {:?}, which is no earlier state",
         successor.to_content()
     );
+}
+
+fn is_stored_whole(simulation: &Simulation, entry: Entry<'_>) -> bool {
+    simulation.list_nodes().any(|node| {
+        let image = &simulation.nodes[node].disk.lock().image;
+        image.iter_durable_logs().any(|(_, bytes)| scan_entries(bytes).any(|other| other == entry))
+    })
 }
 
 fn check_declared_loss(simulation: &mut Simulation, node: usize, loss: &Loss) {
