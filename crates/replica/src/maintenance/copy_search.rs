@@ -93,6 +93,7 @@ impl CopySearches {
             if let Some(copy) = search.copies.pop() {
                 return SearchResult::Found(copy);
             }
+            replica.apply_member_changes(core);
             let mut links = core.replicator.list_links();
             if core.replicator.is_in_contact_with_all_remaining()
                 && !replica.is_leaving()

@@ -33,6 +33,8 @@ pub(super) struct SalvageState {
 struct OriginSalvage {
     /// Entries that continue the accepted ones, but do not yet reach the end of their frame.
     partial_frame: Entries,
+    /// The last entry that was queued for a commit.
+    last_queued: Sequence,
     /// The entries after this one belong to a torn write that no member can complete.
     torn_after: Option<Sequence>,
     /// A loss that was declared, and its record, for which the skip waits.
@@ -100,16 +102,21 @@ impl SalvageState {
             let source = extent.filter(|(_, extent)| extent.sequences.contains(&next));
             (source.map(|(file, _)| file), origin, state)
         }));
+        steps.retain(|(.., state)| state.torn_after.is_none());
         let first_file = steps.iter().filter_map(|(file, ..)| file.clone()).min();
-        steps.retain(|(file, _, state)| {
-            state.torn_after.is_none() && (file.is_none() || *file == first_file)
+        // The intact entries may add a member that has a copy, so they are applied first.
+        let snapshot = replica.snapshot.load_full();
+        let may_declare_loss = steps.iter().all(|(file, origin, state)| {
+            file.is_none() && snapshot.watermark.get(origin.incarnation) >= state.last_queued
         });
+        steps.retain(|(file, ..)| file.is_none() || *file == first_file);
         let mut has_advanced = false;
         for (_, origin, state) in steps {
             // This bounds the memory, as credit does for a stream.
             let queued_bytes = replica.update_core(|core, _| core.queue.count_foreign_bytes());
             if queued_bytes <= replica.config.settings.segment_bytes {
-                has_advanced |= state.advance_origin(replica, origin, required)?;
+                has_advanced |=
+                    state.advance_origin(replica, origin, required, may_declare_loss)?;
             }
         }
         Ok(has_advanced)
@@ -153,6 +160,7 @@ impl OriginSalvage {
         replica: &Replica,
         origin: Origin,
         required: &VersionVector,
+        may_declare_loss: bool,
     ) -> StorageResult<bool> {
         let (maintenance, next) = (&replica.maintenance, self.find_next_sequence(replica, origin));
         let frame_start = self.partial_frame.iter().next().map_or(next, Entry::first_sequence);
@@ -198,6 +206,7 @@ impl OriginSalvage {
                 tracing::info!(%origin, %next, "discarding the entries after a torn write");
                 self.torn_after = Some(Sequence(frame_start.0 - 1));
             }
+            SearchResult::Absent(_) if !may_declare_loss => return Ok(false),
             SearchResult::Absent(absence) => {
                 let intact = next_intact.into_iter().chain(absence.next_intact);
                 let last = intact
@@ -227,6 +236,7 @@ impl OriginSalvage {
             if !replica.enqueue_foreign_span(None, span) {
                 return false;
             }
+            self.last_queued = last;
         }
         if !is_truncated {
             self.partial_frame = partial.iter().copied().collect();
