@@ -1,6 +1,6 @@
 //! Admission and the group commit. One thread draws all sequences and appends all frames.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -150,21 +150,36 @@ impl Replica {
         snapshot: &Snapshot,
     ) -> (Vec<LocalWrite>, Vec<LocalWrite>) {
         let (mut accepted, mut deferred) = (Vec::with_capacity(writes.len()), Vec::new());
-        let mut written_keys = BTreeSet::new();
+        // Each key that this group writes, with whether that frame has a client embedding.
+        let mut written_keys = BTreeMap::new();
+        let rows = snapshot.rows();
         for mut local in writes {
             let PreparedWrite { plan, planned_at, .. } = &local.write;
-            let read_keys = if let Plan::Commit(draft) = plan { &draft.read_keys[..] } else { &[] };
-            if read_keys.iter().any(|key| written_keys.contains(key)) {
+            let (read_keys, built_in_keys) = match plan {
+                Plan::Commit(draft) => (&draft.read_keys[..], &draft.built_in_keys[..]),
+                Plan::Replay(_) => Default::default(),
+            };
+            let is_outdated = || {
+                *planned_at < snapshot.layout.flushed_range().end
+                    || read_keys.iter().any(|key| rows.may_have_changed(*key, *planned_at))
+                    || built_in_keys
+                        .iter()
+                        .any(|key| rows.has_new_client_embedding(*key, *planned_at))
+            };
+            if read_keys.iter().any(|key| written_keys.contains_key(key))
+                || built_in_keys.iter().any(|key| written_keys.get(key) == Some(&true))
+            {
                 tracing::debug!("deferring a write to the next commit");
                 deferred.push(local);
-            } else if (*planned_at < snapshot.layout.flushed_range().end
-                || read_keys.iter().any(|key| snapshot.rows().may_have_changed(*key, *planned_at)))
+            } else if is_outdated()
                 && let Err(error) = self.replan_write(&mut local.write, snapshot)
             {
                 (local.callback)(Err(error));
             } else {
                 if let Plan::Commit(draft) = &local.write.plan {
-                    written_keys.extend(draft.written_keys.iter().copied());
+                    written_keys.extend(
+                        draft.written_keys.iter().map(|key| (*key, draft.has_client_embedding)),
+                    );
                 }
                 accepted.push(local);
             }

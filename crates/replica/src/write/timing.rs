@@ -103,7 +103,7 @@ impl WriteTiming {
             || timestamp <= held && !self.is_later_write(held, physical_time)
         {
             Err(self.build_error(
-                &format!("is not later than the stored version {held}"),
+                &format!("is not later than {held}, the time of a stored version or of the token"),
                 physical_time,
             ))
         } else if timestamp.is_far_ahead_of(physical_time) && timestamp > held.next().next() {

@@ -40,6 +40,13 @@ impl<'a> RowTable<'a> {
         winner.as_ref().map(Row::timestamp)
     }
 
+    /// Whether a head of `key` in the tails, at or after `position`, has a client embedding.
+    pub fn has_new_client_embedding(self, key: RowKey, position: LogPosition) -> bool {
+        let mut heads = Heads::default();
+        self.tails.iter().for_each(|tail| tail.collect_heads(key, self.end, &mut heads));
+        heads.iter().any(|row| row.position >= position && row.has_client_embedding())
+    }
+
     /// Returns the rows of `key`, greatest version first.
     pub fn list_rows(self, key: RowKey, mode: ReadMode) -> StorageResult<Vec<Row>> {
         self.select_rows(key, |_| true, usize::MAX, mode)

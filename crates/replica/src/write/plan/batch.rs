@@ -95,7 +95,9 @@ impl<'a> Planner<'a> {
             let keys =
                 if is_update { &mut self.draft.read_keys } else { &mut self.draft.ordered_keys };
             keys.push(memory.key);
-            let may_lose_embedding = matches!(operation.embedding, Some(EmbeddingInput::BuiltIn))
+            let is_built_in = matches!(operation.embedding, Some(EmbeddingInput::BuiltIn));
+            self.draft.built_in_keys.extend(is_built_in.then_some(memory.key));
+            let may_lose_embedding = is_built_in
                 && memory.heads.iter().any(Row::has_client_embedding)
                 && !self
                     .draft

@@ -10,8 +10,8 @@ mod operation;
 pub(super) use attempt::find_attempt;
 pub(super) use filter_delete::FilterMatches;
 use recallstore_model::{
-    Content, Dependencies, EntryDraft, EntryHistory, FrameBuilder, ImportOutcome, Incarnation,
-    OperationKind, RequestIdentity, Sequence, Timestamp, Version,
+    Content, Dependencies, EmbeddingKind, EntryDraft, EntryHistory, FrameBuilder, ImportOutcome,
+    Incarnation, OperationKind, RequestIdentity, Sequence, Timestamp, Version,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
@@ -28,6 +28,10 @@ pub(super) struct FrameDraft {
     pub read_keys: Vec<RowKey>,
     /// The frame's timestamp must follow the versions of these keys, whatever their content.
     pub ordered_keys: Vec<RowKey>,
+    /// The frame is planned again if one of these keys gets a client embedding before the commit.
+    /// Other changes do not matter, so puts of one id can still share a commit.
+    pub built_in_keys: Vec<RowKey>,
+    pub has_client_embedding: bool,
     /// The key of each entry, in order, and then that of the request.
     pub written_keys: Vec<RowKey>,
     pub outcome: PlanOutcome,
@@ -78,6 +82,8 @@ impl<'a> Planner<'a> {
             timing,
             read_keys: Vec::new(),
             ordered_keys: Vec::new(),
+            built_in_keys: Vec::new(),
+            has_client_embedding: false,
             written_keys: Vec::new(),
             outcome: PlanOutcome::default(),
         };
@@ -128,6 +134,7 @@ impl<'a> Planner<'a> {
 
     fn push_entry(&mut self, entry: EntryDraft<'_>, history: &EntryHistory<'_>) {
         self.draft.written_keys.push(RowKey::for_memory(entry.assistant, entry.id));
+        self.draft.has_client_embedding |= entry.content.embedding_kind == EmbeddingKind::Client;
         self.draft.builder.push_entry_with_history(entry, history);
     }
 }
