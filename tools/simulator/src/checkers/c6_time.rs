@@ -116,7 +116,7 @@ fn check_erase(commit: &Commit<'_>, changes: &[Change]) {
 /// A default date is the request's timestamp, or the physical time if that one is future-dated.
 fn check_default_dates(
     Commit { window, .. }: &Commit<'_>,
-    Change { record, changes, .. }: &Change,
+    Change { record, changes, base, .. }: &Change,
 ) {
     let (entry, timestamp) = (record.entry.as_entry(), record.request_timestamp);
     let dates = [
@@ -124,12 +124,16 @@ fn check_default_dates(
         (UPDATED_AT, changes.updated_at, entry.updated_at()),
     ];
     for (field, requested, date) in dates {
+        // The state that it read can have the date of another attempt.
+        let is_inherited = !record.has_written(field)
+            || entry.operation() == OperationKind::Update
+                && base.as_ref().is_some_and(|base| base.has_value_from(record, field));
         let is_timestamp = date == timestamp.into() && !window.is_future_dated(timestamp);
         let is_physical = timestamp > add_duration(window.min_time, MAX_CLOCK_ERROR)
             && (DateTime::from(window.min_time)..=window.max_time.into()).contains(&date);
         require!(
             "C6",
-            requested.is_some() || !record.has_written(field) || is_timestamp || is_physical,
+            requested.is_some() || is_inherited || is_timestamp || is_physical,
             "{entry:?} has the date {date} for timestamp {timestamp} at the time {}",
             window.max_time
         );
