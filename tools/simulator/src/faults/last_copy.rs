@@ -43,7 +43,7 @@ impl Simulation {
     /// of `survivor` is never wiped. It does nothing if a change of members would be lost too.
     pub fn destroy_entry(&mut self, survivor: usize, id: EntryId, fault: LastCopyFault) {
         let contents = read_contents(self, survivor);
-        let (mut images, mut corrupt_ids) = (Vec::new(), BTreeSet::new());
+        let (mut images, mut ids_by_disk) = (Vec::new(), Vec::new());
         for node in self.list_nodes() {
             self.nodes[node].disk.lock().image.sync_all();
             let original = self.nodes[node].disk.lock().image.clone();
@@ -52,10 +52,11 @@ impl Simulation {
                 image.replace_directories(&Image::default(), &Directory::ALL);
             } else {
                 self.corrupt_entry(&mut image, id, fault.corruption);
-                corrupt_ids.extend(original.list_destroyed_entries(&image));
+                ids_by_disk.push(original.list_destroyed_entries(&image));
             }
             images.push((node, image, is_wiped));
         }
+        let corrupt_ids = BTreeSet::from_iter(ids_by_disk.iter().flatten().copied());
         let mut corrupt = corrupt_ids.iter().filter_map(|id| self.model.find_entry(*id));
         if corrupt.clone().any(|entry| entry.assistant() == KEY_ASSISTANT) {
             return;
@@ -68,6 +69,12 @@ impl Simulation {
             restarts,
             "disk: destroyed the last copy of a replicated write"
         );
+        // A segment is no copy of an entry that is corrupt in the rewrite which is about to replace it.
+        let is_corrupt_everywhere = |id: &&EntryId| ids_by_disk.iter().all(|ids| ids.contains(*id));
+        self.observations
+            .losses
+            .unrecoverable
+            .extend(corrupt_ids.iter().filter(is_corrupt_everywhere));
         for (node, image, is_wiped) in images {
             let original = std::mem::replace(&mut self.nodes[node].disk.lock().image, image);
             self.record_destroyed_data(node, &original);
