@@ -76,7 +76,14 @@ error permanent. The same rename lets a corrupt log open on a full disk. Salvage
 | An origin that a power loss had dropped from the synced sequences never returned to them, so its last entry was lost silently much later. | Each start adds the origins of the unflushed entries, and none leaves before its flush. |
 | An erasure pass ended before the successor of a lost delete, and kept the deleted metadata in the index. | A repair extends a running erasure pass. |
 
+[Simulator findings](simulator-findings.md#lost-entries) has the mistakes that larger runs found.
+
 ## What remains
 
 If an entry and its row are both gone, nothing reliable says which memory it wrote. A version that was already purged for it then has no successor. Its assistant is
 refused, or replicas differ on it, until that memory is written or deleted again. The simulator's last-copy fault leaves that combination out.
+The refusal names the memory, so one delete or put ends it. Two automatic corrections were rejected on paper. A delete would beat a superseding update that is merely still in transit.
+An empty update would lose to that one, but would serve a memory that nobody wrote.
+
+Syncing the file of synced sequences once a second was rejected too. It would shorten the time in which corruption can pass for a torn write, but under load the last entry, which is
+the one at risk, would still be within it.

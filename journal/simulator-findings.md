@@ -319,3 +319,35 @@ The next run, of several times that size, found no further fault in the write se
 
 One case is not reported. A retried update whose fields were all overridden on its own replica writes none, so its entry cannot show that it lost.
 Its replica had seen the winner, so the two are not concurrent.
+
+## Lost entries
+
+Runs of tens of thousands of seeds found these after the [handling of lost entries](lost-entries.md) was added. Many needed no last-copy fault: ordinary corruption of an
+unacknowledged write takes the same path.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| Two repairs never finished (1105235, 1108616). | Before writing a successor, each waited for the other replica's versions of the memory, which lay behind that one's own lost entry. | See below. |
+| A repair refused every copy (1100702). | A header-only copy needs proof that the entry is dead, and the sibling that gave it was in the same unreadable sector. | The proof uses the copies that have arrived. |
+| An erasure left dead text (1105009). | An unreadable sibling counted as live. | The erasure waits for the repair. |
+| An intact entry was declared lost (1105597). | The last entry of its batch was corrupt and ended with padding, so the batch passed for a torn write. | The synced sequences overrule that guess. |
+| A salvage file stayed forever, which also blocked erasure and drains (1129313, 13122529). | Part of a torn frame preceded an intact frame of another origin, and was neither committed nor discarded. | It is discarded once all members lack the rest. |
+| A skip lost a frame boundary (1115904, 1156958). | A peer shortened a salvaged skip to the requested sequence. | It sends the whole skip. |
+| An entry was declared lost that a member held (13110466, and a scenario). | The replica had lost that member's addition, or had not yet committed it again. | Intact salvaged entries are applied first. With a sign of an unknown member, the decision waits until 30 s after the start. |
+| A removal was in force on one replica only (13106305). | Its entry was replaced by a delete, although that replica had the change in memory. | Keys and member changes are written again from memory. A start reads all their versions, so such a delete hides no repeat. |
+
+| Option for the waiting repairs, on paper unless chosen | Result |
+|---|---|
+| A timeout | After a long partition, one flipped bit in an unacknowledged update would undo the acknowledged updates in the backlog. |
+| Omit the versions behind a lost entry of the same origin | A corrupt entry also blocks the streams of other origins in its segment. |
+| **A replica whose own repair waits for entries names no versions** | Chosen. No cycle remains, and an acknowledged update is at risk only if both of its holders wait too. |
+
+Four causes were in the checkers:
+
+- S7 took an entry for gone after its only stored copy was destroyed, although it had been shipped from memory and stored again.
+- S7 counted a segment as a copy while a corrupt rewrite was about to replace it (1205945).
+- C4 did not know the ETag of a restored memory.
+- M1 required a member change to be in force after it was declared lost.
+
+A changed product changes a seed's schedule, so a passing seed shows little. The first four faults and the last one have tests that build the state directly.
+The torn frame and the shortened skip have only their seeds.
