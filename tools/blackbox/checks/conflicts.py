@@ -5,6 +5,7 @@ had not seen the loser, once the replica holds all that the winner had seen. It 
 if the winner certainly had seen the loser.
 """
 
+import bisect
 import functools
 from collections import defaultdict
 from collections.abc import Iterator
@@ -50,6 +51,11 @@ def can_override(winner: Entry, loser: Entry) -> bool:
     return is_later and any(state.text in texts for state in winner.states)
 
 
+def find_generation(versions: list[Entry], generation: int) -> int:
+    """Returns the index of the first of `versions` whose generation is at least `generation`."""
+    return bisect.bisect_left(versions, generation, key=lambda each: each.version[0])
+
+
 class ConflictModel:
     def __init__(self, history: TenantHistory) -> None:
         self._history = history
@@ -68,16 +74,20 @@ class ConflictModel:
             loser.entry_id, get_held_watermark(origins, winner)
         )
 
-    def _list_overriders(self, loser: Entry) -> list[Entry]:
-        """Returns the entries that override `loser` wholly or in a field, in timestamp order."""
-        versions = (self._history.list_versions(loser.assistant, each) for each in (loser.id, ""))
-        entries = (
-            each for group in versions for each in group if each.write_timestamp >= loser.version[0]
-        )
-        return sorted(
-            (each for each in entries if can_override(each, loser)),
-            key=lambda each: each.write_timestamp,
-        )
+    def _list_overriders(self, loser: Entry, timestamp: int) -> list[Entry]:
+        """Returns the entries up to `timestamp` that override `loser` wholly or in a field."""
+        entries = []
+        for memory_id in (loser.id, ""):
+            versions = self._history.list_versions(loser.assistant, memory_id)
+            start, end = (
+                find_generation(versions, each) for each in (loser.version[0], timestamp + 1)
+            )
+            entries += versions[start:end]
+        return [
+            each
+            for each in entries
+            if each.write_timestamp <= timestamp and can_override(each, loser)
+        ]
 
     def _list_required(self, assistant: str, memory_id: str) -> list[tuple[Entry, Entry]]:
         """Returns each entry whose first overrider had not seen it, with that overrider."""
@@ -89,7 +99,9 @@ class ConflictModel:
             successor = next(
                 (each for each in following if each.version[0] > loser.version[0]), None
             )
-            entries = [*generation, *history.list_versions(assistant, "")]
+            erases = history.list_versions(assistant, "")
+            start = find_generation(erases, min(each.timestamp for each in generation))
+            entries = [*generation, *erases[start : start + 2]]
             entries += history.list_generation(successor) if successor else []
             overriders = [each for each in entries if can_override(each, loser)]
             # A delete or another attempt that follows `loser` ends it without a conflict.
@@ -172,14 +184,13 @@ def verify_conflict(
         history.origins.is_covered(each.entry_id, read.watermark) for each in (loser, winner)
     ):
         return "but its watermark does not cover both"
-    overriders = model.list_overriders(loser)
+    overriders = model.list_overriders(loser, max(winner.write_timestamp, winner.version[0]))
     # An update stands for the put of its generation until that arrives.
     if winner not in overriders and (
         winner.op != "update" or winner.version[0] <= loser.version[0]
     ):
         return "which does not override it"
-    earlier = [each for each in overriders if each.write_timestamp <= winner.write_timestamp]
-    if all(model.has_seen(each, loser) for each in earlier):
+    if all(model.has_seen(each, loser) for each in overriders):
         return "but no write that overrode it until then was concurrent"
     return None
 
