@@ -49,7 +49,8 @@ Entries of format 1 are exempt from that minimum. Some replicas have already com
 | Compare log positions on the winner's origin | Exact there, but a trace on any other replica would not show it. |
 | **Parents in the entry, conflicts derived on request (chosen)** | Nothing for a memory that stays on one origin, and 24 bytes otherwise. |
 
-The counter scans the rows that not every member has acknowledged, at most once a second, and pauses in proportion to its work. It can miss a conflict with an entry that
+The counter scans the rows that not every member has acknowledged, at most every two seconds, and pauses in proportion to its work. I had estimated under 1% of a
+replica's CPU, but it took 3% (cpu-accounting.md): each row was sorted up to three times, because the stable position moved only with a scan. It now also moves between scans. It can miss a conflict with an entry that
 is older than the retention, and those that arrive across a restart. The list and the trace do not depend on it.
 
 ## Format

@@ -10,7 +10,7 @@ use recallstore_storage::{ReadMode, Row, RowTable, Run, StorageResult};
 use super::{MemoryHistory, group_histories};
 use crate::snapshot::Snapshot;
 
-const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after a scan grows with its work, which keeps it near 3% of one core and of the disk.
 const PAUSE_PER_ROW: Duration = Duration::from_micros(2);
 const PAUSE_PER_ENTRY: Duration = Duration::from_micros(500);
@@ -27,11 +27,13 @@ struct ScanState {
     counted_end: LogPosition,
     /// No entry that is still to arrive is concurrent with one before this position.
     stable_end: LogPosition,
+    /// Becomes `stable_end` once the entries that have arrived so far are counted.
+    next_stable_end: LogPosition,
     checkpoint: Option<Checkpoint>,
     next_scan_at: Duration,
 }
 
-/// The next value of `stable_end`.
+/// The next value of `next_stable_end`.
 struct Checkpoint {
     log_end: LogPosition,
     watermark: VersionVector,
@@ -58,6 +60,7 @@ impl ConflictCounter {
         now: Duration,
     ) -> StorageResult<()> {
         let state = &mut *self.state.lock();
+        state.advance_checkpoint(snapshot, missing_entry_count);
         if state.counted_end < snapshot.log.end() {
             if now < state.next_scan_at {
                 return Ok(());
@@ -68,7 +71,7 @@ impl ConflictCounter {
             state.counted_end = snapshot.log.end();
             self.conflict_count.fetch_add(result?, Ordering::Relaxed);
         }
-        state.advance_stable_end(snapshot, missing_entry_count);
+        state.stable_end = state.next_stable_end;
         Ok(())
     }
 }
@@ -116,7 +119,7 @@ impl ScanState {
         Ok(conflict_count as u64)
     }
 
-    fn advance_stable_end(&mut self, snapshot: &Snapshot, missing_entry_count: u64) {
+    fn advance_checkpoint(&mut self, snapshot: &Snapshot, missing_entry_count: u64) {
         let Snapshot { log, watermark, cluster, .. } = snapshot;
         let entry_count: u64 =
             watermark.iter().map(|(_, sequence)| sequence.0).fold(0, u64::saturating_add);
@@ -133,7 +136,7 @@ impl ScanState {
             {
                 return;
             }
-            self.stable_end = checkpoint.log_end;
+            self.next_stable_end = checkpoint.log_end;
         }
         let (log_end, watermark) = (log.end(), watermark.clone());
         self.checkpoint = Some(Checkpoint { log_end, watermark, required_entry_count: None });
