@@ -179,6 +179,8 @@ fn start_with_dead_sibling() -> Simulation {
     cluster.put_memory(0, "drink", "tea").unwrap();
     cluster.wait_for_convergence();
     cluster.compact_nodes([0]);
+    // A smaller segment would be rewritten together with the first one.
+    put_memories(&mut cluster, 0, 5);
     cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
     execute_operation(&mut cluster, 2, build_text_update("drink", "prefers milk"));
     execute_operation(&mut cluster, 0, build_text_update("drink", "prefers coffee"));
@@ -202,7 +204,7 @@ fn an_erasure_purges_a_corrupt_sibling() {
 fn two_corrupt_siblings_are_repaired_from_compacted_peers() {
     let mut cluster = start_with_dead_sibling();
     cluster.compact_nodes(1..4);
-    [50, -1].into_iter().for_each(|offset| cluster.flip_bit(0, Directory::Log, 1, offset));
+    [-350, -1].into_iter().for_each(|offset| cluster.flip_bit(0, Directory::Log, 1, offset));
     cluster.check_recovery();
     assert_eq!(get_count("replacing a damaged whole entry by a bare one"), 1);
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "prefers coffee");
