@@ -18,7 +18,8 @@ impl Planner<'_> {
         let (mut erased_count, mut seen, mut future_dated) =
             (0, Dependencies::default(), Vec::new());
         for memory in view.iter_live() {
-            erased_count += 1;
+            erased_count +=
+                u64::from(!self.draft.timing.is_later_write(memory.creation(), physical_time));
             if memory.creation().is_far_ahead_of(physical_time)
                 && future_dated.len() < MAX_DELETE_COUNT
             {
