@@ -147,14 +147,23 @@ impl LostEntry<'_> {
     ) -> StorageResult<Option<(Vec<OwnedEntry>, Timestamp)>> {
         let is_lost =
             |row: &Row| row.has_content() && self.searched.get(&row.position) == Some(&None);
+        // A removed entry leaves no row, so an older version would pass for the previous one.
+        let superseders = self.snapshot.collect_skip_dependencies(self.snapshot.log.range());
+        let may_have_removed_predecessor = |row: &Row| {
+            superseders.contains(row.version.incarnation, row.version.sequence)
+                && row.timestamp() <= self.replica.compute_retention_start()
+        };
+        if rows.iter().any(|row| is_lost(row) && may_have_removed_predecessor(row)) {
+            return Ok(None);
+        }
         let heads = Heads::from_iter(rows.iter().copied().filter(|row| !is_lost(row)));
         let Some(source) = heads.find_creation_source().filter(|_| heads.is_live(erase)) else {
             return Ok(None);
         };
-        let mut entries: Vec<_> =
-            heads.iter().map(|row| self.read_entry(row)).collect::<StorageResult<_>>()?;
-        entries.retain(|entry| !entry.as_entry().is_bare());
-        Ok((!entries.is_empty()).then(|| (select_content_sources(entries), source.creation)))
+        let entries = heads.iter().map(|row| self.read_entry(row)).collect::<StorageResult<_>>()?;
+        let sources = select_content_sources(entries);
+        let is_whole = sources.iter().all(|entry| !entry.as_entry().is_bare());
+        Ok(is_whole.then_some((sources, source.creation)))
     }
 
     fn read_entry(&self, row: &Row) -> StorageResult<OwnedEntry> {

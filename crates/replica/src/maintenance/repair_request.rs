@@ -33,11 +33,13 @@ pub(crate) fn answer_repair_request(
         }
     }
     let catalog = &replica.maintenance.salvage_catalog;
+    let is_absence_uncertain = catalog.has_recent_read_errors();
     let next_intact = match catalog.read_entries(&replica.volume, origin, sequence)? {
         SalvageLookup::Unknown => return Ok(None),
         SalvageLookup::Found(entries) => {
             return Ok(entries.iter().next().map(build_response));
         }
+        SalvageLookup::Absent { .. } if is_absence_uncertain => return Ok(None),
         SalvageLookup::Absent { next_intact } => next_intact,
     };
     // Checked last, because an entry moves from a salvage file through the queue into the log.

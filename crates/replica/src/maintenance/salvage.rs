@@ -64,7 +64,7 @@ impl SalvageState {
                 self.origins.entry(*origin).or_default();
             }
         };
-        if catalog.scan_next_file(volume, &mut self.synced, add_origins)? {
+        if catalog.scan_next_file(replica, &mut self.synced, add_origins)? {
             return Ok(true);
         }
         let watermark = replica.snapshot.load().watermark.clone();
@@ -72,9 +72,14 @@ impl SalvageState {
             let torn_after = self.origins[&origin].torn_after.unwrap_or(last);
             watermark.contains(origin.incarnation, last.min(torn_after))
         };
-        catalog.remove_finished_files(volume, is_finished, |&(origin, sequence)| {
+        let is_missing = |&(origin, sequence): &_| {
             self.synced.contains(origin, sequence) && !watermark.contains(origin, sequence)
-        })?;
+        };
+        catalog.set_isolated(replica.update_core(|core, _| {
+            core.replicator.list_links().is_empty() && !core.replicator.is_in_contact_with_all()
+        }));
+        let needs_unreadable_entries = self.count_pending(0, &watermark) > 0;
+        catalog.remove_finished_files(volume, is_finished, is_missing, needs_unreadable_entries)?;
         let pending_count = self.count_pending(catalog.file_count(), &watermark);
         replica.maintenance.damage.lock().pending_salvage_count = pending_count;
         replica.update_core(|core, _| core.replicator.set_salvaging(pending_count > 0));
@@ -106,9 +111,10 @@ impl SalvageState {
         let first_file = steps.iter().filter_map(|(file, ..)| file.clone()).min();
         // The intact entries may add a member that has a copy, so they are applied first.
         let snapshot = replica.snapshot.load_full();
-        let may_declare_loss = steps.iter().all(|(file, origin, state)| {
-            file.is_none() && snapshot.watermark.get(origin.incarnation) >= state.last_queued
-        });
+        let may_declare_loss = !replica.maintenance.salvage_catalog.has_recent_read_errors()
+            && steps.iter().all(|(file, origin, state)| {
+                file.is_none() && snapshot.watermark.get(origin.incarnation) >= state.last_queued
+            });
         steps.retain(|(file, ..)| file.is_none() || *file == first_file);
         let mut has_advanced = false;
         for (_, origin, state) in steps {

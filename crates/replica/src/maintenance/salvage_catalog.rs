@@ -1,10 +1,25 @@
 //! Finds entries in the salvage files, for this replica and for its peers.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_model::{Entries, Incarnation, LostOperation, Origin, Sequence, VersionVector};
 use recallstore_storage::{SalvageContents, SalvageExtent, SalvageFile, StorageResult, Volume};
+
+use crate::Replica;
+
+/// A file with read errors is scanned again after 1 s, and then at doubling intervals up to this.
+const MAX_RESCAN_INTERVAL: Duration = Duration::from_secs(64);
+/// Read errors count as permanent once the interval has reached this, which takes three rescans.
+const PERMANENT_ERROR_INTERVAL: Duration = Duration::from_secs(8);
+
+struct Rescan {
+    interval: Duration,
+    due_at: Duration,
+    /// Whether the replica has been without a peer since the latest scan.
+    is_outdated: bool,
+}
 
 pub(super) enum SalvageLookup {
     /// Some file must be scanned first.
@@ -16,52 +31,99 @@ pub(super) enum SalvageLookup {
     },
 }
 
-/// The contents of a file are `None` until it is scanned. The lock is never held during I/O.
-pub(super) struct SalvageCatalog(Mutex<BTreeMap<SalvageFile, Option<SalvageContents>>>);
+/// No lock is held during I/O.
+pub(super) struct SalvageCatalog {
+    /// The contents of a file are `None` until it is scanned.
+    files: Mutex<BTreeMap<SalvageFile, Option<SalvageContents>>>,
+    /// The files whose latest scan had read errors.
+    rescans: Mutex<BTreeMap<SalvageFile, Rescan>>,
+}
 
 impl SalvageCatalog {
     pub fn open(volume: &Volume) -> StorageResult<Self> {
         let files = SalvageFile::list_files(volume)?.into_iter();
-        Ok(Self(Mutex::new(files.map(|file| (file, None)).collect())))
+        Ok(Self {
+            files: Mutex::new(files.map(|file| (file, None)).collect()),
+            rescans: Mutex::default(),
+        })
     }
 
     pub fn file_count(&self) -> usize {
-        self.0.lock().len()
+        self.files.lock().len()
+    }
+
+    /// Whether a file has read errors that may be temporary, so that no entry is certainly absent.
+    pub fn has_recent_read_errors(&self) -> bool {
+        self.rescans
+            .lock()
+            .values()
+            .any(|rescan| rescan.is_outdated || rescan.interval < PERMANENT_ERROR_INTERVAL)
+    }
+
+    /// Read errors count as permanent only after a scan with a connected peer. Without one, nothing
+    /// may show that entries are missing, since the synced sequences can be unreadable too.
+    pub fn set_isolated(&self, is_isolated: bool) {
+        for rescan in self.rescans.lock().values_mut() {
+            rescan.is_outdated |= is_isolated;
+            if rescan.is_outdated && !is_isolated {
+                rescan.due_at = Duration::ZERO;
+            }
+        }
     }
 
     /// Scans one file, adds its synced entries to `synced`, and passes its contents to `observe`.
-    /// Returns `false` if all files are scanned.
+    /// Returns `false` if no scan is due.
     pub fn scan_next_file(
         &self,
-        volume: &Volume,
+        replica: &Replica,
         synced: &mut VersionVector,
         observe: impl FnOnce(&SalvageContents),
     ) -> StorageResult<bool> {
-        let Some(file) = self.find_file(|contents| contents.is_none()) else { return Ok(false) };
-        let contents = file.scan_contents(volume, synced)?;
+        let find_due_file = || {
+            let (now, rescans) = (replica.host.get_monotonic_time(), self.rescans.lock());
+            rescans.iter().find(|(_, rescan)| rescan.due_at <= now).map(|(file, _)| file.clone())
+        };
+        let Some(file) = self.find_file(|contents| contents.is_none()).or_else(find_due_file)
+        else {
+            return Ok(false);
+        };
+        let contents = file.scan_contents(&replica.volume, synced)?;
+        let rescans = &mut *self.rescans.lock();
+        let previous = rescans.remove(&file);
+        if contents.has_read_errors {
+            let interval = previous.map_or(Duration::from_secs(1), |rescan| 2 * rescan.interval);
+            let interval = interval.min(MAX_RESCAN_INTERVAL);
+            let due_at = replica.host.get_monotonic_time() + interval;
+            rescans.insert(file.clone(), Rescan { interval, due_at, is_outdated: false });
+        }
         synced.extend(contents.synced.iter());
         observe(&contents);
-        self.0.lock().insert(file, Some(contents));
+        self.files.lock().insert(file, Some(contents));
         Ok(true)
     }
 
     /// Removes the files of which `is_finished` accepts the last sequence of every origin. A file
-    /// also stays while it describes a corrupt entry for which `is_missing` holds.
+    /// also stays while it describes a corrupt entry for which `is_missing` holds, or has read
+    /// errors while `needs_unreadable_entries` is set.
     pub fn remove_finished_files(
         &self,
         volume: &Volume,
         is_finished: impl Fn(Origin, Sequence) -> bool,
         is_missing: impl Fn(&(Incarnation, Sequence)) -> bool,
+        needs_unreadable_entries: bool,
     ) -> StorageResult<()> {
+        let keeps_unreadable = needs_unreadable_entries || self.has_recent_read_errors();
         let is_file_finished = |contents: &SalvageContents| {
-            !contents.corrupt_operations.keys().any(&is_missing)
+            !(contents.has_read_errors && keeps_unreadable
+                || contents.corrupt_operations.keys().any(&is_missing))
                 && contents.extents.iter().all(|(origin, extents)| {
                     extents.last().is_none_or(|last| is_finished(*origin, *last.sequences.end()))
                 })
         };
         while let Some(file) = self.find_file(|contents| contents.is_some_and(is_file_finished)) {
             file.remove_file(volume)?;
-            self.0.lock().remove(&file);
+            self.files.lock().remove(&file);
+            self.rescans.lock().remove(&file);
         }
         Ok(())
     }
@@ -72,7 +134,7 @@ impl SalvageCatalog {
         origin: Origin,
         sequence: Sequence,
     ) -> Option<(SalvageFile, SalvageExtent)> {
-        let files = self.0.lock();
+        let files = self.files.lock();
         let candidates = files.iter().filter_map(|(file, contents)| {
             let extents = contents.as_ref()?.extents.get(&origin)?;
             let index = extents.partition_point(|extent| *extent.sequences.end() < sequence);
@@ -100,7 +162,7 @@ impl SalvageCatalog {
         };
         let entries = file.read_extent(volume, &extent, first)?;
         if entries.is_none() {
-            self.0.lock().entry(file).and_modify(|contents| *contents = None);
+            self.files.lock().entry(file).and_modify(|contents| *contents = None);
         }
         Ok(entries.map_or(SalvageLookup::Unknown, SalvageLookup::Found))
     }
@@ -111,7 +173,7 @@ impl SalvageCatalog {
         origin: Origin,
         sequence: Sequence,
     ) -> Option<LostOperation> {
-        let (files, id) = (self.0.lock(), (origin.incarnation, sequence));
+        let (files, id) = (self.files.lock(), (origin.incarnation, sequence));
         files.values().flatten().find_map(|contents| contents.corrupt_operations.get(&id)).cloned()
     }
 
@@ -119,7 +181,7 @@ impl SalvageCatalog {
         &self,
         predicate: impl Fn(Option<&SalvageContents>) -> bool,
     ) -> Option<SalvageFile> {
-        let files = self.0.lock();
+        let files = self.files.lock();
         files
             .iter()
             .find(|(_, contents)| predicate(contents.as_ref()))

@@ -40,6 +40,8 @@ pub struct SalvageContents {
     pub synced: VersionVector,
     /// What is legible of the corrupt entries.
     pub corrupt_operations: BTreeMap<(Incarnation, Sequence), LostOperation>,
+    /// Whether a later scan may find more entries.
+    pub has_read_errors: bool,
 }
 
 impl SalvageContents {
@@ -72,7 +74,7 @@ impl SalvageFile {
         volume: &Volume,
         synced: &VersionVector,
     ) -> StorageResult<SalvageContents> {
-        let bytes = read_content(volume, &self.0)?;
+        let (bytes, has_read_errors) = read_content(volume, &self.0)?;
         let suffix = self.0.split('.').nth(1).unwrap_or_default();
         let synced_bytes = usize::from_str_radix(suffix, 16).unwrap_or(usize::MAX);
         let mut entries = Vec::from_iter(Entry::scan_intact(&bytes, volume.cluster_id));
@@ -80,7 +82,8 @@ impl SalvageFile {
             .iter()
             .rposition(|(offset, entry)| *offset < synced_bytes || is_committable(*entry, synced));
         entries.truncate(last_index.map_or(0, |index| index + 1));
-        let (mut contents, mut intact_end) = (SalvageContents::default(), 0);
+        let mut contents = SalvageContents { has_read_errors, ..SalvageContents::default() };
+        let mut intact_end = 0;
         for (offset, entry) in entries {
             let corrupt_bytes = &bytes[intact_end..offset];
             contents.corrupt_operations.extend(LostOperation::from_corrupt_entry(corrupt_bytes));
@@ -104,7 +107,7 @@ impl SalvageFile {
         first: Sequence,
     ) -> StorageResult<Option<Entries>> {
         let file = volume.disk.open_file(Directory::Log, &self.0)?;
-        let bytes = read_readable_sectors(volume, &*file, extent.offsets.clone());
+        let (bytes, _) = read_readable_sectors(volume, &*file, extent.offsets.clone());
         let entries: Entries = Entry::scan_intact(&bytes, volume.cluster_id)
             .map(|(_, entry)| entry)
             .filter(|entry| entry.incarnation() == extent.incarnation)
@@ -126,7 +129,7 @@ impl SalvageFile {
         tracing::warn!(name, "salvaging a segment that does not continue the log");
         let content = is_last.then(|| read_content(volume, name)).transpose()?;
         let synced_bytes =
-            content.map(|bytes| count_synced_bytes(volume, &bytes, FILE_HEADER_BYTES));
+            content.map(|(bytes, _)| count_synced_bytes(volume, &bytes, FILE_HEADER_BYTES));
         Ok(volume.disk.rename_file(Directory::Log, name, &format_name(name, synced_bytes))?)
     }
 
@@ -203,14 +206,16 @@ fn count_synced_bytes(volume: &Volume, bytes: &[u8], file_offset: u64) -> usize 
     if is_short || has_unwritten_sector(intact_end..bytes.len()) { frame_end } else { bytes.len() }
 }
 
-fn read_content(volume: &Volume, name: &str) -> StorageResult<Vec<u8>> {
+fn read_content(volume: &Volume, name: &str) -> StorageResult<(Vec<u8>, bool)> {
     let file = volume.disk.open_file(Directory::Log, name)?;
     let offsets = FILE_HEADER_BYTES..file.get_length()?.max(FILE_HEADER_BYTES);
     Ok(read_readable_sectors(volume, &*file, offsets))
 }
 
 /// Reads `offsets`, and fills each sector that gives a read error with `UNREADABLE_BYTE`.
-fn read_readable_sectors(volume: &Volume, file: &dyn File, offsets: Range<u64>) -> Vec<u8> {
+/// Also returns whether there was such a sector.
+fn read_readable_sectors(volume: &Volume, file: &dyn File, offsets: Range<u64>) -> (Vec<u8>, bool) {
+    let mut has_read_errors = false;
     let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
     if let Err(error) = file.read_exact_at(&mut bytes, offsets.start, ReadMode::Blocking) {
         tracing::warn!(%error, "reading a salvage file sector by sector");
@@ -218,10 +223,11 @@ fn read_readable_sectors(volume: &Volume, file: &dyn File, offsets: Range<u64>) 
             let (offset, buffer) = (offsets.start + sector.start as u64, &mut bytes[sector]);
             if file.read_exact_at(buffer, offset, ReadMode::Blocking).is_err() {
                 buffer.fill(UNREADABLE_BYTE);
+                has_read_errors = true;
             }
         }
     }
-    bytes
+    (bytes, has_read_errors)
 }
 
 /// Splits `range`, which is relative to `file_offset`, at the sector boundaries.

@@ -4,14 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, Entry, KEY_ASSISTANT, Loss, LossRecord, MemberRecord, OperationKind,
-    Sequence, Token, VersionVector,
+    Dependencies, Entries, Entry, FieldId, KEY_ASSISTANT, Loss, LossRecord, MemberRecord,
+    OperationKind, Sequence, Token, VersionVector,
 };
 use recallstore_replica::{ReadMode, Replica};
 
 use super::commit::ExecutionWindow;
 use crate::Simulation;
 use crate::disk::scan_entries;
+use crate::model::fields::{KEY_FIELDS, get_key_name};
 use crate::model::{EntryId, Record, get_entry_id, list_entry_ids};
 
 /// The text, metadata and embedding of each live memory, by assistant and id.
@@ -94,7 +95,14 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
                     && !is_gone(other, &observations.losses.unrecoverable)
             };
             let state = model.resolve_with(versions[index], is_included).to_record();
-            if state.fields.matches_entry(successor) {
+            // Two states can have equal values that different writes have set.
+            let has_same_patches = KEY_FIELDS.into_iter().all(|field| {
+                let id = FieldId::for_metadata_key(get_key_name(field));
+                let is_patched = successor.field_revisions().iter().any(|(other, _)| other == id);
+                state.fields.find_present_member(field).is_none()
+                    || state.fields.is_patched(field) == is_patched
+            });
+            if has_same_patches && state.fields.matches_entry(successor) {
                 return state;
             }
         }

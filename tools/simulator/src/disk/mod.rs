@@ -27,6 +27,8 @@ pub struct DiskFaults {
     pub syncs_until_failure: Option<u32>,
     pub capacity_bytes: Option<usize>,
     pub next_sync_delay: Duration,
+    /// Makes every read fail, without changing any data.
+    pub fails_reads: bool,
 }
 
 pub struct DiskState {
@@ -255,8 +257,9 @@ impl File for OpenFile {
             tracing::debug!("disk: a read would block");
             return Err(io::ErrorKind::WouldBlock.into());
         }
-        if !state.image.inodes[self.inode]
-            .is_readable(offset as usize..offset as usize + buffer.len())
+        if state.faults.fails_reads
+            || !state.image.inodes[self.inode]
+                .is_readable(offset as usize..offset as usize + buffer.len())
         {
             tracing::debug!("disk: failed a read");
             return Err(io::Error::other("injected read error"));

@@ -2,7 +2,7 @@
 
 use recallstore_model::{ErrorCode, Incarnation, Sequence};
 use recallstore_replica::{Directory, Operation, Worker};
-use recallstore_simulator::{Corruption, Crash, LastCopyFault, Simulation, get_count};
+use recallstore_simulator::{Corruption, Crash, DiskFaults, LastCopyFault, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories};
 
@@ -234,6 +234,27 @@ fn a_read_error_anywhere_is_repaired_with_and_without_a_restart() {
             assert!(get_count("disk: failed a read") > 0);
             assert_eq!(get_count("process: exited after an error"), 0);
         }
+    }
+}
+
+/// The salvage file seemed to hold nothing, and was removed at once.
+#[test]
+fn temporary_read_errors_at_the_start_lose_nothing() {
+    for is_peer_running in [true, false] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        put_memories(&mut cluster, 0, 4);
+        [0, 1].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
+        cluster.wipe_disk(1);
+        cluster.set_disk_faults(0, DiskFaults { fails_reads: true, ..DiskFaults::default() });
+        cluster.start_process(0);
+        if is_peer_running {
+            cluster.start_process(1);
+        }
+        cluster.run_for(if is_peer_running { 5 } else { 20 } * SECOND);
+        assert!(get_count("reading a salvage file sector by sector") > 0);
+        cluster.check_recovery();
+        assert_eq!(cluster.get_text(1, "m3").unwrap(), "likes tea");
+        assert_eq!(count_lost_entries(&cluster), 0);
     }
 }
 
