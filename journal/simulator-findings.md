@@ -310,12 +310,15 @@ Conflict detection follows parents, so it needs the entries between two writes.
 The first 12,000 seeds also had 35 failures that were attributed to the checkers. C5 demanded reports that this rule omits, and E4 counted an entry that
 a repair had given up as a superseder.
 
-The next run, of several times that size, found no further fault in the write semantics. It showed five demands that no replica can meet:
+The next run, of several times that size, showed demands that no replica can meet:
 
 - C5 required a report while the watermark lacked an entry that the writers had seen, and for an expired write whose first winner had expired too.
 - C5 took an add for sequential with an import of its id, because its replica held that import.
-- C4 required `embedding_mismatch` from a put that had seen only a header-only entry, or a later write.
+- C4 required `embedding_mismatch` from a put that had seen only a header-only entry.
 - T1 required a receipt for the frame after a lost entry, although nothing shows whether that entry was part of it.
+
+C4 at first also excused a put that dropped a client embedding which had arrived while it waited for its commit. That was a wrong guess: the black-box
+check reported the same race. Such a put is now planned again, and the excuse is gone.
 
 One case is not reported. A retried update whose fields were all overridden on its own replica writes none, so its entry cannot show that it lost.
 Its replica had seen the winner, so the two are not concurrent.

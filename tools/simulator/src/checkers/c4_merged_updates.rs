@@ -126,20 +126,14 @@ pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
         && record.get_operation() != OperationKind::Add
         && !commit.may_precede(base.entry.as_entry().timestamp())
     {
-        // A put need not notice an embedding that arrives while it waits for its commit, nor one
-        // that a later write has set or that compaction has removed.
-        let entry = record.entry.as_entry();
-        let has_changed = commit.window.watermarks.iter().any(|watermark| {
-            let memory =
-                commit.simulation.model.find_live(entry.assistant(), entry.id(), watermark);
-            memory.is_none_or(|memory| {
-                let source = memory.field_sources[TEXT].entry.as_entry();
-                !has_client_embedding(&memory.merge_fields())
-                    || commit.may_precede(memory.winner.entry.as_entry().timestamp())
-                    || commit.simulation.observations.compacted.contains(source)
-            })
-        });
-        require!("C4", has_changed, "{record:?} drops the client embedding of {base:?}");
+        // A compacted entry does not show its embedding, and its superseder is concurrent.
+        let (entry, Simulation { model, observations, .. }) =
+            (record.entry.as_entry(), commit.simulation);
+        let is_compacted = (model.find_live(entry.assistant(), entry.id(), commit.held))
+            .is_some_and(|memory| {
+                observations.is_compacted(memory.field_sources[TEXT].entry.as_entry())
+            });
+        require!("C4", is_compacted, "{record:?} drops the client embedding of {base:?}");
     }
 }
 
