@@ -65,6 +65,12 @@ Correcting a single bit from the CRC was rejected: about 4 in a million other co
 A segment whose end cannot be read is renamed to a salvage file instead of copied and truncated. Truncating inside a bad sector can fail, and a copy would make a temporary
 error permanent. The same rename lets a corrupt log open on a full disk. Salvage files are read sector by sector after an error.
 
+A review found that such a file was still removed as soon as its readable entries were committed. The simulator's read errors were all permanent, so no seed could show it.
+The file is now scanned again after 1, 3 and 7 s, and once with a connected peer, before anything is given up. The first fix lacked the last condition, and its scenario
+lost four writes when the peer started after 20 s. Keeping the file until the loss is accepted was rejected, because a salvage file blocks erasure.
+
+The same review found that a repair could restore an older version when compaction had removed the one between. It now restores nothing if a skip may depend on the lost entry. This has no test.
+
 ## What the simulator found in this design
 
 80 seeds with the last-copy fault passed its checker. A run of 12,000 then found four mistakes in six seeds.
