@@ -11,12 +11,13 @@ from urllib.parse import unquote, urljoin, urlsplit
 
 import requests
 import schemathesis
-from schemathesis.openapi.checks import MissingHeaderNotRejected, RejectedPositiveData
+from schemathesis.openapi.checks import RejectedPositiveData
 
 # A request that matches the schema may be refused with these messages, and with no other.
 INEXPRESSIBLE_REFUSALS = {
     r"cursor .*is not (a|the) next_cursor": "A cursor has a checksum.",
     r"If-Match failed": "It depends on the stored version.",
+    r"a PATCH of more than metadata_patch needs": "The body decides whether a header is required.",
     r"searchable memories have|has a client embedding": "It depends on the stored embeddings.",
     r"embedding is all zero|must be a finite f32": "It depends on the bits of the f32 values.",
     r"filter has no condition": "It depends on all levels of a recursive schema.",
@@ -83,9 +84,6 @@ def after_call(context, case, response):
 
 @schemathesis.hook
 def filter_failure(context, failure, case, response):
-    if isinstance(failure, MissingHeaderNotRejected) and failure.header_name == "If-Match":
-        # The check does not know the status that RFC 6585 defines for this refusal.
-        return response.status_code != 428
     if not isinstance(failure, RejectedPositiveData):
         return True
     return not any(re.search(pattern, response.text) for pattern in INEXPRESSIBLE_REFUSALS)

@@ -86,6 +86,8 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     # Refusals alone would leave an operation's response schema unchecked.
     paths = document["paths"]
     operations = {f"{method.upper()} {path}" for path in paths for method in paths[path]}
+    # A healthy cluster has no loss to accept.
+    operations.remove("POST /v1/losses/accept")
     assert set((tmp_path / "successes.txt").read_text().splitlines()) == operations
 
 
