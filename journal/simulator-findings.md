@@ -307,6 +307,10 @@ Conflict detection follows parents, so it needs the entries between two writes.
 | Name every head as a parent, also of the own origin, and stop at a missing one | Exact. It costs 16 bytes in most overwrites, and needs the session's parents stored apart. |
 | **Omit a write once it and a greater version are older than the retention** | Chosen. It is compaction's own rule. After a clock has been ahead by more than the retention, a report can still be false, which C5's checker accepts. |
 
+A review showed that this rule alone hides every conflict of a partition that outlasts the retention. Counting a row's age from its arrival is unsound
+on paper, because a refilled replica receives old histories with gaps. Instead, a header now goes only once all members have held its superseder for the
+retention, and a write is omitted only if a skip also depends on a greater version. After a restart, the list again selects by timestamp alone.
+
 The first 12,000 seeds also had 35 failures that were attributed to the checkers. C5 demanded reports that this rule omits, and E4 counted an entry that
 a repair had given up as a superseder.
 

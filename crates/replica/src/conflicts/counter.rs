@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use recallstore_model::{LogPosition, Timestamp, VersionVector};
 use recallstore_storage::{ReadMode, Row, RowTable, Run, StorageResult};
 
-use super::{MemoryHistory, group_histories};
+use super::{MemoryHistory, RemovalBounds, group_histories};
 use crate::snapshot::Snapshot;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -109,8 +109,9 @@ impl ScanState {
                 rows.extend(history.0.iter().filter(|row| row.key != key));
                 pause += PAUSE_PER_ENTRY * rows.len() as u32;
                 // A conflict also counts if a partition has hidden it for longer than the retention.
-                let conflicts =
-                    MemoryHistory(rows).find_conflicts(snapshot, Timestamp(0))?.into_iter();
+                let conflicts = MemoryHistory(rows)
+                    .find_conflicts(snapshot, &RemovalBounds::default())?
+                    .into_iter();
                 conflict_count +=
                     conflicts.filter(|rows| is_new(&rows.lost) || is_new(&rows.winner)).count();
             }

@@ -5,10 +5,10 @@ use std::str::FromStr;
 
 use itertools::Itertools;
 use recallstore_model::limits::{MAX_LIST_LIMIT, MAX_PAGE_BYTES, check_assistant, check_range};
-use recallstore_model::{Conflict, StoreError, Timestamp, Token};
+use recallstore_model::{Conflict, StoreError, Timestamp, Token, VersionVector};
 use recallstore_storage::{Row, RowKey, StorageResult, charge_memory};
 
-use super::group_histories;
+use super::{RemovalBounds, group_histories};
 use crate::snapshot::Snapshot;
 use crate::{ReadResponse, Replica, RequestResult};
 
@@ -62,7 +62,15 @@ impl Replica {
         let (after, retention_start) =
             (cursor.map(|cursor| cursor.0), self.compute_retention_start());
         self.execute_read(token, |attempt| {
-            Ok(read_page(attempt.snapshot, assistant, after, limit, retention_start)?)
+            let aged_watermark = &self.advance_aged_state().watermark;
+            Ok(read_page(
+                attempt.snapshot,
+                assistant,
+                after,
+                limit,
+                retention_start,
+                aged_watermark,
+            )?)
         })
     }
 }
@@ -73,12 +81,17 @@ fn read_page(
     after: Option<RowKey>,
     limit: usize,
     retention_start: Timestamp,
+    aged_watermark: &VersionVector,
 ) -> StorageResult<ConflictPage> {
     let hashes = match assistant.map(|assistant| RowKey::for_erase(assistant).assistant_hash) {
         Some(hash) => hash..=hash,
         None => after.map_or(0, |key| key.assistant_hash)..=u64::MAX,
     };
-    let is_recent = |row: &Row| row.timestamp() > retention_start;
+    let bounds = RemovalBounds::new(snapshot, retention_start);
+    let is_recent = |row: &Row| {
+        row.timestamp() > retention_start
+            || !aged_watermark.contains(row.version.incarnation, row.version.sequence)
+    };
     let (mut page, mut work, mut byte_count) = (ConflictPage::default(), 0, 0);
     for history in group_histories(snapshot.rows().scan_hash_range(hashes)) {
         let history = history?;
@@ -89,7 +102,7 @@ fn read_page(
         work += history.0.len();
         if history.may_have_conflicts() && history.0.iter().any(is_recent) {
             work += history.0.len() * ENTRY_WORK;
-            for rows in history.find_conflicts(snapshot, retention_start)? {
+            for rows in history.find_conflicts(snapshot, &bounds)? {
                 if is_recent(&rows.lost) || is_recent(&rows.winner) {
                     let conflict = rows.read_conflict(snapshot)?;
                     let [lost, winner] =

@@ -10,7 +10,8 @@ pub(crate) use counter::ConflictCounter;
 use itertools::Itertools;
 pub use listing::{ConflictCursor, ConflictPage};
 use recallstore_model::{
-    Conflict, KEY_ASSISTANT, OperationKind, Timestamp, WriteSummary, find_conflicts, is_erased,
+    Conflict, Dependencies, KEY_ASSISTANT, OperationKind, Timestamp, WriteSummary, find_conflicts,
+    is_erased,
 };
 use recallstore_storage::{ReadMode, Row, StorageResult, reduce_memory_charge};
 
@@ -33,6 +34,22 @@ impl ConflictRows {
     }
 }
 
+/// The entries because of which compaction may have removed lesser versions. The default is none.
+#[derive(Default)]
+pub(crate) struct RemovalBounds {
+    retention_start: Timestamp,
+    superseders: Dependencies,
+}
+
+impl RemovalBounds {
+    pub fn new(snapshot: &Snapshot, retention_start: Timestamp) -> Self {
+        Self {
+            retention_start,
+            superseders: snapshot.collect_skip_dependencies(snapshot.log.range()),
+        }
+    }
+}
+
 /// The rows of one memory, and then those of the erases that can hide it.
 pub(crate) struct MemoryHistory(Vec<Row>);
 
@@ -45,12 +62,12 @@ impl MemoryHistory {
 
     /// Reads the entries, unless one origin wrote them in order. It blocks, and retains no entry.
     ///
-    /// It omits a write if that and a greater version are from before `retention_start`, because
-    /// compaction may have removed the entries that show it as seen.
+    /// It omits an expired write that has greater versions within `bounds`, because compaction may
+    /// have removed the entries that show it as seen.
     pub fn find_conflicts(
         self,
         snapshot: &Snapshot,
-        retention_start: Timestamp,
+        bounds: &RemovalBounds,
     ) -> StorageResult<Vec<ConflictRows>> {
         if !self.may_have_conflicts() {
             return Ok(Vec::new());
@@ -68,10 +85,13 @@ impl MemoryHistory {
         writes.sort_by_key(|(row, _)| row.version);
         let (rows, summaries): (Vec<_>, Vec<_>) = writes.into_iter().unzip();
         let conflicts = find_conflicts(&summaries, &snapshot.watermark).into_iter();
-        let is_expired = |row: &Row| row.timestamp() <= retention_start;
-        let last_expired = rows.iter().rposition(is_expired);
+        let is_expired = |row: &Row| row.timestamp() <= bounds.retention_start;
+        let is_superseder =
+            |row: &Row| bounds.superseders.contains(row.version.incarnation, row.version.sequence);
+        let complete_start =
+            rows.iter().rposition(is_expired).min(rows.iter().rposition(is_superseder));
         Ok(conflicts
-            .filter(|(lost, _)| !is_expired(&rows[*lost]) || Some(*lost) == last_expired)
+            .filter(|(lost, _)| !is_expired(&rows[*lost]) || Some(*lost) >= complete_start)
             .map(|(lost, winner)| ConflictRows { lost: rows[lost], winner: rows[winner] })
             .collect())
     }

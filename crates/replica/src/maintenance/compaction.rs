@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use recallstore_model::{LogPosition, MAX_CLOCK_ERROR, Timestamp, VersionVector};
 use recallstore_storage::{Directory, LogRange, Marker, ReadMode, Row, Run, StorageResult, Volume};
 
+use super::aged_state::{AgedState, StateCheckpoints};
 use super::dead_versions::GarbagePolicy;
 use super::garbage::{GarbageBudget, RewriteJob, find_garbage, select_jobs};
 use crate::snapshot::Snapshot;
@@ -30,6 +31,7 @@ pub(super) struct Compaction {
     /// Used by the worker alone, also during I/O.
     state: Mutex<CompactionState>,
     report: Mutex<CompactionReport>,
+    checkpoints: Mutex<StateCheckpoints>,
 }
 
 #[derive(Default)]
@@ -77,7 +79,11 @@ impl Compaction {
             last_erasure_time: Timestamp(ERASURE_MARKER.read_values(volume)?[0]),
             ..CompactionState::default()
         };
-        Ok(Self { state: Mutex::new(state), report: Mutex::default() })
+        Ok(Self {
+            state: Mutex::new(state),
+            report: Mutex::default(),
+            checkpoints: Mutex::default(),
+        })
     }
 }
 
@@ -104,6 +110,20 @@ impl Replica {
         Timestamp(self.get_physical_time().0.saturating_sub(retention))
     }
 
+    /// Records the current state, and returns that of one history retention ago.
+    pub(crate) fn advance_aged_state(&self) -> AgedState {
+        let (snapshot, time) = (self.snapshot.load(), self.get_physical_time());
+        let retention = self.config.settings.history_retention.as_nanos() as u64;
+        let (watermark, held_by_all) =
+            (snapshot.watermark.clone(), snapshot.cluster.held_by_all.clone());
+        let checkpoints = &mut self.maintenance.compaction.checkpoints.lock();
+        checkpoints.record_state(
+            AgedState { watermark, held_by_all },
+            time,
+            Timestamp(time.0.saturating_sub(retention)),
+        )
+    }
+
     pub(crate) fn compact_log(&self) -> StorageResult<bool> {
         // The clock of a replica that is not ready has not been compared with its peers.
         // Salvage files may hold dead content, and may still put it back into the log.
@@ -111,6 +131,7 @@ impl Replica {
             return Ok(false);
         }
         let state = &mut *self.maintenance.compaction.state.lock();
+        self.advance_aged_state();
         self.seal_expired_history(&mut state.checkpoint);
         let did_work = match &mut state.pass {
             None => self.start_pass(state),
@@ -222,17 +243,27 @@ impl Replica {
         if let Some(last) = pass.end.0.checked_sub(1) {
             pass.end = snapshot.log.get_segment_range(LogPosition(last)).end;
         }
-        let header_cutoff = self.compute_retention_start();
+        let (header_cutoff, aged) = (self.compute_retention_start(), self.advance_aged_state());
+        // Only an erasure removes content whose superseder has arrived within the retention.
+        let mut superseders = VersionVector::default();
+        for (origin, sequence) in held_by_contacts.iter() {
+            let limit = if pass.erasure.is_some() {
+                sequence
+            } else {
+                aged.watermark.get(origin.incarnation)
+            };
+            superseders.advance_to(origin, sequence.min(limit));
+        }
         let erasure_cutoff = pass.erasure.as_ref().map(|erasure| erasure.content_cutoff);
         let policy = GarbagePolicy {
-            held_by_contacts,
+            held_by_contacts: superseders,
             content_cutoff: erasure_cutoff.unwrap_or_default().max(header_cutoff),
             future_start: if pass.erasure.is_some() {
                 Timestamp(self.get_physical_time().0 + MAX_CLOCK_ERROR.as_nanos() as u64)
             } else {
                 Timestamp(u64::MAX)
             },
-            held_by_all: snapshot.cluster.held_by_all.clone(),
+            held_by_all: aged.held_by_all,
             header_cutoff,
         };
         let read_error = Cell::new(None);

@@ -7,7 +7,7 @@ use recallstore_model::{KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
 use super::ReadAttempt;
-use crate::conflicts::MemoryHistory;
+use crate::conflicts::{MemoryHistory, RemovalBounds};
 use crate::error::require_blocking;
 use crate::{LogPage, ReadResponse, Replica, RequestResult, Trace};
 
@@ -54,8 +54,10 @@ impl Replica {
                 let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
                 rows.truncate(MAX_TRACE_ENTRY_COUNT);
                 let erases = snapshot.rows().list_rows(RowKey::for_erase(assistant), mode)?;
-                let conflicts = MemoryHistory::new(rows.clone(), &erases)
-                    .find_conflicts(snapshot, self.compute_retention_start())?;
+                let conflicts = MemoryHistory::new(rows.clone(), &erases).find_conflicts(
+                    snapshot,
+                    &RemovalBounds::new(snapshot, self.compute_retention_start()),
+                )?;
                 let conflicts = conflicts
                     .iter()
                     .map(|rows| rows.read_conflict(snapshot))

@@ -121,9 +121,9 @@ impl Row {
         self.flags & FLAG_ENDS_FRAME != 0
     }
 
-    /// Whether the entry had a client's embedding when the row was derived.
-    pub fn has_client_embedding(&self) -> bool {
-        self.flags & FLAG_CLIENT_EMBEDDING != 0
+    /// Whether the entry had a client's embedding, or was bare, when the row was derived.
+    pub fn may_have_client_embedding(&self) -> bool {
+        self.flags & (FLAG_CLIENT_EMBEDDING | FLAG_BARE) != 0
     }
 
     /// The timestamp of the entry or request.

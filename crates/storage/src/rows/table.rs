@@ -44,7 +44,7 @@ impl<'a> RowTable<'a> {
     pub fn has_new_client_embedding(self, key: RowKey, position: LogPosition) -> bool {
         let mut heads = Heads::default();
         self.tails.iter().for_each(|tail| tail.collect_heads(key, self.end, &mut heads));
-        heads.iter().any(|row| row.position >= position && row.has_client_embedding())
+        heads.iter().any(|row| row.position >= position && row.may_have_client_embedding())
     }
 
     /// Returns the rows of `key`, greatest version first.

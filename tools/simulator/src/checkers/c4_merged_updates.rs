@@ -126,14 +126,14 @@ pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
         && record.get_operation() != OperationKind::Add
         && !commit.may_precede(base.entry.as_entry().timestamp())
     {
-        // A compacted entry does not show its embedding, and its superseder is concurrent.
+        // A skip that arrives while the put waits for its commit names no memory.
         let (entry, Simulation { model, observations, .. }) =
             (record.entry.as_entry(), commit.simulation);
-        let is_compacted = (model.find_live(entry.assistant(), entry.id(), commit.held))
-            .is_some_and(|memory| {
-                observations.is_compacted(memory.field_sources[TEXT].entry.as_entry())
+        let is_removed =
+            (model.find_live(entry.assistant(), entry.id(), commit.held)).is_some_and(|memory| {
+                observations.compacted.is_removed(memory.field_sources[TEXT].entry.as_entry())
             });
-        require!("C4", is_compacted, "{record:?} drops the client embedding of {base:?}");
+        require!("C4", is_removed, "{record:?} drops the client embedding of {base:?}");
     }
 }
 

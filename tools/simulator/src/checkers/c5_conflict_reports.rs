@@ -227,9 +227,18 @@ pub fn check_conflicts(
     let is_retained = |index: usize| {
         add_duration(records[index].0.entry.as_entry().timestamp(), retention) > window.max_time
     };
-    for lost in (0..records.len()).filter(|index| is_retained(*index) && !reported.contains(index))
+    let last_expired = (0..records.len()).rfind(|index| !is_retained(*index));
+    let is_required = |index: usize| is_retained(index) || Some(index) == last_expired;
+    for lost in (0..records.len()).filter(|index| is_required(*index) && !reported.contains(index))
     {
-        for winner in history.list_overriders(lost) {
+        let overriders = history.list_overriders(lost);
+        // Only the first winner is reported, so an expired one can end the report of an expired write.
+        let may_have_expired_winner = records[lost].0.request_timestamp < records[lost].0.revision
+            || !overriders.iter().copied().all(is_retained);
+        if !is_retained(lost) && may_have_expired_winner {
+            continue;
+        }
+        for winner in overriders {
             // The greatest attempt stands for its request.
             let is_missing = history.is_concurrent(lost, winner)
                 && history.iter_attempts(lost).last() == Some(lost);

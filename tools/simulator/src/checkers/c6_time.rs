@@ -99,7 +99,18 @@ fn check_erase(commit: &Commit<'_>, changes: &[Change]) {
             (live.iter().filter(|memory| memory.winner.entry.as_entry().id() == id))
                 .any(|memory| memory.creation_source.creation > future_start)
         };
-        erase.erased_count() == Some(live.len() as u64)
+        // A retry does not count the memories that were created after its time.
+        let creations = live.iter().map(|memory| memory.creation_source.creation);
+        let is_retry =
+            commit.attempts.iter().all(|attempt| !attempt.request.options.is_first_attempt);
+        let min_count = creations.clone().filter(|creation| !commit.may_precede(*creation)).count();
+        let survivor_count = creations
+            .filter(|creation| {
+                is_retry && commit.may_precede(*creation) && *creation <= future_start
+            })
+            .count();
+        let counts = min_count as u64..=(live.len() - survivor_count) as u64;
+        erase.erased_count().is_some_and(|count| counts.contains(&count))
             && changes[1..]
                 .iter()
                 .all(|delete| is_future_dated(delete.record.entry.as_entry().id()))

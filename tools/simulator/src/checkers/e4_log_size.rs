@@ -18,9 +18,12 @@ impl Simulation {
     /// Lets the history of a converged cluster expire, compacts every replica, and checks them again.
     pub fn check_full_compaction(&mut self) {
         let jump = self.parameters.settings.history_retention + CLOCK_MARGIN;
-        let offset = self.max_clock_offset_nanoseconds + jump.as_nanos() as i64;
-        self.list_nodes().for_each(|node| self.set_clock_offset(node, offset));
-        self.run_for(HEARTBEAT_DELAY);
+        // The retention also counts from when a replica saw that all members hold an entry.
+        for _ in 0..2 {
+            let offset = self.max_clock_offset_nanoseconds + jump.as_nanos() as i64;
+            self.list_nodes().for_each(|node| self.set_clock_offset(node, offset));
+            self.run_for(HEARTBEAT_DELAY);
+        }
         self.compact_nodes(self.list_nodes());
         for node in self.list_nodes() {
             r1_sequences::check_stored_log(self, node);

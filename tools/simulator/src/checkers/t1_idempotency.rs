@@ -22,8 +22,11 @@ fn find_unexpired_attempt<'a>(
         frame.iter().all(|entry| {
             // A replica cannot tell whether a lost entry was part of the frame that follows it.
             let previous = (entry.incarnation(), Sequence(entry.sequence().0 - 1));
+            let retention = simulation.parameters.settings.history_retention;
+            let may_repeat =
+                write.key_timestamp.is_some() || add_duration(entry.timestamp(), retention) <= time;
             entry.request().is_some()
-                && !simulation.observations.losses.abandoned.contains(&previous)
+                && !(may_repeat && simulation.observations.losses.abandoned.contains(&previous))
                 && !simulation.observations.compacted.is_removed(entry)
                 && add_duration(entry.timestamp(), get_key_lifetime(simulation)) > time
         })

@@ -100,6 +100,14 @@ fn large_writes_wait_for_confirmations_within_a_region_while_small_ones_arrive()
 /// Small writes came first in each group, so a stream of them deferred a large update until it expired.
 #[test]
 fn small_writes_to_one_memory_do_not_starve_a_large_update() {
+    send_contending_updates(RetryStyle::OpaqueKey);
+    assert_eq!(get_count("operation: Update"), 4);
+    // An overtaken first attempt is told a later time instead of expiring in the queue.
+    send_contending_updates(RetryStyle::TimestampedKey);
+    assert_eq!(get_count("operation: Update") + get_count("attempt: InvalidTimestamp"), 4);
+}
+
+fn send_contending_updates(style: RetryStyle) {
     let mut parameters = Parameters::for_script(&[2]);
     parameters.settings.small_write_bytes = 400;
     let mut cluster = Simulation::new(parameters);
@@ -111,13 +119,11 @@ fn small_writes_to_one_memory_do_not_starve_a_large_update() {
         let (session, precondition) = (cluster.create_session(), Precondition::Exists);
         let update = Operation::Update { id: "drink".to_owned(), precondition, changes };
         let write = cluster.begin_write(session, update);
-        // The commit order then decides the timestamps.
-        cluster.set_retry_style(write, RetryStyle::OpaqueKey);
+        cluster.set_retry_style(write, style);
         let attempt = cluster.create_attempt(write, 0);
         cluster.deliver_attempt(attempt, 0);
         cluster.run_for(SECOND / 100);
     }
     cluster.run_for(SECOND);
-    assert_eq!(get_count("operation: Update"), 4);
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
 }

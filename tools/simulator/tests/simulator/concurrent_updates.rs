@@ -2,7 +2,7 @@
 
 use recallstore_model::Token;
 use recallstore_replica::{EmbeddingInput, MemoryChanges, ReadMode, Worker};
-use recallstore_simulator::{Crash, Simulation, get_count};
+use recallstore_simulator::{Crash, Parameters, Simulation, get_count};
 
 use crate::compaction::{delete_memory, start_without_history};
 use crate::{
@@ -75,6 +75,36 @@ fn every_replica_lists_and_counts_each_conflict_once() {
         let replica = cluster.get_replica(node);
         let page = replica.list_conflicts(None, None, 100, &Token::default()).unwrap().value;
         assert_eq!((page.conflicts.len(), replica.get_conflict_count()), (2, 2), "node {node}");
+    }
+}
+
+#[test]
+fn a_conflict_from_a_long_partition_is_kept_for_the_retention_after_the_heal() {
+    let (mut parameters, retention) = (Parameters::for_script(&[2, 2]), 10 * SECOND);
+    parameters.settings.history_retention = retention;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    partition_after_put(&mut cluster);
+    for (node, text) in [(0, "prefers coffee"), (2, "prefers milk")] {
+        execute_operation(&mut cluster, node, build_text_update("drink", text));
+        // This garbage makes compaction rewrite the segment of the update.
+        (0..60).for_each(|_| cluster.put_memory(node, "food", "rice").unwrap());
+    }
+    cluster.run_for(2 * retention);
+    cluster.check_recovery();
+    let count_conflicts = |cluster: &Simulation, node| {
+        let (replica, token) = (cluster.get_replica(node), &Token::default());
+        let trace = replica.trace_memory("user", "drink", token, ReadMode::Blocking).unwrap();
+        let listed = replica.list_conflicts(None, None, 100, token).unwrap().value.conflicts;
+        let listed = listed.iter().filter(|conflict| conflict.lost.as_entry().id() == "drink");
+        (trace.value.unwrap().conflicts.len(), listed.count())
+    };
+    cluster.run_for(retention / 2);
+    assert!((0..4).all(|node| cluster.is_stored(node, "prefers coffee")));
+    for expected in [(1, 1), (0, 0)] {
+        cluster.compact_nodes(0..4);
+        assert_eq!([0, 1, 2, 3].map(|node| count_conflicts(&cluster, node)), [expected; 4]);
+        cluster.run_for(retention);
     }
 }
 

@@ -98,7 +98,7 @@ impl<'a> Planner<'a> {
             let is_built_in = matches!(operation.embedding, Some(EmbeddingInput::BuiltIn));
             self.draft.built_in_keys.extend(is_built_in.then_some(memory.key));
             let may_lose_embedding = is_built_in
-                && memory.heads.iter().any(Row::has_client_embedding)
+                && memory.heads.iter().any(Row::may_have_client_embedding)
                 && !self
                     .draft
                     .timing
