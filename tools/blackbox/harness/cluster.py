@@ -27,6 +27,8 @@ from tools.blackbox.recording import Json, Recorder, Watermark, is_covered
 DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
 DEFAULT_RETENTION_S = 3600
 SPARE_ENDPOINTS = ("spare-1", "spare-2")
+# Linux defaults to 32,768, but some machines start their range here.
+MIN_EPHEMERAL_PORT = 16_384
 
 # A port stays reserved while its replica is stopped, and after its removal.
 _reserved_ports: set[int] = set()
@@ -332,7 +334,7 @@ def open_port_locks() -> int:
 def find_free_ports(port_count: int) -> int:
     """Stays below the ephemeral range, so no connection takes the port of a stopped replica."""
     while True:
-        base_port = random.randrange(10_000, 20_000)
+        base_port = random.randrange(10_000, MIN_EPHEMERAL_PORT - port_count)
         ports = range(base_port, base_port + port_count)
         if _reserved_ports.intersection(ports):
             continue
