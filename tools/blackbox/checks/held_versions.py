@@ -1,6 +1,7 @@
 """Checks each write against all versions that its process held, also those that nobody read."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -143,8 +144,13 @@ def check_erased_counts(history: TenantHistory) -> Iterator[str]:
             for each in model.iterate_unapplied_entries(next_read.watermark)
             if each.earliest_time < attempt.end and each.attempt is not attempt
         ]
-        actual, expected = attempt.fields["response"]["erased_count"], len(model.live)
+        # A retry leaves the memories that are later than its key, unless they are future-dated.
+        timestamp = attempt.fields["timestamp"] if attempt.is_retry else math.inf
+        later = [each for each in model.live.values() if each.state.creation_timestamp >= timestamp]
+        now = history.cluster.clocks.get_physical_times(attempt.replica, attempt.start, attempt.end)
+        actual, expected = attempt.fields["response"]["erased_count"], len(model.live) - len(later)
         tolerance = len(unsettled) + len(model.ambiguous)
+        tolerance += sum(each.entry.timestamp > now.start + CLOCK_BOUND_NS for each in later)
         if abs(actual - expected) > tolerance and all(each.op != "erase" for each in unsettled):
             yield f"{attempt} has erased_count {actual}, expected {expected} ± {tolerance}"
 

@@ -215,7 +215,10 @@ class TenantHistory:
                 self._add_read(request, event)
             return
         if kind == "delete_by_filter" and status == 200 and not response.get("replayed"):
-            query = {name: event[name] for name in ("filter", "timestamp") if name in event}
+            query = {"filter": event["filter"]}
+            # Only a retry can skip the matches that are later than its key.
+            if "timestamp" in event and not event.get("is_first_attempt"):
+                query["timestamp"] = event["timestamp"]
             self._add_read(request, event | {"assistants": [event["assistant"]], "query": query})
         response = {name: value for name, value in response.items() if name != "watermark"}
         self.attempts.append(Attempt(*request, event | {"response": response}))

@@ -47,8 +47,6 @@ def check_exact_reads(history: TenantHistory) -> Iterator[str]:
             live = [*certain, *filter(None, choice)]
             if not (problem := verify_read(history, read, models[0], live, deletions)):
                 break
-        if problem and next(choices, None):
-            continue
         verified_count += 1
         if problem:
             yield f"{read} of {read.assistants} with {read.query}: {problem}"
