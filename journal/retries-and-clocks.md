@@ -125,3 +125,11 @@ client can: when its time is not above its token's, it marks every attempt as a 
 
 A late attempt cannot tell whether a future-dated memory was written after its request, so it is refused once it is 500 ms old. Within those 500 ms the gap remains. It needs
 a wrong clock, a duplicate, and a replica that has the later write but not the erase.
+
+## Ordering the writes above a future-dated version
+
+The first version dated such a write one microsecond after the history, plus a hash of its key. An acceptance test dated a memory an hour ahead, cut the link, put it on one side,
+and 3 s later put, updated, deleted or erased it on the other. The earlier write won in 8 of 16 cases, and its repeat was then acknowledged above the later one.
+
+Adding a term that grows with real time is not enough, because the side with more writes would add it more often. Instead the timestamp's position within an interval of 17 ms *is*
+the physical time, scaled down by four million. Both sides then get the same timestamp for the same instant, however many writes each has made.

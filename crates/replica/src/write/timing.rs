@@ -11,6 +11,25 @@ use crate::WriteOptions;
 
 /// A timestamped key is accepted for this long, or for the history retention if that is longer.
 const MIN_KEY_LIFETIME: Duration = Duration::from_hours(1);
+/// The writes that follow a future-dated version share an interval of this many nanoseconds.
+const FUTURE_INTERVAL: u64 = 1 << 24;
+/// Within that interval, one nanosecond stands for this many of physical time: 4 ms, of 19.5 hours.
+const FUTURE_TIME_SCALE: u64 = 1 << 22;
+/// How far clock skew and bursts of writes may put a version ahead of that scaled time.
+const MAX_FUTURE_LEAD: u64 = 1 << 13;
+
+/// Returns the timestamp of a write at `physical_time` that must supersede `held`.
+///
+/// Above a future-dated version, a fixed step would order concurrent writes arbitrarily. So the
+/// offset within the interval is the scaled physical time, and the later write still wins.
+pub(super) fn compute_successor(held: Timestamp, physical_time: Timestamp) -> Timestamp {
+    if !held.is_far_ahead_of(physical_time) {
+        return physical_time.max(held.next());
+    }
+    let lead = held.0.wrapping_sub(physical_time.0 / FUTURE_TIME_SCALE) % FUTURE_INTERVAL;
+    let step = if lead < MAX_FUTURE_LEAD { 1 } else { FUTURE_INTERVAL - lead };
+    Timestamp(held.0.saturating_add(step))
+}
 
 #[derive(Clone, Copy)]
 pub(super) struct WriteTiming {
@@ -96,7 +115,7 @@ impl WriteTiming {
     /// Returns the timestamp of the write's frame.
     pub fn choose_timestamp(&self, physical_time: Timestamp) -> Result<Timestamp, StoreError> {
         let Some(timestamp) = self.key_timestamp else {
-            return Ok(physical_time.max(self.held_timestamp.next()));
+            return Ok(compute_successor(self.held_timestamp, physical_time));
         };
         let held = self.held_timestamp;
         if timestamp <= self.preceding_timestamp
@@ -106,7 +125,9 @@ impl WriteTiming {
                 &format!("is not later than {held}, the time of a stored version or of the token"),
                 physical_time,
             ))
-        } else if timestamp.is_far_ahead_of(physical_time) && timestamp > held.next().next() {
+        } else if timestamp.is_far_ahead_of(physical_time)
+            && timestamp > compute_successor(held, physical_time).next()
+        {
             Err(self.build_error(&format!("is more than {MAX_CLOCK_ERROR:?} ahead"), physical_time))
         } else {
             Ok(timestamp)
@@ -115,8 +136,9 @@ impl WriteTiming {
 
     fn build_error(&self, cause: &str, physical_time: Timestamp) -> StoreError {
         tracing::debug!("refusing the timestamp of a key");
-        let suggested =
-            physical_time.max(self.held_timestamp.next()).0.saturating_add(self.offset_nanoseconds);
+        let held = self.held_timestamp;
+        let offset = if held.is_far_ahead_of(physical_time) { 0 } else { self.offset_nanoseconds };
+        let suggested = compute_successor(held, physical_time).0.saturating_add(offset);
         let message = format!(
             "the time {} in Idempotency-Key {cause}; unless an earlier attempt with this key has an \
              unknown outcome, send the request with a new key whose time is {suggested}",
@@ -132,6 +154,10 @@ mod tests {
 
     const MILLISECOND: u64 = 1_000_000;
     const NOW: u64 = 10_000_000;
+
+    fn is_just_after(held: u64) -> impl Fn(u64) -> bool {
+        move |time| (held..=held + FUTURE_INTERVAL / MILLISECOND).contains(&time)
+    }
 
     /// All times are in milliseconds. An error has the suggested time.
     fn choose_time(key: Option<u64>, is_first_attempt: bool, held: u64) -> Result<u64, u64> {
@@ -149,14 +175,29 @@ mod tests {
     #[test]
     fn a_write_without_a_time_follows_the_clock_or_its_own_history() {
         assert_eq!(choose_time(None, false, NOW - 5), Ok(NOW));
-        assert_eq!(choose_time(None, false, 2 * NOW), Ok(2 * NOW));
+        assert!(choose_time(None, false, 2 * NOW).is_ok_and(is_just_after(2 * NOW)));
+    }
+
+    #[test]
+    fn concurrent_writes_above_a_future_dated_version_order_by_physical_time() {
+        let follow = |held, milliseconds| {
+            compute_successor(held, Timestamp((NOW + milliseconds) * MILLISECOND))
+        };
+        for held in (0..50).map(|index| Timestamp(2 * NOW * MILLISECOND + index * 1_234_567)) {
+            let after_burst = (0..100).fold(held, |latest, _| {
+                assert!(follow(latest, 0) > latest);
+                follow(latest, 0)
+            });
+            assert!(after_burst < follow(held, 1000));
+            assert!(follow(held, 1000) < follow(after_burst, 1010));
+        }
     }
 
     #[test]
     fn only_a_retry_may_stay_below_a_held_version_and_only_within_the_bound() {
         assert_eq!(choose_time(Some(NOW - 9), true, NOW - 5), Err(NOW));
         assert_eq!(choose_time(Some(NOW - 9), false, NOW - 5), Ok(NOW - 9));
-        assert_eq!(choose_time(Some(NOW - 9), false, NOW + 501), Err(NOW + 501));
+        assert!(choose_time(Some(NOW - 9), false, NOW + 501).is_err_and(is_just_after(NOW + 501)));
     }
 
     #[test]
@@ -174,7 +215,7 @@ mod tests {
     fn a_time_outside_the_bounds_is_refused() {
         assert_eq!(choose_time(Some(NOW + 500), false, 0), Ok(NOW + 500));
         assert_eq!(choose_time(Some(NOW + 501), false, 0), Err(NOW));
-        assert_eq!(choose_time(Some(2 * NOW + 1), false, 2 * NOW), Err(2 * NOW));
+        assert!(choose_time(Some(2 * NOW + 17), false, 2 * NOW).is_err_and(is_just_after(2 * NOW)));
         assert_eq!(choose_time(Some(NOW - 501), true, 0), Err(NOW));
         assert_eq!(choose_time(Some(NOW - 3_600_000), false, 0), Ok(NOW - 3_600_000));
         assert_eq!(choose_time(Some(NOW - 3_600_001), false, 0), Err(NOW));

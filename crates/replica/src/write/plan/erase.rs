@@ -4,6 +4,7 @@ use recallstore_index::AssistantView;
 use recallstore_model::{Dependencies, EntryHistory, MAX_CLOCK_ERROR, OperationKind, StoreError};
 
 use super::Planner;
+use crate::write::timing::compute_successor;
 
 /// The most deletes that fit the erase's frame. With more, the erase itself is dated after them.
 const MAX_DELETE_COUNT: usize = 100_000;
@@ -46,7 +47,7 @@ impl Planner<'_> {
         future_dated.sort_by_cached_key(|memory| memory.id());
         for memory in future_dated {
             let parents = &self.list_parents(memory.iter_versions());
-            let min_timestamp = memory.timestamp().next();
+            let min_timestamp = compute_successor(memory.timestamp(), physical_time);
             let history = EntryHistory { parents, min_timestamp, ..EntryHistory::default() };
             self.push_tombstone(OperationKind::Delete, &memory.id(), &history);
         }
