@@ -12,6 +12,8 @@ use crate::model::holds_entry;
 
 /// A timestamped key is accepted, and any key is remembered, for at least this long.
 const MIN_KEY_LIFETIME: Duration = Duration::from_secs(3600);
+/// A write above a future-dated version is dated at most this long after it.
+const MAX_FUTURE_STEP: Duration = Duration::from_nanos(1 << 24);
 
 pub fn get_key_lifetime(simulation: &Simulation) -> Duration {
     simulation.parameters.settings.history_retention.max(MIN_KEY_LIFETIME)
@@ -61,8 +63,11 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
         .filter(|record| holds_entry(held, record.entry.as_entry()))
         .map(|record| record.creation);
     let accepted = write.key_timestamp.into_iter().chain(tokens.clone()).chain(creations);
-    let max_timestamp = (accepted.filter(|timestamp| !window.is_future_dated(*timestamp)))
-        .fold(window.max_time.max(history), Ord::max);
+    let latest =
+        accepted.filter(|timestamp| !window.is_future_dated(*timestamp)).fold(history, Ord::max);
+    let may_be_future_dated = latest > add_duration(window.min_time, MAX_CLOCK_ERROR);
+    let max_step = if may_be_future_dated { MAX_FUTURE_STEP } else { Duration::ZERO };
+    let max_timestamp = window.max_time.max(add_duration(latest, max_step));
     let max_age = match write.key_timestamp {
         None => Duration::ZERO,
         // A time that is not above the token has `Recall-First-Attempt` in its retries too.
