@@ -296,7 +296,7 @@ The first five rows came from comparing the code with the contract while writing
 | Sequential writes were reported as conflicts, in about a quarter of the first 100 seeds. | Compaction had removed the entry that linked them. | See below. |
 | A retry that stayed below a write of the same origin was not reported. | Histories with one origin were not examined. | They are, unless their sequences ascend with their versions. |
 | A late update that had written no field was reported, as was a batch that patched metadata which it had replaced. | | Neither is a conflict. |
-| A write was marked as lost to a retry that was over 64 versions late (1 of 12,000 seeds). | The search for the retry's ancestors ended before its parent. | It starts at the greatest parent. |
+| A write was marked as lost to a retry that was over 64 versions late (1 of 12,000 seeds). | The search for the retry's ancestors ended before its parent. | It starts at the greatest parent. Seed 2000795 showed that it must also go back up for a late ancestor's parent. |
 
 Conflict detection follows parents, so it needs the entries between two writes.
 

@@ -191,17 +191,24 @@ impl History<'_> {
             let Version { incarnation, sequence, .. } = self.writes[index].version;
             ancestors.contains(incarnation, sequence)
         };
-        // The parents of a late attempt have greater versions than it.
-        let parent_indexes = ancestors.iter().filter_map(|(origin, sequence)| {
-            self.max_indexes.range((origin, Sequence(0))..=(origin, sequence)).next_back()
-        });
-        let last_index = parent_indexes.map(|(_, index)| *index).fold(winner_index, Ord::max);
-        for index in (lost_index.saturating_sub(NEIGHBOR_COUNT)..=last_index).rev() {
+        let find_end = |(origin, sequence): (Incarnation, Sequence)| {
+            let mut earlier = self.max_indexes.range((origin, Sequence(0))..=(origin, sequence));
+            earlier.next_back().map_or(0, |(_, index)| *index + 1)
+        };
+        let mut end = ancestors.iter().map(find_end).fold(winner_index + 1, usize::max);
+        while end > lost_index.saturating_sub(NEIGHBOR_COUNT) {
             if is_ancestor(&ancestors, lost_index) {
                 return false;
             }
-            if is_ancestor(&ancestors, index) {
-                ancestors.extend(self.writes[index].parents.iter().flatten().copied());
+            end -= 1;
+            if is_ancestor(&ancestors, end) {
+                for &(origin, sequence) in self.writes[end].parents.iter().flatten() {
+                    if !ancestors.contains(origin, sequence) {
+                        ancestors.add_entry(origin, sequence);
+                        // The parents of a late attempt have greater versions than it.
+                        end = end.max(find_end((origin, sequence)));
+                    }
+                }
             }
         }
         !self.iter_attempts(lost_index).any(|index| is_ancestor(&ancestors, index))
