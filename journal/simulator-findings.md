@@ -342,6 +342,7 @@ unacknowledged write takes the same path.
 | A skip lost a frame boundary (1115904, 1156958). | A peer shortened a salvaged skip to the requested sequence. | It sends the whole skip. |
 | An entry was declared lost that a member held (13110466, and a scenario). | The replica had lost that member's addition, or had not yet committed it again. | Intact salvaged entries are applied first. With a sign of an unknown member, the decision waits until 30 s after the start. |
 | A removal was in force on one replica only (13106305). | Its entry was replaced by a delete, although that replica had the change in memory. | Keys and member changes are written again from memory. A start reads all their versions, so such a delete hides no repeat. |
+| The cluster never became ready (14006382). | The decision on a lost entry waited for removed members, whose removals were in the salvage file behind that entry. | It does not wait for a member whose synced removal is in a salvage file. This has only its seed. |
 
 | Option for the waiting repairs, on paper unless chosen | Result |
 |---|---|
@@ -356,5 +357,5 @@ Four causes were in the checkers:
 - C4 did not know the ETag of a restored memory.
 - M1 required a member change to be in force after it was declared lost.
 
-A changed product changes a seed's schedule, so a passing seed shows little. The first four faults and the last one have tests that build the state directly.
+A changed product changes a seed's schedule, so a passing seed shows little. The first four faults and the rewriting of a key have tests that build the state directly.
 The torn frame and the shortened skip have only their seeds.

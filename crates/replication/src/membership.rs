@@ -158,8 +158,11 @@ impl Replicator {
     }
 
     /// A repair must not wait for a member whose removal the same damage hides.
-    pub fn is_in_contact_with_all_remaining(&self) -> bool {
-        self.peers.iter().all(|peer| peer.is_in_contact() || self.is_excluded(peer.member.name))
+    /// `pending_removals` are stored, but cannot be applied before the repair.
+    pub fn is_in_contact_with_all_remaining(&self, pending_removals: &[ReplicaName]) -> bool {
+        let is_removed =
+            |name: ReplicaName| self.is_excluded(name) || pending_removals.contains(&name);
+        self.peers.iter().all(|peer| peer.is_in_contact() || is_removed(peer.member.name))
     }
 
     /// A drained `reporter` lists itself, and stays linked so that it can supply its removal.

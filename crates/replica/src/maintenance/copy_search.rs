@@ -83,6 +83,7 @@ impl CopySearches {
         (origin, sequence): (Origin, Sequence),
         row_key: Option<RowKey>,
     ) -> SearchResult {
+        let pending_removals = replica.maintenance.salvage_catalog.list_removed_members(replica);
         let searches = &mut *self.searches.lock();
         let search = searches.entry((origin, sequence)).or_default();
         replica.update_core(|core, now| {
@@ -95,7 +96,7 @@ impl CopySearches {
             }
             replica.apply_member_changes(core);
             let mut links = core.replicator.list_links();
-            if core.replicator.is_in_contact_with_all_remaining()
+            if core.replicator.is_in_contact_with_all_remaining(&pending_removals)
                 && !replica.is_leaving()
                 && links.iter().all(|link| search.refusals.contains(link))
             {

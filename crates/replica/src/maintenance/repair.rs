@@ -293,7 +293,7 @@ impl Replica {
         let damaged_rows = self.maintenance.damage.lock().list_damaged_runs(Directory::Rows);
         self.update_core(|core, now| {
             let is_blocking = damaged_rows.iter().any(|run| run.overlaps(repair.range))
-                && core.replicator.is_in_contact_with_all_remaining();
+                && core.replicator.is_in_contact_with_all_remaining(&[]);
             repair.blocking_since = is_blocking.then(|| repair.blocking_since.unwrap_or(now));
             let timeout =
                 REQUEST_INTERVAL * (2 * core.replicator.iter_members().count() as u32 + 1);

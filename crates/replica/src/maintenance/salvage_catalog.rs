@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use recallstore_model::{Entries, Incarnation, LostOperation, Origin, Sequence, VersionVector};
+use recallstore_model::{
+    Entries, Incarnation, LostOperation, MemberChange, Origin, ReplicaName, Sequence, VersionVector,
+};
 use recallstore_storage::{SalvageContents, SalvageExtent, SalvageFile, StorageResult, Volume};
 
 use crate::Replica;
@@ -165,6 +167,17 @@ impl SalvageCatalog {
             self.files.lock().entry(file).and_modify(|contents| *contents = None);
         }
         Ok(entries.map_or(SalvageLookup::Unknown, SalvageLookup::Found))
+    }
+
+    /// Lists the members whose removal is in a salvage file.
+    pub fn list_removed_members(&self, replica: &Replica) -> Vec<ReplicaName> {
+        let restored_at_micros = replica.config.restored_at.map(|time| time.0);
+        let files = self.files.lock();
+        (files.values().flatten().flat_map(|contents| &contents.member_records))
+            .filter(|record| record.restored_at_micros == restored_at_micros)
+            .filter(|record| !matches!(record.change, MemberChange::Add(_)))
+            .map(|record| record.change.name())
+            .collect()
     }
 
     /// Returns what is legible of a corrupt entry.

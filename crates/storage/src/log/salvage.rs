@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 
 use recallstore_model::{
-    Entries, Entry, EntryError, Incarnation, LogPosition, LostOperation, Origin, Sequence,
-    VersionVector,
+    Entries, Entry, EntryError, Incarnation, LogPosition, LostOperation, MemberRecord, Origin,
+    Sequence, VersionVector,
 };
 
 use super::segment::{SEGMENT_SUFFIX, Segment};
@@ -40,6 +40,8 @@ pub struct SalvageContents {
     pub synced: VersionVector,
     /// What is legible of the corrupt entries.
     pub corrupt_operations: BTreeMap<(Incarnation, Sequence), LostOperation>,
+    /// The synced changes of members.
+    pub member_records: Vec<MemberRecord>,
     /// Whether a later scan may find more entries.
     pub has_read_errors: bool,
 }
@@ -93,6 +95,7 @@ impl SalvageFile {
                 let sequence = entry.sequence();
                 let frame_end = if entry.ends_frame() { sequence } else { sequence.next() };
                 contents.synced.advance_to(entry.origin(), frame_end);
+                contents.member_records.extend(MemberRecord::from_entry(entry));
             }
         }
         contents.corrupt_operations.extend(LostOperation::from_corrupt_entry(&bytes[intact_end..]));
