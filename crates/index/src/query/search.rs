@@ -2,7 +2,7 @@
 
 use recallstore_model::filter::Filter;
 use recallstore_model::{EmbeddingKind, OwnedEntry};
-use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
+use recallstore_storage::{Damage, ReadMode, StorageResult, reduce_memory_charge};
 use recallstore_vector::{Query, prefetch_bytes};
 
 use super::candidates::{Candidate, CandidateQueue, Selection};
@@ -177,6 +177,10 @@ impl<'a> Search<'a> {
             || !self.matcher.check_entry(data, slot_index, entry.as_entry())?
         {
             return Ok(());
+        }
+        // Only an inconsistent entry of a faulty peer can make the index differ from the log.
+        if entry.as_entry().embedding_kind() != self.kind {
+            return Err(Damage::LogEntry(candidate.get_slot().position).into());
         }
         let score = self.query.compute_score(entry.as_entry().embedding_bytes());
         self.last_scored = Some((identify_embedding(candidate), score));

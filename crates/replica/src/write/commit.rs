@@ -150,8 +150,8 @@ impl Replica {
         snapshot: &Snapshot,
     ) -> (Vec<LocalWrite>, Vec<LocalWrite>) {
         let (mut accepted, mut deferred) = (Vec::with_capacity(writes.len()), Vec::new());
-        // Each key that this group writes, with whether that frame has a client embedding.
-        let mut written_keys = BTreeMap::new();
+        // Each key that this group writes, with whether any such frame has a client embedding.
+        let mut written_keys = BTreeMap::<_, bool>::new();
         let rows = snapshot.rows();
         for mut local in writes {
             let PreparedWrite { plan, planned_at, .. } = &local.write;
@@ -177,9 +177,9 @@ impl Replica {
                 (local.callback)(Err(error));
             } else {
                 if let Plan::Commit(draft) = &local.write.plan {
-                    written_keys.extend(
-                        draft.written_keys.iter().map(|key| (*key, draft.has_client_embedding)),
-                    );
+                    for key in &draft.written_keys {
+                        *written_keys.entry(*key).or_default() |= draft.has_client_embedding;
+                    }
                 }
                 accepted.push(local);
             }
