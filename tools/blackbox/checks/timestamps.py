@@ -6,9 +6,11 @@ from collections.abc import Iterator
 
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
-from tools.blackbox.recording import CLOCK_BOUND_NS, STEP_LIMIT_NS, Outcome, parse_token_timestamp
+from tools.blackbox.recording import CLOCK_BOUND_NS, Outcome, parse_token_timestamp
 
 MIN_KEY_LIFETIME_S = 3600
+# A write follows a future-dated version by at most this.
+FUTURE_STEP_LIMIT_NS = 17_000_000
 
 
 def check_server_times(history: TenantHistory) -> Iterator[str]:
@@ -49,7 +51,7 @@ def is_below_token(attempt: Attempt) -> bool:
 def has_predecessor(history: TenantHistory, entries: list[Entry]) -> bool:
     first = entries[0]
     return first.op != "erase" and any(
-        0 < first.timestamp - other.timestamp <= STEP_LIMIT_NS
+        0 < first.timestamp - other.timestamp <= FUTURE_STEP_LIMIT_NS
         for memory_id in {"", *(entry.id for entry in entries)}
         for other in reversed(history.list_versions(first.assistant, memory_id))
     )
