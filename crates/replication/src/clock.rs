@@ -14,7 +14,7 @@ const OUTLIER_THRESHOLD: Duration = Duration::from_millis(100);
 /// A larger change of the own offset is a jump of the wall clock.
 const JUMP_THRESHOLD: Duration = Duration::from_secs(1);
 /// Steady durations that differ by less are equal, because message delays blur them.
-const STEADY_DURATION_TOLERANCE: Duration = Duration::from_secs(1);
+const STEADY_DURATION_TOLERANCE: Duration = Duration::from_millis(250);
 
 /// The part of a heartbeat that describes the sender's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
