@@ -4,7 +4,6 @@ An attempt in doubt has no receipt, and a delete has no body, so this is a bipar
 Matched entries get their bodies from the requests, never from the server.
 """
 
-import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
@@ -110,24 +109,34 @@ def can_continue(commit: Commit, entry: Entry, clocks: Clocks) -> bool:
 def split_group(group: Commit, attempts: AttemptIndex) -> Iterator[Commit]:
     """A group can hold several requests, since their timestamps can be equal."""
     if group[0].op == "erase":
-        # The deletes can also be those of later requests without a receipt.
-        starts = (i for i in range(1, len(group)) if is_other_request(group[i:], attempts))
-        length = next(starts, len(group))
-        yield group[:length]
-        group = group[length:]
+        yield from split_erase(group, attempts)
+        return
     while group:
         length = find_explained_length(group, attempts) or len(group)
         yield group[:length]
         group = group[length:]
 
 
-def is_other_request(deletes: Commit, attempts: AttemptIndex) -> bool:
-    """An attempt with neither a timestamp nor a response would match the deletes of any erase."""
-    timestamp = deletes[0].timestamp
-    deletes = list(itertools.takewhile(lambda each: each.timestamp == timestamp, deletes))
-    length = find_explained_length(deletes, attempts)
-    candidates = attempts.find_candidates(deletes[:length]) if length else []
-    return any("timestamp" in each.fields or each.status == 200 for each in candidates)
+def split_erase(group: Commit, attempts: AttemptIndex) -> list[Commit]:
+    """The last deletes after an erase can be those of other requests, which have no receipt."""
+    commits: list[Commit] = []
+    used: set[Attempt] = set()
+    while True:
+        suffixes = (
+            group[i:] for i in range(1, len(group)) if group[i].timestamp == group[-1].timestamp
+        )
+        # An attempt with neither a timestamp nor a response would match the deletes of any erase.
+        matches = (
+            (suffix, attempt)
+            for suffix in suffixes
+            for attempt in attempts.find_candidates(suffix)
+            if attempt not in used and ("timestamp" in attempt.fields or attempt.status == 200)
+        )
+        if not (match := next(matches, None)):
+            return [group, *commits]
+        commits.insert(0, match[0])
+        used.add(match[1])
+        group = group[: -len(match[0])]
 
 
 def find_explained_length(group: Commit, attempts: AttemptIndex) -> int:

@@ -131,7 +131,11 @@ def verify_deletion(
     next_read = history.find_next_read(read)
     limit = next_read.watermark if next_read else np.full_like(read.watermark, 2**32 - 1)
     unapplied = model.iterate_unapplied_entries(limit)
-    skippable_ids = find_changed_ids(matches, (e for e in unapplied if e.earliest_time < read.end))
+    changes = [entry for entry in unapplied if entry.earliest_time < read.end]
+    # A lesser entry of the same generation also changes a match, by merging into it.
+    generations = {entry.id: entry.version[0] for entry in matches}
+    skippable_ids = {entry.id for entry in changes if generations.get(entry.id) == entry.version[0]}
+    skippable_ids |= find_changed_ids(matches, changes)
     excess_count = max(0, len(matches) - DELETE_MATCH_LIMIT)
     for commit in [[], *commits]:
         deletable_ids = match_ids

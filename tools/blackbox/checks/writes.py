@@ -51,12 +51,17 @@ def check_durability(history: TenantHistory) -> Iterator[str]:
 
 
 def check_deletion_snapshots(history: TenantHistory) -> Iterator[str]:
-    """A delete by filter is acknowledged only when all that it read has a second copy."""
+    """A delete by filter is acknowledged only when the winners that it read have two copies."""
     final = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
     for read in history.reads:
-        if read.kind == "delete_by_filter" and (read.watermark > final).any():
-            deficit = history.origins.describe_deficit(final, read.watermark)
-            yield f"{read} relied on lost entries: the cluster ends with {deficit}"
+        if read.kind != "delete_by_filter" or (read.watermark <= final).all():
+            continue
+        [assistant], origins = read.assistants, history.origins
+        for memory_id in ("", *history.list_ids(assistant)):
+            versions = reversed(history.list_versions(assistant, memory_id))
+            held = (each for each in versions if origins.is_covered(each.entry_id, read.watermark))
+            if (winner := next(held, None)) and not origins.is_covered(winner.entry_id, final):
+                yield f"{read} relied on the {winner}, which was lost"
 
 
 def check_second_copy(history: TenantHistory) -> Iterator[str]:
