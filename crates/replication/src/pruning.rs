@@ -23,6 +23,10 @@ impl Replicator {
         self.pruning.is_salvaging = is_salvaging;
     }
 
+    pub fn has_salvaging_peer(&self) -> bool {
+        self.peers.iter().any(|peer| peer.report().is_some_and(|report| report.is_salvaging))
+    }
+
     pub(crate) fn compute_membership_digest(&self) -> Option<u64> {
         if self.pruning.is_salvaging || self.has_only_copy_in_queue() {
             return None;

@@ -100,22 +100,40 @@ impl Replica {
             }
             replicated
         });
-        let is_replicated =
-            |row: &Row| replicated.contains(row.version.incarnation, row.version.sequence);
-        let get_allowed_form =
-            |row: &Row| if is_replicated(row) { StoredForm::Bare } else { StoredForm::Whole };
         // A sibling can be corrupt too, and is not stored again before its whole segment is repaired.
         let read_entry = |other: &Row| match searched.get(&other.position) {
             _ if other == row => Some(copy.clone()),
             Some(replacement) => replacement.clone(),
             None => snapshot.try_read_row_entry(other),
         };
-        let (erase, mut dependencies) = (erases.iter().find(|erase| is_replicated(erase)), None);
-        visit_dead_rows(&versions, erase, read_entry, get_allowed_form, |dead, supersession| {
-            if dead == row {
-                tracing::debug!("replacing a damaged whole entry by a bare one");
-                dependencies = Some(supersession.to_dependencies());
-            }
+        let find_superseders = |accepts_unreplicated: bool| {
+            let is_accepted = |row: &Row| {
+                accepts_unreplicated
+                    || replicated.contains(row.version.incarnation, row.version.sequence)
+            };
+            let get_allowed_form =
+                |row: &Row| if is_accepted(row) { StoredForm::Bare } else { StoredForm::Whole };
+            let erase = erases.iter().find(|erase| is_accepted(erase));
+            let mut dependencies = None::<Dependencies>;
+            visit_dead_rows(
+                &versions,
+                erase,
+                read_entry,
+                get_allowed_form,
+                |dead, supersession| {
+                    if dead == row {
+                        tracing::debug!("replacing a damaged whole entry by a bare one");
+                        dependencies = Some(supersession.to_dependencies());
+                    }
+                },
+            );
+            dependencies
+        };
+        // A salvaging peer may be unable to commit the superseder again before this repair ends.
+        let dependencies = find_superseders(false).or_else(|| {
+            let has_salvaging_peer =
+                self.update_core(|core, _| core.replicator.has_salvaging_peer());
+            if has_salvaging_peer { find_superseders(true) } else { None }
         });
         Ok(dependencies.map(|dependencies| Replacement { entry: copy, dependencies }))
     }
