@@ -190,11 +190,11 @@ def verify_conflict(
         winner.op != "update" or winner.version[0] <= loser.version[0]
     ):
         return "which does not override it"
-    # A late attempt can be named instead of the later, concurrent version that its replica held.
-    if winner.attempt and winner.attempt.is_retry:
-        versions = history.list_versions(winner.assistant, winner.id)
-        latest = max(each.timestamp for each in versions if each.earliest_time < winner.latest_time)
-        overriders = model.list_overriders(loser, latest)
+    # The named write can stand for a concurrent version with a later timestamp that it followed.
+    versions = history.list_versions(loser.assistant, loser.id)
+    earlier = (each for each in versions if each.earliest_time < winner.latest_time)
+    if all(model.has_seen(each, loser) for each in overriders):
+        overriders = [each for each in earlier if can_override(each, loser)]
     if all(model.has_seen(each, loser) for each in overriders):
         return "but no write that overrode it until then was concurrent"
     return None
