@@ -54,10 +54,13 @@ class Backups:
         await self._write_versions(memory_id, "put")
         path = await self._take_backup()
         await self._write_versions(memory_id, "delete", "put", "put")
-        expiry = time.monotonic() + cluster.options.tuning["history_retention_seconds"]
+        retention_s = cluster.options.tuning["history_retention_seconds"]
+        expiry = time.monotonic() + retention_s
         while time.monotonic() < expiry:
             await self._injector.run_disrupted(self._injector.sleep_interval())
             await cluster.wait_until_replicated()
+        # A restart starts the retention of dead entries again.
+        await asyncio.sleep(retention_s)
 
         async def has_removed_puts(replica: Replica) -> bool:
             await cluster.compact_log(replica)
