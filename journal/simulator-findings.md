@@ -344,6 +344,7 @@ unacknowledged write takes the same path.
 | A removal was in force on one replica only (13106305). | Its entry was replaced by a delete, although that replica had the change in memory. | Keys and member changes are written again from memory. A start reads all their versions, so such a delete hides no repeat. |
 | The cluster never became ready (14006382). | The decision on a lost entry waited for removed members, whose removals were in the salvage file behind that entry. | It does not wait for a member whose synced removal is in a salvage file. This has only its seed. |
 | A repair and a salvage waited for each other (14105832). | A header-only copy needed a superseder in some peer's log, and the only peer could not refill its log before that repair. | While a peer salvages, a superseder in the replica's own log suffices. This has only its seed. |
+| Acknowledged writes were declared lost although a new member held them (14213946). | Its addition was corrupt too. That sign of an unknown member had been left out as too rare. | It counts now, and a peer's copy of a change is applied before its segment is rewritten. This has only its seed. |
 
 | Option for the waiting repairs, on paper unless chosen | Result |
 |---|---|

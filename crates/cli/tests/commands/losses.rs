@@ -170,15 +170,18 @@ fn a_lost_revocation_is_written_again() {
     for line in [&format!("keys revoke {id}"), "compact --wait"] {
         run_line(&cluster, line).expect_success();
     }
-    destroy_last_copy(&cluster, "/revoked");
+    cluster.replicas().iter().for_each(|replica| flip_bit(replica, "/revoked"));
     wait_until("the audit passes", || run_line(&cluster, "audit").stderr.is_empty());
+    cluster["r2-1"].restart();
+    cluster.wait_until_converged();
     for replica in ["r1-1", "r2-1"] {
         let arguments = ["list", "ada", "--replica", replica];
         let mut command = build_command(BINARY, cluster.directory(), &arguments);
         CommandOutput::capture(command.env("RECALLSTORE_API_KEY", key))
             .expect_failure(1, "was revoked");
     }
-    assert!(cluster["r1-1"].read_output().contains("writing a deletion again"));
+    let output = cluster["r1-1"].read_output() + &cluster["r2-1"].read_output();
+    assert!(output.contains("writing a deletion again"));
     assert_lost_entry_count(&cluster, 0);
 }
 

@@ -176,6 +176,7 @@ fn should_await_unknown_member(
         replicator.find_member(name).is_none() && !replicator.is_removed(name)
     };
     replicator.iter_members().count() < 2
+        || replicator.has_hidden_changes()
         || replicator.durable().iter().map(|(origin, _)| origin).chain([origin]).any(is_unknown)
         || replica.snapshot.load().missing_dependencies.contains(origin.incarnation, sequence)
 }

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entry, Incarnation, LogPosition, Origin, OwnedEntry, Sequence,
+    Dependencies, Entry, Incarnation, KEY_ASSISTANT, LogPosition, Origin, OwnedEntry, Sequence,
 };
 use recallstore_storage::{
     Damage, Directory, LogRange, ReadMode, Row, Run, SegmentRewriter, StorageResult, StoredForm,
@@ -216,6 +216,11 @@ impl Replica {
                         RepairState::Searching
                     });
                 is_awaiting_entries |= damaged.is_awaiting_entries();
+                // It may add a member that holds the other corrupt entries of this segment.
+                let copy = damaged.replacement().map(|replacement| replacement.entry.as_entry());
+                if let Some(entry) = copy.filter(|entry| entry.assistant() == KEY_ASSISTANT) {
+                    self.publish_snapshot(|next| next.keys.apply_entry(entry));
+                }
             }
         }
         self.maintenance.is_repair_awaiting_entries.store(is_awaiting_entries, Ordering::Relaxed);
