@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use itertools::Itertools;
 use recallstore_model::limits::{MAX_LIST_LIMIT, MAX_PAGE_BYTES, check_assistant, check_range};
-use recallstore_model::{Conflict, StoreError, Timestamp, Token, VersionVector};
+use recallstore_model::{Conflict, StoreError, Token, VersionVector};
 use recallstore_storage::{Row, RowKey, StorageResult, charge_memory};
 
 use super::{RemovalBounds, group_histories};
@@ -59,8 +59,7 @@ impl Replica {
     ) -> RequestResult<ReadResponse<ConflictPage>> {
         assistant.map_or(Ok(()), check_assistant)?;
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
-        let (after, retention_start) =
-            (cursor.map(|cursor| cursor.0), self.compute_retention_start());
+        let after = cursor.map(|cursor| cursor.0);
         self.execute_read(token, |attempt| {
             let aged_watermark = &self.advance_aged_state().watermark;
             Ok(read_page(
@@ -68,7 +67,7 @@ impl Replica {
                 assistant,
                 after,
                 limit,
-                retention_start,
+                &RemovalBounds::new(self, attempt.snapshot),
                 aged_watermark,
             )?)
         })
@@ -80,16 +79,15 @@ fn read_page(
     assistant: Option<&str>,
     after: Option<RowKey>,
     limit: usize,
-    retention_start: Timestamp,
+    bounds: &RemovalBounds,
     aged_watermark: &VersionVector,
 ) -> StorageResult<ConflictPage> {
     let hashes = match assistant.map(|assistant| RowKey::for_erase(assistant).assistant_hash) {
         Some(hash) => hash..=hash,
         None => after.map_or(0, |key| key.assistant_hash)..=u64::MAX,
     };
-    let bounds = RemovalBounds::new(snapshot, retention_start);
     let is_recent = |row: &Row| {
-        row.timestamp() > retention_start
+        row.timestamp() > bounds.retention_start
             || !aged_watermark.contains(row.version.incarnation, row.version.sequence)
     };
     let (mut page, mut work, mut byte_count) = (ConflictPage::default(), 0, 0);
@@ -102,7 +100,7 @@ fn read_page(
         work += history.0.len();
         if history.may_have_conflicts() && history.0.iter().any(is_recent) {
             work += history.0.len() * ENTRY_WORK;
-            for rows in history.find_conflicts(snapshot, &bounds)? {
+            for rows in history.find_conflicts(snapshot, bounds)? {
                 if is_recent(&rows.lost) || is_recent(&rows.winner) {
                     let conflict = rows.read_conflict(snapshot)?;
                     let [lost, winner] =

@@ -15,6 +15,7 @@ use recallstore_model::{
 };
 use recallstore_storage::{ReadMode, Row, StorageResult, reduce_memory_charge};
 
+use crate::Replica;
 use crate::snapshot::{Snapshot, group_rows};
 
 /// The rows of a write that lost and of the write that beat it.
@@ -38,13 +39,15 @@ impl ConflictRows {
 #[derive(Default)]
 pub(crate) struct RemovalBounds {
     retention_start: Timestamp,
+    physical_time: Timestamp,
     superseders: Dependencies,
 }
 
 impl RemovalBounds {
-    pub fn new(snapshot: &Snapshot, retention_start: Timestamp) -> Self {
+    pub fn new(replica: &Replica, snapshot: &Snapshot) -> Self {
         Self {
-            retention_start,
+            retention_start: replica.compute_retention_start(),
+            physical_time: replica.get_physical_time(),
             superseders: snapshot.collect_skip_dependencies(snapshot.log.range()),
         }
     }
@@ -88,10 +91,18 @@ impl MemoryHistory {
         let is_expired = |row: &Row| row.timestamp() <= bounds.retention_start;
         let is_superseder =
             |row: &Row| bounds.superseders.contains(row.version.incarnation, row.version.sequence);
-        let complete_start =
-            rows.iter().rposition(is_expired).min(rows.iter().rposition(is_superseder));
+        let last_superseder = rows.iter().rposition(is_superseder);
+        let complete_start = rows.iter().rposition(is_expired).min(last_superseder);
+        let has_all_successors = |index: usize| {
+            // The age of a future-dated write is unknown, since this replica's clock may be behind.
+            if rows[index].timestamp().is_far_ahead_of(bounds.physical_time) {
+                Some(index) >= last_superseder
+            } else {
+                !is_expired(&rows[index]) || Some(index) >= complete_start
+            }
+        };
         Ok(conflicts
-            .filter(|(lost, _)| !is_expired(&rows[*lost]) || Some(*lost) >= complete_start)
+            .filter(|(lost, _)| has_all_successors(*lost))
             .map(|(lost, winner)| ConflictRows { lost: rows[lost], winner: rows[winner] })
             .collect())
     }

@@ -54,10 +54,8 @@ impl Replica {
                 let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
                 rows.truncate(MAX_TRACE_ENTRY_COUNT);
                 let erases = snapshot.rows().list_rows(RowKey::for_erase(assistant), mode)?;
-                let conflicts = MemoryHistory::new(rows.clone(), &erases).find_conflicts(
-                    snapshot,
-                    &RemovalBounds::new(snapshot, self.compute_retention_start()),
-                )?;
+                let conflicts = MemoryHistory::new(rows.clone(), &erases)
+                    .find_conflicts(snapshot, &RemovalBounds::new(self, snapshot))?;
                 let conflicts = conflicts
                     .iter()
                     .map(|rows| rows.read_conflict(snapshot))

@@ -231,6 +231,12 @@ pub fn check_conflicts(
     let is_required = |index: usize| is_retained(index) || Some(index) == last_expired;
     for lost in (0..records.len()).filter(|index| is_required(*index) && !reported.contains(index))
     {
+        // A future-dated write has no age, so its report ends when compaction can have passed it.
+        let is_future_dated =
+            records[lost].0.entry.as_entry().timestamp().is_far_ahead_of(window.min_time);
+        if is_future_dated && simulation.observations.compacted.has_any_dependency() {
+            continue;
+        }
         let overriders = history.list_overriders(lost);
         // Only the first winner is reported, so an expired one can end the report of an expired write.
         let may_have_expired_winner = records[lost].0.request_timestamp < records[lost].0.revision

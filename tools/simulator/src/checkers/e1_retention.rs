@@ -31,6 +31,11 @@ impl CompactedEntries {
             .any(|(id, awaited)| !awaited.contains(&node) && !held.contains(id.0, id.1))
     }
 
+    /// Whether any entry was removed, or names a dependency.
+    pub fn has_any_dependency(&self) -> bool {
+        !self.removed.is_empty() || !self.awaited_members.is_empty()
+    }
+
     pub fn is_removed(&self, entry: Entry<'_>) -> bool {
         self.removed.contains(&get_entry_id(entry))
     }
