@@ -142,3 +142,55 @@ This follows from the prices; no such layout was built.
 | Control state | Keys, membership, readiness | Changed by the owner of commit, and published as immutable values in the snapshot. Getters have no side effects. |
 | Compaction and repair | Their own threads, files and progress | Take a snapshot, and return a change for the owner of commit to publish. Conflict counting should get its candidates from applying instead of scanning rows. |
 | `Api` | Parsing, one admission step, rendering | Calls typed operations that know nothing of HTTP, so that another transport can replace hyper. The runtime owns threads and wake-ups. |
+
+## Commit 5387c67 against the release
+
+Each commit ran its own release build of the server and the generator, on a 32-core machine (AMD EPYC, AVX2, virtual). One unrecorded run of the main job
+first touched the machine's memory. Then the commits alternated, the release first, with a new seed for each command. Every cell lists runs 1, 2 and 3.
+
+```sh
+recallstore-bench run --replicas-per-region 4 --rate 40000 --seconds 20 --warmup-seconds 2
+recallstore-bench run --regions 1 --replicas-per-region 4 --tuning worker_threads=1 --memory-limit-mb 2000 --threads 12 \
+    --seconds 3 --warmup-seconds 2 --verify-one-in 50 --rate 25000,50000,100000,20000
+recallstore-bench transfer --memories 300000 --layout interleaved --base64
+recallstore-bench tombstones --regions 3 --replicas-per-region 1 --tuning history_retention_seconds=1
+```
+
+| Figure | Release (d1186ad) | 5387c67 | Change of the median |
+|---|---|---|---:|
+| **Main job:** operations/s per core | 5,033; 5,014; 5,041 | 4,667; 4,592; 4,654 | -7.5% |
+| Search p50, ms | 0.52; 0.52; 0.51 | 0.52; 0.55; 0.54 | +4% |
+| Search p99, ms | 2.24; 2.22; 2.04 | 2.78; 2.91; 2.82 | +27% |
+| Write p50, ms | 10.6; 10.4; 10.4 | 10.8; 10.9; 10.9 | +5% |
+| Write p99, ms | 26.6; 31.1; 30.9 | 30.1; 35.1; 30.7 | 0% |
+| Answers verified | 621,994; 621,123; 621,115 | 621,979; 622,077; 620,745 | |
+| CPU steal, cores | 0.08; 0.12; 0.09 | 0.09; 0.35; 0.36 | |
+| **Overload:** search p99 at 25,000/s, ms | 2.58; 1.72; 2.21 | 2.56; 5.98; 2.66 | +20% |
+| Write p99 at 25,000/s, ms | 16.2; 15.6; 16.1 | 15.7; 19.1; 15.6 | -2% |
+| Completed per second, of 50,000 | 42,404; 42,764; 34,117 | 36,230; 36,843; 38,779 | -13% |
+| Refused | 12%; 12%; 22% | 25%; 25%; 20% | |
+| Completed per second, of 100,000 | 39,175; 36,566; 34,824 | 29,360; 34,743; 39,160 | -5% |
+| Refused | 54%; 58%; 59% | 62%; 63%; 57% | |
+| Search p99 at 20,000/s afterwards, ms | 2.14; 2.03; 1.96 | 1.93; 2.45; 1.68 | -5% |
+| Write p99 at 20,000/s afterwards, ms | 17.8; 20.4; 24.5 | 14.5; 46.3; 14.3 | -29% |
+| **Import:** memories/s | 105,871; 98,719; 102,014 | 105,386; 93,706; 91,497 | -8% |
+| Client CPU per memory, µs | 19.4; 19.0; 18.4 | 24.9; 26.5; 25.2 | +33% |
+| Server CPU per memory, µs | 52.1; 49.7; 48.7 | 53.4; 56.3; 54.1 | +9% |
+| Client peak memory, MB | 151; 157; 152 | 144; 141; 146 | -5% |
+| **Export:** memories/s | 63,831; 59,096; 67,168 | 81,609; 75,177; 75,254 | +18% |
+| Client CPU per memory, µs | 15.5; 17.1; 15.1 | 21.6; 24.8; 26.0 | +61% |
+| Server CPU per memory, µs | 12.8; 13.8; 12.3 | 11.3; 12.8; 13.4 | 0% |
+| Client peak memory, MB | 45; 41; 43 | 68; 73; 73 | +70% |
+| **Bytes per deleted id:** after background compaction | 2,634; 2,652; 2,663 | 2,728; 2,730; 2,736 | +3% |
+| After `compact --wait` | 473; 455; 443 | 478; 475; 467 | +4% |
+
+No answer was wrong and no outcome unknown. Requests were refused only at 50,000 and 100,000 a second, all as `overloaded`.
+
+These runs were not profiled, so the causes below are hypotheses.
+
+- The main job costs 215 µs per operation instead of 199. The conflict counter and the request threads, measured above for 7790802, are the likely parts.
+  They may also explain the search p99, which was higher even in the pair with equal steal.
+- Admission does not collapse under overload. Its ranges overlap the release's.
+- The import client now reads and writes a bucket of a temporary file for each line, to detect repeated ids. The export client buffers each page until it is complete.
+- Both commits miss the write p99 goal of 25 ms. Earlier runs of 8 s, on another machine, reached 17 ms. A longer run is more likely to include a flush.
+- In both commits, background compaction had reclaimed almost nothing when the sizes had been constant for 10 s. An [earlier build](disk-use.md) left 764 B per id. The cause was not found.
