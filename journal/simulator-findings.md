@@ -352,10 +352,11 @@ unacknowledged write takes the same path.
 | Omit the versions behind a lost entry of the same origin | A corrupt entry also blocks the streams of other origins in its segment. |
 | **A replica whose own repair waits for entries names no versions** | Chosen. No cycle remains, and an acknowledged update is at risk only if both of its holders wait too. |
 
-Four causes were in the checkers:
+Five causes were in the checkers:
 
 - S7 took an entry for gone after its only stored copy was destroyed, although it had been shipped from memory and stored again.
 - S7 counted a segment as a copy while a corrupt rewrite was about to replace it (1205945).
+- S7 counted the intact part of a peer's torn frame as a copy, although recovery discards it (14218481).
 - C4 did not know the ETag of a restored memory.
 - M1 required a member change to be in force after it was declared lost.
 

@@ -176,7 +176,7 @@ impl Simulation {
         let mut entries = original.list_destroyed_entries(&disk.lock().image);
         for other in self.list_nodes().filter(|other| *other != node) {
             if !entries.is_empty() && !self.nodes[other].is_departing {
-                entries = &entries - &self.list_intact_entries(other);
+                entries = &entries - &self.list_retained_entries(other);
             }
         }
         self.observations.losses.unrecoverable.extend(entries);
@@ -186,6 +186,17 @@ impl Simulation {
     fn stores_dropped_entry(&self, node: usize) -> bool {
         let dropped = &self.model.dropped;
         !dropped.is_empty() && !self.list_intact_entries(node).is_disjoint(dropped)
+    }
+
+    /// Omits the unfinished last frame of a torn write, which recovery discards.
+    fn list_retained_entries(&self, node: usize) -> BTreeSet<EntryId> {
+        let frames = list_recoverable_frames(self, node);
+        let mut entries = self.list_intact_entries(node);
+        entries.retain(|&id| {
+            self.nodes[node].ever_held.contains(id.0, id.1)
+                || frames.range(id..=(id.0, Sequence(u64::MAX))).next().is_some()
+        });
+        entries
     }
 
     fn list_intact_entries(&self, node: usize) -> BTreeSet<EntryId> {
