@@ -327,14 +327,14 @@ and timestamp alone, and the model accepts either winner of a tie between fields
 5. **While every copy of an entry is corrupt and its loss is not declared yet**, restarted replicas serve without the later writes of its origin. The check of R4 excuses exactly that origin and interval.
 6. **The refusal of a put without an embedding raced.** A put that added a client embedding in the same commit was not seen, so the second put dropped it with a 200. The drill and a run on 12 replicas both found it.
 7. **A region that was a day behind moved the other region's clock** back by a day, just after the heal of 2 x 2 replicas, in one of five runs of `wrong_clocks`. A tie goes to the side that has run longer, and the two differed by only a second.
-8. **False conflicts after compaction.** A replica whose clock was two hours behind listed old deletes as lost to writes that had seen them. The entries between the two had passed their retention.
+8. **False conflicts after compaction.** A replica whose clock was two hours behind listed old deletes as lost to writes that had seen them. The entries between the two had passed their retention. The fix lets the report of a future-dated loser end early, so the checker no longer requires one.
 
 ### False alarms
 
 | Check | Wrong assumption |
 |---|---|
 | Conflicts | That an embedding can override a concurrent text edit. That a put is reported although its own side had updated it; the report names that update. That a tie, a second attempt or a late attempt leaves one possible winner. Those cases may now be reported, and need not be. In one of 45,425 reports, a late attempt was named although it had seen the loser; a later, concurrent put had overridden both. With wrong clocks, an erase was named instead of the future-dated put that it followed. So the checker proves that a reported write did lose, but not that the named winner is the concurrent one. |
-| Timestamps | That a delete must follow an erase, and that a first attempt at or below its session's token must be accepted. |
+| Timestamps | That a delete must follow an erase, that a suggested time must follow a future-dated update which a put has replaced, and that a first attempt at or below its session's token must be accepted. |
 | Commit sources | That `replayed` means that nothing was written. A repeated batch of adds has it too if its replica held only an update of one of them. |
 | Times | That an update's `created_at` moves to an earlier add attempt that arrives later. It keeps the one that its replica held. |
 | Delete by filter | That only a greater version changes a match; a lesser update that merges does too. That it waits for its whole watermark; it waits for its assistant's winners. |

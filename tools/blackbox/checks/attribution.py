@@ -102,8 +102,16 @@ def can_continue(commit: Commit, entry: Entry, clocks: Clocks) -> bool:
         has_update = "update" in (commit[-1].op, entry.op)
         return entry.op != "erase" and (has_update or entry.timestamp == commit[-1].timestamp)
     # An erase also deletes the future-dated memories, which its timestamp does not hide.
-    erase_time = min(first.timestamp, clocks.get_true_time(first.latest_time))
-    return entry.op == "delete" and entry.timestamp > erase_time + CLOCK_BOUND_NS // 2
+    replica = get_replica_name(origin)
+    times = clocks.get_physical_times(replica, first.earliest_time, first.latest_time)
+    # Without a wrong clock, the replica's time was about that of the erase.
+    is_behind = times.start < clocks.get_true_time(first.earliest_time) - CLOCK_BOUND_NS
+    now = (
+        times.start if is_behind else min(first.timestamp, clocks.get_true_time(first.latest_time))
+    )
+    return entry.op == "delete" and entry.timestamp >= max(
+        first.timestamp, now + CLOCK_BOUND_NS // 2
+    )
 
 
 def split_group(group: Commit, attempts: AttemptIndex) -> Iterator[Commit]:

@@ -190,6 +190,13 @@ def verify_conflict(
         winner.op != "update" or winner.version[0] <= loser.version[0]
     ):
         return "which does not override it"
+    # A clock that was ahead lets compaction remove the entries between the two early.
+    cluster = history.cluster
+    age_s = (cluster.clocks.get_true_time(read.end) - loser.timestamp) / 1e9
+    if age_s < cluster.events["cluster"][0]["retention_s"] and cluster.is_past_retention(
+        loser, read.end
+    ):
+        return None
     # The named write can stand for a concurrent version with a later timestamp that it followed.
     versions = history.list_versions(loser.assistant, loser.id)
     earlier = (each for each in versions if each.earliest_time < winner.latest_time)
@@ -206,8 +213,12 @@ def list_expected_conflicts(
     if read.details.get("is_truncated") or read.details.get("next_cursor"):
         return
     [assistant] = read.assistants
+    now = history.cluster.clocks.get_physical_times(read.replica, read.start, read.end).start
     for memory_id in [read.query["id"]] if read.kind == "trace" else history.list_ids(assistant):
         for conflict in model.list_required(assistant, memory_id):
+            # The report of a future-dated write ends at a compaction, which no history shows.
+            if conflict[0].timestamp > now + CLOCK_BOUND_NS:
+                continue
             if all(
                 history.origins.is_covered(each.entry_id, read.watermark)
                 and not history.cluster.is_past_retention(each, read.end)

@@ -31,7 +31,9 @@ def check_timestamp_bounds(history: TenantHistory) -> Iterator[str]:
         # Each delete that follows an erase has its own timestamp.
         for entries in [[each] for each in commit] if first.op == "erase" else [commit]:
             is_ahead = entries[0].timestamp > physical.stop + CLOCK_BOUND_NS
-            if (is_ahead or entries[0] is not first) and not has_predecessor(history, entries):
+            if (is_ahead or entries[0].timestamp > first.timestamp) and not has_predecessor(
+                history, entries
+            ):
                 offset_s = (entries[0].timestamp - physical.stop) / 1e9
                 yield f"{entries[0]} is {offset_s:.3f} s ahead, and follows no such version"
 
@@ -86,9 +88,15 @@ def check_timestamp_refusals(history: TenantHistory) -> Iterator[str]:
 
 
 def is_held_winner(history: TenantHistory, attempt: Attempt, entry: Entry) -> bool:
+    """A put that has just arrived can beat a future-dated update with an earlier timestamp."""
     versions = reversed(history.list_versions(entry.assistant, entry.id))
-    held = (each for each in versions if history.origins.is_covered(each.entry_id, attempt.held))
-    return next(held, None) is entry
+    rivals = (
+        each
+        for each in versions
+        if history.origins.is_covered(each.entry_id, attempt.held)
+        or (each.earliest_time < attempt.end and each.timestamp < entry.timestamp)
+    )
+    return next(rivals, None) is entry
 
 
 def list_affected_entries(history: TenantHistory, attempt: Attempt) -> list[Entry]:
