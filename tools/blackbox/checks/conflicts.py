@@ -16,7 +16,7 @@ from tools.blackbox.checks.events import Attempt, Entry, Read, Sequences
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.inference import get_held_watermark
 from tools.blackbox.checks.model import get_recorded_watermark
-from tools.blackbox.recording import Json
+from tools.blackbox.recording import CLOCK_BOUND_NS, Json
 
 
 def have_common_key(left: Json, right: Json) -> bool:
