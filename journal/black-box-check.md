@@ -344,3 +344,9 @@ These checks accept more than before, because the contract does: a retry may sta
 an expired opaque key may add a second memory; and a replica with a full disk or starved compaction may refuse reads once it lags.
 
 Harness bug: concurrent runs took the ports of each other's stopped replicas. They now lock them in one file.
+
+### The runs on 41e4620
+
+Seeds 511 (`--operations --keys`) and 514 (`--keys`) passed. The check of 512 first crashed on a missing import. 513 (`--python-client`) first failed on unreported conflicts, before
+the checker knew that the report of a future-dated loser ends with compaction. Both recorded histories pass with the checker of 4173de8. That rule trades false reports on a slow clock
+for a shorter listing of such conflicts. An entry that names its direct predecessor, also on its own origin, would show a gap exactly and need neither.

@@ -362,3 +362,11 @@ Five causes were in the checkers:
 
 A changed product changes a seed's schedule, so a passing seed shows little. The first four faults and the rewriting of a key have tests that build the state directly.
 The torn frame and the shortened skip have only their seeds.
+
+## The long runs of format 2
+
+The first 12,000 seeds had 47 failures, and the next 15,000 had 12. The rate then fell to about one in 10,000, mostly in the handling of lost entries and in conflict reports.
+One checker was relaxed wrongly on the way: a put that dropped a client embedding was excused as "checked on arrival", until the black-box check found the same race. With the
+check restored, the first fix turned out to be incomplete, because a late write in the same commit cleared its mark.
+
+On 41e4620, seeds 2,300,000 to 2,399,999 and 14,300,000 to 14,349,999 passed at their first run.
