@@ -350,3 +350,6 @@ Harness bug: concurrent runs took the ports of each other's stopped replicas. Th
 Seeds 511 (`--operations --keys`) and 514 (`--keys`) passed. The check of 512 first crashed on a missing import. 513 (`--python-client`) first failed on unreported conflicts, before
 the checker knew that the report of a future-dated loser ends with compaction. Both recorded histories pass with the checker of 4173de8. That rule trades false reports on a slow clock
 for a shorter listing of such conflicts. An entry that names its direct predecessor, also on its own origin, would show a gap exactly and need neither.
+
+A later run on four replicas showed that the rule was incomplete. A region that restarted 40 s behind took a delete of 49 s ago for 9 s old, so neither expired nor future-dated, and
+reported it across a compacted put. A process whose log is ahead of its clock now trusts no age until it has reached all members.
