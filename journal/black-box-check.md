@@ -353,3 +353,5 @@ for a shorter listing of such conflicts. An entry that names its direct predeces
 
 A later run on four replicas showed that the rule was incomplete. A region that restarted 40 s behind took a delete of 49 s ago for 9 s old, so neither expired nor future-dated, and
 reported it across a compacted put. A process whose log is ahead of its clock now trusts no age until it has reached all members.
+
+That hid real conflicts in 1 of 200 seeds. The rule now covers only deletes that compaction has passed themselves.

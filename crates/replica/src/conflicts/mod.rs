@@ -101,8 +101,12 @@ impl MemoryHistory {
         let last_superseder = rows.iter().rposition(is_superseder);
         let complete_start = rows.iter().rposition(is_expired).min(last_superseder);
         let has_all_successors = |index: usize| {
-            // Either condition makes the write's age unknown.
-            if bounds.may_be_behind || rows[index].timestamp().is_far_ahead_of(bounds.physical_time)
+            // A tombstone outlives its successors, and a slow clock would take it for recent.
+            let row = &rows[index];
+            let is_old_tombstone =
+                row.operation() == Some(OperationKind::Delete) && is_superseder(row);
+            if bounds.may_be_behind && is_old_tombstone
+                || rows[index].timestamp().is_far_ahead_of(bounds.physical_time)
             {
                 Some(index) >= last_superseder
             } else {
