@@ -352,6 +352,7 @@ the checker knew that the report of a future-dated loser ends with compaction. B
 for a shorter listing of such conflicts. An entry that names its direct predecessor, also on its own origin, would show a gap exactly and need neither.
 
 A later run on four replicas showed that the rule was incomplete. A region that restarted 40 s behind took a delete of 49 s ago for 9 s old, so neither expired nor future-dated, and
-reported it across a compacted put. A process whose log is ahead of its clock now trusts no age until it has reached all members.
+reported it across a compacted put. The first attempt let a process whose log is ahead of its clock trust no age until it had reached all members.
 
-That hid real conflicts in 1 of 200 seeds. The rule now covers only deletes that compaction has passed themselves.
+That hid real conflicts in 1 of 200 seeds. The second covered only deletes that compaction had passed themselves, and hid real conflicts in about 1 of 700.
+Both were reverted, because a silent loss is worse than a false report. The direct predecessor in the entry remains the exact solution.

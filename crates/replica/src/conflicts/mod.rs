@@ -40,21 +40,14 @@ impl ConflictRows {
 pub(crate) struct RemovalBounds {
     retention_start: Timestamp,
     physical_time: Timestamp,
-    /// The log is ahead of a clock that this process has not yet compared with all members.
-    may_be_behind: bool,
     superseders: Dependencies,
 }
 
 impl RemovalBounds {
     pub fn new(replica: &Replica, snapshot: &Snapshot) -> Self {
-        let (physical_time, mut has_future_entries) = (replica.get_physical_time(), false);
-        snapshot.rows().visit_summaries(|summary| {
-            has_future_entries |= summary.max_timestamp().is_far_ahead_of(physical_time);
-        });
         Self {
             retention_start: replica.compute_retention_start(),
-            physical_time,
-            may_be_behind: has_future_entries && snapshot.cluster.held_by_all.is_empty(),
+            physical_time: replica.get_physical_time(),
             superseders: snapshot.collect_skip_dependencies(snapshot.log.range()),
         }
     }
@@ -101,13 +94,8 @@ impl MemoryHistory {
         let last_superseder = rows.iter().rposition(is_superseder);
         let complete_start = rows.iter().rposition(is_expired).min(last_superseder);
         let has_all_successors = |index: usize| {
-            // A tombstone outlives its successors, and a slow clock would take it for recent.
-            let row = &rows[index];
-            let is_old_tombstone =
-                row.operation() == Some(OperationKind::Delete) && is_superseder(row);
-            if bounds.may_be_behind && is_old_tombstone
-                || rows[index].timestamp().is_far_ahead_of(bounds.physical_time)
-            {
+            // The age of a future-dated write is unknown, since this replica's clock may be behind.
+            if rows[index].timestamp().is_far_ahead_of(bounds.physical_time) {
                 Some(index) >= last_superseder
             } else {
                 !is_expired(&rows[index]) || Some(index) >= complete_start
