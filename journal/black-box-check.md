@@ -356,3 +356,6 @@ reported it across a compacted put. The first attempt let a process whose log is
 
 That hid real conflicts in 1 of 200 seeds. The second covered only deletes that compaction had passed themselves, and hid real conflicts in about 1 of 700.
 Both were reverted, because a silent loss is worse than a false report. The direct predecessor in the entry remains the exact solution.
+
+The third attempt uses no clock. Only a put ends a delete, so a delete that seems to lose to an update proves that compaction removed the put. It passed 28,000 seeds and
+eight runs on four replicas. It does not cover a compacted put between a delete and another put.

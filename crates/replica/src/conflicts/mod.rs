@@ -101,8 +101,15 @@ impl MemoryHistory {
                 !is_expired(&rows[index]) || Some(index) >= complete_start
             }
         };
+        // Only a put ends a delete. If an update seems to, compaction has removed that put, so
+        // the delete is expired whatever this replica's clock shows.
+        let lacks_put = |lost: usize, winner: usize| {
+            rows[lost].operation() == Some(OperationKind::Delete)
+                && rows[winner].version.is_update()
+                && Some(winner) <= last_superseder
+        };
         Ok(conflicts
-            .filter(|(lost, _)| has_all_successors(*lost))
+            .filter(|&(lost, winner)| has_all_successors(lost) && !lacks_put(lost, winner))
             .map(|(lost, winner)| ConflictRows { lost: rows[lost], winner: rows[winner] })
             .collect())
     }
