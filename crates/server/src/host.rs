@@ -10,6 +10,7 @@ use recallstore_model::Timestamp;
 use recallstore_replica::{
     Call, Channel, Host, Link, Message, Replica, StorageError, TICK_INTERVAL, Worker,
 };
+use recallstore_storage::ReadCause;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{Notify, mpsc};
 
@@ -113,6 +114,7 @@ impl ProcessHost {
     }
 
     fn run_worker_until_error(&self, replica: &Replica, worker: Worker) -> StorageError {
+        get_read_cause(worker).assign_to_thread();
         loop {
             match replica.run_worker(worker) {
                 Ok(true) if worker == Worker::Commit => thread::sleep(replica.get_commit_delay()),
@@ -134,6 +136,16 @@ impl ProcessHost {
             drop(ticks);
             thread::sleep(TICK_INTERVAL);
         }
+    }
+}
+
+fn get_read_cause(worker: Worker) -> ReadCause {
+    match worker {
+        Worker::Commit => ReadCause::WritePlanning,
+        Worker::Ship => ReadCause::Replication,
+        Worker::Flush | Worker::Merge | Worker::Compact => ReadCause::Compaction,
+        Worker::Scrub => ReadCause::Scrub,
+        _ => ReadCause::Other,
     }
 }
 

@@ -12,7 +12,7 @@ mod staged_file;
 mod volume;
 
 pub use disk::{
-    CachePolicy, DeferredRead, Directory, Disk, File, MemoryDisk, ReadMode, SystemDisk,
+    CachePolicy, DeferredRead, Directory, Disk, File, MemoryDisk, ReadCause, ReadMode, SystemDisk,
     collect_deferred_reads,
 };
 pub use error::{Damage, StorageError, StorageResult};

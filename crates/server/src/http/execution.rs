@@ -10,7 +10,7 @@ use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
     PreparedWrite, ReadMode, RequestError, RequestResult, WriteResponse, collect_deferred_reads,
 };
-use recallstore_storage::{MemoryUsage, meter_memory};
+use recallstore_storage::{MemoryUsage, ReadCause, meter_memory};
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -49,6 +49,14 @@ pub(super) enum Workload {
 }
 
 impl Workload {
+    fn get_read_cause(self) -> ReadCause {
+        match self {
+            Self::Write | Self::KeyedWrite => ReadCause::WritePlanning,
+            Self::Interactive | Self::Blocking | Self::WideScan => ReadCause::SearchEntries,
+            Self::Audit => ReadCause::Other,
+        }
+    }
+
     /// Returns the memory that a request needs if its call holds `metered_bytes` of log entries.
     fn estimate_memory(self, metered_bytes: usize) -> usize {
         match self {
@@ -126,6 +134,7 @@ impl RequestExecutor {
             let advanced = api.host.watermark_advanced.notified();
             let (result, usage);
             if is_inline {
+                workload.get_read_cause().assign_to_thread();
                 // The closure captures nothing, so its box does not allocate.
                 let allowance = Box::new(|byte_count| byte_count <= MAX_INLINE_READ_BYTES);
                 let run_call = || meter_memory(allowance, || call(ReadMode::NonBlocking));
@@ -249,6 +258,7 @@ impl RequestExecutor {
     ) -> ApiResult<(T, MemoryUsage)> {
         let tenant = self.tenant;
         let run_metered_job = move |memory: &Arc<Mutex<Reservation>>| {
+            workload.get_read_cause().assign_to_thread();
             let memory = memory.clone();
             let try_grow = move |metered_bytes| {
                 let required_bytes = base_bytes + workload.estimate_memory(metered_bytes);

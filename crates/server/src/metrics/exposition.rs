@@ -9,6 +9,7 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use recallstore_api::{AuditState, MemberReport, PeerState, PeerStatus, Progress, ReplicaState};
+use recallstore_storage::ReadCause;
 
 use super::{
     ERROR_CODES, Operation, Outcome, ProcessUsage, RequestMetrics, list_latency_bounds_seconds,
@@ -159,10 +160,23 @@ impl MetricsSample {
     }
 }
 
+fn encode_device_reads(encoder: &mut DescriptorEncoder) -> fmt::Result {
+    let mut encode_counter = |name, help, get_value: fn(ReadCause) -> u64| {
+        let mut family = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
+        ReadCause::ALL.into_iter().try_for_each(|cause| {
+            let labels = [("cause", cause.as_str())];
+            ConstCounter::new(get_value(cause)).encode(family.encode_family(&labels)?)
+        })
+    };
+    encode_counter("device_reads", "Reads that reached the device.", ReadCause::get_read_count)?;
+    encode_counter("device_read_bytes", "Bytes read from the device.", ReadCause::get_read_bytes)
+}
+
 impl Collector for MetricsSample {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_replica(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
+        encode_device_reads(&mut encoder)?;
         self.encode_requests(&mut encoder)
     }
 }

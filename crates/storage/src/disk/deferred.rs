@@ -8,6 +8,8 @@ use std::fs;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
 
+use super::ReadCause;
+
 thread_local! {
     static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
 }
@@ -36,6 +38,7 @@ pub(super) struct AlignedFile {
 
 pub struct DeferredRead {
     source: AlignedFile,
+    cause: ReadCause,
     offset: u64,
     byte_count: usize,
     buffer: Vec<u8>,
@@ -52,6 +55,7 @@ impl DeferredRead {
     pub fn allocate_buffer(&mut self) -> (BorrowedFd<'_>, u64, &mut [u8]) {
         let (alignment, skipped_bytes) = (self.source.alignment, self.count_skipped_bytes());
         let aligned_bytes = (skipped_bytes + self.byte_count).next_multiple_of(alignment);
+        self.cause.record_read(aligned_bytes as u64);
         self.buffer = vec![0; alignment + aligned_bytes];
         let padding_bytes = self.buffer.as_ptr().addr().wrapping_neg() % alignment;
         self.start = padding_bytes + skipped_bytes;
@@ -83,9 +87,9 @@ impl AlignedFile {
         })
     }
 
-    pub fn defer_read(&self, offset: u64, byte_count: usize) {
+    pub fn defer_read(&self, offset: u64, byte_count: usize, cause: ReadCause) {
         let source = Self { file: self.file.clone(), alignment: self.alignment };
-        let read = DeferredRead { source, offset, byte_count, buffer: Vec::new(), start: 0 };
+        let read = DeferredRead { source, cause, offset, byte_count, buffer: Vec::new(), start: 0 };
         SCOPE.with_borrow_mut(|scope| scope.as_mut().map(|scope| scope.deferred.push(read)));
     }
 }

@@ -6,6 +6,7 @@ mod direct;
 mod memory;
 #[cfg(target_os = "linux")]
 mod non_blocking;
+mod read_counters;
 mod system;
 
 use std::io;
@@ -15,6 +16,7 @@ use bytes::Bytes;
 
 pub use deferred::{DeferredRead, collect_deferred_reads};
 pub use memory::MemoryDisk;
+pub use read_counters::ReadCause;
 pub use system::SystemDisk;
 
 /// A subdirectory of a replica's data directory.

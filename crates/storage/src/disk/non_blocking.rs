@@ -10,13 +10,14 @@ use rustix::io::ReadWriteFlags;
 
 use super::deferred::AlignedFile;
 use super::direct::reopen_direct;
-use super::{CachePolicy, Directory};
+use super::{CachePolicy, Directory, ReadCause};
 
 /// The same on all architectures that Rust supports, except MIPS. libc does not define it yet.
 const SYS_CACHESTAT: libc::c_long = 451;
 
 pub(super) struct NonBlockingReader {
     cached: Arc<fs::File>,
+    directory: Directory,
     /// Whether deferred reads go through the page cache.
     miss_policy: CachePolicy,
     /// Opened at the first miss.
@@ -28,7 +29,7 @@ impl NonBlockingReader {
         // The replica caches entries and index blocks itself, more densely than pages would.
         let miss_policy =
             if directory == Directory::Rows { CachePolicy::Cached } else { CachePolicy::Uncached };
-        Self { cached, miss_policy, miss_source: OnceLock::new() }
+        Self { cached, directory, miss_policy, miss_source: OnceLock::new() }
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
@@ -39,7 +40,7 @@ impl NonBlockingReader {
         }
         let buffered = || AlignedFile { file: self.cached.clone(), alignment: 1 };
         let source = self.miss_source.get_or_init(|| self.open_direct().unwrap_or_else(buffered));
-        source.defer_read(offset, buffer.len());
+        source.defer_read(offset, buffer.len(), ReadCause::from_thread(self.directory));
         Err(io::ErrorKind::WouldBlock.into())
     }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use super::direct::DirectFile;
 #[cfg(target_os = "linux")]
 use super::non_blocking::NonBlockingReader;
+use super::read_counters::count_device_read;
 use super::{Directory, Disk, File, ReadMode};
 
 /// The largest unit of the page cache with 4 KiB pages. A folio is aligned to its size.
@@ -66,6 +67,7 @@ impl SystemDisk {
             #[cfg(target_os = "linux")]
             non_blocking: NonBlockingReader::new(file.clone(), directory),
             file,
+            directory,
         }))
     }
 }
@@ -105,6 +107,7 @@ impl Disk for SystemDisk {
 
 struct SystemFile {
     file: Arc<fs::File>,
+    directory: Directory,
     #[cfg(target_os = "linux")]
     non_blocking: NonBlockingReader,
 }
@@ -130,7 +133,7 @@ impl File for SystemFile {
         match mode {
             #[cfg(target_os = "linux")]
             ReadMode::NonBlocking => self.non_blocking.read_exact_at(buffer, offset),
-            _ => self.file.read_exact_at(buffer, offset),
+            _ => count_device_read(self.directory, || self.file.read_exact_at(buffer, offset)),
         }
     }
 
@@ -149,7 +152,9 @@ impl File for SystemFile {
     #[cfg(target_os = "linux")]
     fn read_uncached_at(&self, offset: u64, byte_count: usize) -> io::Result<bytes::Bytes> {
         let direct = DirectFile::open(&self.file, byte_count);
-        let bytes = direct.and_then(|direct| direct.read_bytes_at(offset, byte_count));
+        let bytes = direct.and_then(|direct| {
+            count_device_read(self.directory, || direct.read_bytes_at(offset, byte_count))
+        });
         bytes.map_or_else(|| self.read_bytes_at(offset, byte_count, ReadMode::Blocking), Ok)
     }
 
@@ -183,7 +188,9 @@ impl File for SystemFile {
 
     #[cfg(target_os = "linux")]
     fn prefetch_range(&self, offset: u64, byte_count: u64) {
-        self.advise_range(offset, byte_count, rustix::fs::Advice::WillNeed);
+        count_device_read(self.directory, || {
+            self.advise_range(offset, byte_count, rustix::fs::Advice::WillNeed);
+        });
     }
 
     #[cfg(target_os = "linux")]
