@@ -4,6 +4,7 @@ mod cpu;
 mod disk;
 mod driver;
 mod figures;
+mod generate;
 mod history;
 mod loader;
 mod main_job;
@@ -27,6 +28,7 @@ use anyhow::Result;
 use clap::{Args, Parser};
 
 use crate::driver::{RecallstoreOptions, RecallstoreTarget};
+use crate::generate::{GenerateOptions, run_generator};
 use crate::main_job::TrafficOptions;
 use crate::options::CommonOptions;
 use crate::scenario::backup::{BackupOptions, run_backup};
@@ -48,6 +50,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Send searches and writes in an open loop, and report throughput per core and latency
     Run(Arguments<RunOptions>),
+    /// Load and send one generator's share of a long run, and print each second's results as JSON
+    Generate(Arguments<GenerateOptions>),
     /// Report the server CPU time of one top-10 search, by assistant size and filter
     SearchCost(Arguments<SearchCostOptions>),
     /// Report the cost of each other kind of request
@@ -106,6 +110,7 @@ fn main() -> Result<()> {
     recallstore_server::reserve_file_descriptors();
     match Command::parse() {
         Command::Run(arguments) => arguments.run_benchmark(run_scenarios),
+        Command::Generate(arguments) => arguments.run_benchmark(run_generator),
         Command::SearchCost(arguments) => arguments.run_benchmark(run_search_cost),
         Command::Width(arguments) => arguments.run_benchmark(run_width),
         Command::Transfer(arguments) => arguments.run_benchmark(run_transfer),

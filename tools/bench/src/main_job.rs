@@ -22,7 +22,7 @@ use crate::threads::run_on_threads;
 use crate::workload::{TrafficShape, compute_assistant_sizes};
 
 /// Lets the threads start before the first arrival.
-const START_DELAY: Duration = Duration::from_millis(100);
+pub const START_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct MainJobOptions {
@@ -128,7 +128,7 @@ impl<'a, T: Target> MainJob<'a, T> {
                 warmup: Duration::ZERO,
                 ..schedule
             };
-            let threads = send_traffic(target, common, neighbor, schedule, &Arc::default())?;
+            let threads = send_traffic(target, common, neighbor, &schedule, &Arc::default())?;
             let searches = summarize_series(threads.iter().flat_map(|thread| &thread.searches));
             let writes = summarize_series(threads.iter().map(|thread| &thread.writes));
             Ok(Figures::new(label)
@@ -147,7 +147,7 @@ impl<'a, T: Target> MainJob<'a, T> {
             workload_time: self.workload_time,
             warmup: Duration::from_secs(self.options.warmup_seconds.into()),
             duration,
-            operations_per_second: f64::from(rate.get()) / thread_count as f64,
+            rates: vec![(Duration::ZERO, f64::from(rate.get()) / thread_count as f64)],
             max_in_flight: self.options.max_in_flight.get().div_ceil(thread_count as u32),
             shape: self.options.shape,
         }
@@ -167,7 +167,7 @@ impl<'a, T: Target> MainJob<'a, T> {
         let mut initial_steal_seconds = None;
         let (threads, [server_meter, generator_meter], disk_meter) = std::thread::scope(|scope| {
             let senders =
-                scope.spawn(|| send_traffic(target, common, recorder, schedule, &is_extended));
+                scope.spawn(|| send_traffic(target, common, recorder, &schedule, &is_extended));
             std::thread::sleep(measurement_start.saturating_duration_since(Instant::now()));
             let meters = [target.list_process_ids(), vec![std::process::id()]].map(CpuMeter::new);
             initial_steal_seconds = read_steal_seconds();
@@ -220,14 +220,14 @@ impl<'a, T: Target> MainJob<'a, T> {
     }
 }
 
-fn send_traffic<T: Target>(
+pub fn send_traffic<T: Target>(
     target: &T,
     common: &CommonOptions,
     recorder: &Arc<Recorder<T::Driver>>,
-    schedule: Schedule,
+    schedule: &Schedule,
     is_extended: &Arc<AtomicBool>,
 ) -> Result<Vec<Measurements>> {
     run_on_threads(target, common.thread_count(), |index, driver| {
-        run_schedule(Arc::clone(recorder), driver, index, schedule, Arc::clone(is_extended))
+        run_schedule(Arc::clone(recorder), driver, index, schedule.clone(), Arc::clone(is_extended))
     })
 }

@@ -17,15 +17,16 @@ use crate::workload::{Operation, OperationKind, Traffic, TrafficShape};
 /// The latency limit of a search depends on the assistant's size. These sizes end the classes.
 pub const SIZE_CLASS_LIMITS: [u32; 2] = [10_000, 100_000];
 
-/// What each thread sends at one rate.
-#[derive(Clone, Copy)]
+/// What each thread sends.
+#[derive(Clone)]
 pub struct Schedule {
     pub start: Instant,
     /// The workload's time at `start`, so that each rate has other hot assistants.
     pub workload_time: Duration,
     pub warmup: Duration,
     pub duration: Duration,
-    pub operations_per_second: f64,
+    /// The operations per second from each time after `start` on. The first time is zero.
+    pub rates: Vec<(Duration, f64)>,
     pub max_in_flight: u32,
     pub shape: TrafficShape,
 }
@@ -59,17 +60,24 @@ pub async fn run_schedule<D: Driver>(
     is_extended: Arc<AtomicBool>,
 ) -> Result<Measurements> {
     let Schedule { start, workload_time, warmup, duration, shape, .. } = schedule;
-    let rate = schedule.operations_per_second;
-    let mut traffic = Traffic::new(&recorder.workload, shape, thread_index, rate, workload_time);
+    let mut traffic = Traffic::new(&recorder.workload, shape, thread_index, workload_time);
+    let mut offset = Duration::ZERO;
     let timer = PreciseTimer::new()?;
     let permits = Arc::new(Semaphore::new(schedule.max_in_flight as usize));
     // Tasks clone this and not `recorder`, whose reference count all threads would contend for.
     let shared = Arc::new((Arc::clone(&recorder), driver, Mutex::new(Measurements::default())));
     loop {
-        let (arrival_time, operation) = traffic.generate_arrival();
-        let offset = arrival_time - workload_time;
+        let step_index = schedule.rates.partition_point(|(time, _)| *time <= offset) - 1;
+        let (arrival_time, operation) = traffic.generate_arrival(schedule.rates[step_index].1);
+        offset = arrival_time - workload_time;
         if offset >= warmup + duration && !is_extended.load(Ordering::Relaxed) {
             break;
+        }
+        if operation
+            .to_search_source()
+            .is_some_and(|source| !recorder.workload.is_search_sent(source))
+        {
+            continue;
         }
         let arrival = start + offset;
         timer.sleep_until(arrival).await?;

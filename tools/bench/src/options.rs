@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use crate::driver::Target;
 use crate::loader::load_memories;
 use crate::recorder::Recorder;
-use crate::workload::{Vectors, Workload};
+use crate::workload::{Placement, Vectors, Workload};
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Data and verification")]
@@ -39,6 +39,8 @@ pub struct CommonOptions {
     /// Print each result as one line of JSON
     #[arg(long)]
     pub json: bool,
+    #[arg(skip)]
+    placement: Placement,
 }
 
 impl CommonOptions {
@@ -49,6 +51,10 @@ impl CommonOptions {
 
     pub fn with_sampling_interval(&self, sampling_interval: NonZero<u64>) -> Self {
         Self { sampling_interval, ..self.clone() }
+    }
+
+    pub fn with_placement(&self, placement: Placement) -> Self {
+        Self { placement, ..self.clone() }
     }
 
     /// Generates assistants of `assistant_sizes` and loads them into `target`.
@@ -72,7 +78,9 @@ impl CommonOptions {
                 .with_context(|| format!("cannot read --vectors {}", path.display()))?,
             None => Vectors::generate_synthetic(seed, self.dimension, self.mean_cosine as f32),
         };
-        Ok(Workload::new(seed, assistant_sizes, vectors))
+        let mut workload = Workload::new(seed, assistant_sizes, vectors);
+        workload.placement = self.placement;
+        Ok(workload)
     }
 }
 

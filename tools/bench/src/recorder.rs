@@ -6,8 +6,11 @@ use crate::driver::{Driver, OperationError, Route, Write};
 use crate::history::{History, SearchRecord, WriteOutcome, WriteRecord};
 use crate::verifier::{Verification, verify_histories};
 use crate::workload::{
-    ContentIndex, Operation, OperationKind, Query, SESSIONS_PER_ASSISTANT, Workload,
+    ContentIndex, Operation, OperationKind, Query, RequestSource, SESSIONS_PER_ASSISTANT, Workload,
 };
+
+/// How far `AddOrDelete` lets a session's memory count move from the loaded one.
+const MAX_COUNT_DRIFT: usize = 4;
 
 /// Each memory is written by one session, one write at a time. The store must then apply its
 /// versions in the order of sending, so the verifier needs no model of conflict resolution.
@@ -16,9 +19,22 @@ struct SessionState<Session> {
     /// The session's live memories that have no write in flight, roughly oldest first.
     writable_memories: Vec<ContentIndex>,
     last_written_content: Option<ContentIndex>,
+    loaded_count: usize,
+    /// The memories that are live if all writes that were not refused take effect.
+    live_count: usize,
 }
 
 impl<Session> SessionState<Session> {
+    /// The drift is the same in both directions, so that small sessions do not grow on average.
+    fn should_delete(&self, prefers_add: bool) -> bool {
+        let drift = self.loaded_count.min(MAX_COUNT_DRIFT);
+        if prefers_add {
+            self.live_count >= self.loaded_count + drift
+        } else {
+            self.live_count > self.loaded_count - drift
+        }
+    }
+
     /// Half of all updates and deletes concern the most recently written memory.
     fn take_memory(&mut self, selector: u32) -> Option<ContentIndex> {
         if selector.is_multiple_of(2) {
@@ -46,10 +62,15 @@ pub struct Recorder<D: Driver> {
 impl<D: Driver> Recorder<D> {
     pub fn new(workload: Workload, sampling_interval: u64) -> Self {
         let create_assistant = |&size: &u32| {
-            let sessions = std::array::from_fn(|index| SessionState {
-                session: D::Session::default(),
-                writable_memories: (index as u32..size).step_by(SESSIONS_PER_ASSISTANT).collect(),
-                last_written_content: None,
+            let sessions = std::array::from_fn(|index| {
+                let memories = (index as u32..size).step_by(SESSIONS_PER_ASSISTANT);
+                SessionState {
+                    session: D::Session::default(),
+                    loaded_count: memories.len(),
+                    live_count: memories.len(),
+                    writable_memories: memories.collect(),
+                    last_written_content: None,
+                }
             });
             Mutex::new(AssistantState {
                 sessions,
@@ -62,10 +83,16 @@ impl<D: Driver> Recorder<D> {
     }
 
     pub fn build_route(&self, assistant_index: usize, session_index: usize) -> Route<D::Session> {
+        let request_seed = fastrand::u64(..);
+        self.build_route_for(RequestSource { assistant_index, session_index, request_seed })
+    }
+
+    fn build_route_for(&self, source: RequestSource) -> Route<D::Session> {
+        let RequestSource { assistant_index, session_index, .. } = source;
         Route {
             assistant: self.workload.format_assistant_name(assistant_index),
             loaded_count: self.workload.assistant_sizes[assistant_index],
-            placement: self.workload.get_placement(assistant_index, session_index),
+            placement: self.workload.select_replica(source),
             session: self.assistants[assistant_index].lock().sessions[session_index]
                 .session
                 .clone(),
@@ -103,7 +130,9 @@ impl<D: Driver> Recorder<D> {
             query.similar_content = last_content.filter(|_| targets_last_write);
             state.history.draw_event_number()
         };
-        let route = self.build_route(assistant_index, session_index);
+        let request_seed = query.vector_seed;
+        let route =
+            self.build_route_for(RequestSource { assistant_index, session_index, request_seed });
         let vector = self.workload.generate_query_vector(assistant_index, &query);
         let answer = driver.search_memories(&route, &query, vector).await?;
         if query.vector_seed.is_multiple_of(self.sampling_interval) {
@@ -141,6 +170,8 @@ impl<D: Driver> Recorder<D> {
             }
             Err(error @ OperationError::Refused(_)) => {
                 session.writable_memories.extend((!is_add).then_some(record.memory));
+                session.live_count += usize::from(record.content.is_none());
+                session.live_count -= usize::from(is_add);
                 Err(error)
             }
             // The memory is never written again, since its state is unknown.
@@ -155,13 +186,21 @@ impl<D: Driver> Recorder<D> {
     fn prepare_write(&self, operation: Operation) -> (WriteRecord, Write) {
         let Operation { assistant_index, session_index, kind } = operation;
         let mut state = self.assistants[assistant_index].lock();
+        let session = &mut state.sessions[session_index];
         let target = match kind {
             OperationKind::Update { selector } | OperationKind::Delete { selector } => {
-                state.sessions[session_index].take_memory(selector)
+                session.take_memory(selector)
+            }
+            OperationKind::AddOrDelete { selector, prefers_add }
+                if session.should_delete(prefers_add) =>
+            {
+                session.take_memory(selector)
             }
             _ => None,
         };
-        let is_delete = target.is_some() && matches!(kind, OperationKind::Delete { .. });
+        let is_delete = target.is_some() && !matches!(kind, OperationKind::Update { .. });
+        session.live_count += usize::from(target.is_none());
+        session.live_count -= usize::from(is_delete);
         let content_index = state.content_count;
         state.content_count += u32::from(!is_delete);
         let record = WriteRecord {

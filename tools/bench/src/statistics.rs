@@ -10,6 +10,7 @@ use crate::driver::OperationError;
 
 /// The latency recorded for a failed operation, so that failing fast cannot improve a percentile.
 pub const FAILURE_LATENCY: Duration = Duration::from_secs(10);
+const UNKNOWN_CAUSE: &str = "Unknown";
 
 /// The operations of one kind.
 #[derive(Default)]
@@ -17,8 +18,16 @@ pub struct Series {
     /// Microseconds, by the second of the scheduled arrival.
     latencies: BTreeMap<u64, Histogram<u32>>,
     success_count: u64,
-    unknown_count: u64,
-    refusal_counts: BTreeMap<String, u64>,
+    /// By that second, and by the cause of the refusal or [`UNKNOWN_CAUSE`].
+    failure_counts: BTreeMap<(u64, String), u64>,
+}
+
+/// The operations that were scheduled in one second.
+#[derive(Default, Serialize)]
+pub struct SecondResults {
+    /// Pairs of microseconds and operations, the failed ones included.
+    latency_counts: Vec<(u64, u32)>,
+    failure_counts: BTreeMap<String, u64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -50,28 +59,59 @@ impl Series {
         match result {
             Ok(_) => self.success_count += 1,
             Err(OperationError::Refused(cause)) => {
-                *self.refusal_counts.entry(cause).or_default() += 1;
+                *self.failure_counts.entry((arrival_second, cause)).or_default() += 1;
             }
-            Err(OperationError::Unknown) => self.unknown_count += 1,
+            Err(OperationError::Unknown) => {
+                *self
+                    .failure_counts
+                    .entry((arrival_second, UNKNOWN_CAUSE.to_owned()))
+                    .or_default() += 1;
+            }
             // The recorder counts it as a wrong answer.
             Err(OperationError::Unexpected(_)) => {}
         }
     }
 }
 
-pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summary {
-    let (mut merged, mut total) = (Series::default(), create_histogram());
+fn merge_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Series {
+    let mut merged = Series::default();
     for part in parts {
         for (second, histogram) in &part.latencies {
             *merged.latencies.entry(*second).or_insert_with(create_histogram) += histogram;
-            total += histogram;
         }
-        for (cause, count) in &part.refusal_counts {
-            *merged.refusal_counts.entry(cause.clone()).or_default() += count;
+        for (key, count) in &part.failure_counts {
+            *merged.failure_counts.entry(key.clone()).or_default() += count;
         }
         merged.success_count += part.success_count;
-        merged.unknown_count += part.unknown_count;
     }
+    merged
+}
+
+/// Returns the results by second, in a form that can be summed over generators and time ranges.
+pub fn build_timeline<'a>(
+    parts: impl IntoIterator<Item = &'a Series>,
+) -> BTreeMap<u64, SecondResults> {
+    let merged = merge_series(parts);
+    let mut timeline = BTreeMap::<u64, SecondResults>::new();
+    for (second, histogram) in merged.latencies {
+        let buckets = histogram.iter_recorded();
+        timeline.entry(second).or_default().latency_counts =
+            buckets.map(|bucket| (bucket.value_iterated_to(), bucket.count_at_value())).collect();
+    }
+    for ((second, cause), count) in merged.failure_counts {
+        timeline.entry(second).or_default().failure_counts.insert(cause, count);
+    }
+    timeline
+}
+
+pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summary {
+    let merged = merge_series(parts);
+    let total = merged.latencies.values().fold(create_histogram(), |total, second| total + second);
+    let mut refusals_by_cause = BTreeMap::new();
+    for ((_, cause), count) in merged.failure_counts {
+        *refusals_by_cause.entry(cause).or_default() += count;
+    }
+    let unknown_count = refusals_by_cause.remove(UNKNOWN_CAUSE).unwrap_or(0);
     let get_quantile_ms =
         |histogram: &Histogram<u32>, quantile| histogram.value_at_quantile(quantile) as f64 / 1e3;
     let p99_by_second_ms =
@@ -80,8 +120,8 @@ pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summ
         total.iter_recorded().filter(|bucket| bucket.value_iterated_to() > 1_000_000);
     Summary {
         success_count: merged.success_count,
-        refused_count: merged.refusal_counts.values().sum(),
-        unknown_count: merged.unknown_count,
+        refused_count: refusals_by_cause.values().sum(),
+        unknown_count,
         p50_ms: get_quantile_ms(&total, 0.5),
         p99_ms: get_quantile_ms(&total, 0.99),
         p999_ms: get_quantile_ms(&total, 0.999),
@@ -89,7 +129,7 @@ pub fn summarize_series<'a>(parts: impl IntoIterator<Item = &'a Series>) -> Summ
         worst_second_p99_ms: p99_by_second_ms.iter().copied().fold(0.0, f64::max),
         p99_by_second_ms,
         over_one_second_count: slow_buckets.map(|bucket| u64::from(bucket.count_at_value())).sum(),
-        refusals_by_cause: merged.refusal_counts,
+        refusals_by_cause,
     }
 }
 

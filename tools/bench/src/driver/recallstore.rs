@@ -146,6 +146,10 @@ impl RecallstoreTarget {
         self.urls.len()
     }
 
+    pub fn replicas_per_region(&self) -> usize {
+        self.replicas_per_region
+    }
+
     /// Returns a target whose drivers use only the replicas at `indexes`.
     pub fn select_replicas(&self, indexes: Range<usize>) -> Self {
         Self { urls: self.urls[indexes].to_vec(), ..self.clone() }

@@ -3,6 +3,7 @@
 
 pub mod content;
 mod filter;
+mod placement;
 mod sizes;
 mod traffic;
 mod vectors;
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use content::{Attributes, Content};
 pub use filter::Filter;
+pub use placement::{Placement, RequestSource};
 pub use sizes::compute_assistant_sizes;
 pub use traffic::{Operation, OperationKind, SESSIONS_PER_ASSISTANT, Traffic, TrafficShape};
 pub use vectors::Vectors;
@@ -46,13 +48,20 @@ pub struct Workload {
     /// The number of memories that are loaded into each assistant.
     pub assistant_sizes: Vec<u32>,
     pub vectors: Vectors,
+    pub placement: Placement,
     /// Independent of the seed, so that a seed can be repeated on a running cluster.
     name_prefix: u32,
 }
 
 impl Workload {
     pub fn new(seed: u64, assistant_sizes: Vec<u32>, vectors: Vectors) -> Self {
-        Self { seed, assistant_sizes, vectors, name_prefix: fastrand::u32(..) }
+        Self {
+            seed,
+            assistant_sizes,
+            vectors,
+            placement: Placement::default(),
+            name_prefix: fastrand::u32(..),
+        }
     }
 
     fn create_rng(&self, stream: Stream, first_key: usize, second_key: u64) -> Rng {
@@ -67,11 +76,6 @@ impl Workload {
     /// Returns the id of a loaded memory. It is random, as the ids that a store generates are.
     pub fn generate_id(&self, assistant_index: usize, memory: ContentIndex) -> String {
         format!("{:032x}", self.create_rng(Stream::Id, assistant_index, memory.into()).u128(..))
-    }
-
-    /// Returns a number whose remainder selects the session's preferred replica.
-    pub fn get_placement(&self, assistant_index: usize, session_index: usize) -> usize {
-        self.create_rng(Stream::Placement, assistant_index, session_index as u64).usize(..)
     }
 
     pub fn generate_content(&self, assistant_index: usize, index: ContentIndex) -> Content {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use super::{Filter, Query, Stream, Workload};
+use super::{Filter, Query, RequestSource, Stream, Workload};
 
 /// An assistant's first session sends 80% of its operations. The others usually prefer other
 /// replicas, so a hot assistant is written and searched on several at once.
@@ -25,6 +25,9 @@ pub struct TrafficShape {
     /// Seconds after which each popularity rank moves to another assistant
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
     pub hot_seconds: u32,
+    /// Delete as many memories as are added, instead of one for every seven
+    #[arg(long)]
+    pub constant_live_count: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +45,11 @@ pub enum OperationKind {
     Delete {
         selector: u32,
     },
+    /// An add or a delete, whichever keeps the session's memory count near the loaded one.
+    AddOrDelete {
+        selector: u32,
+        prefers_add: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -51,12 +59,20 @@ pub struct Operation {
     pub kind: OperationKind,
 }
 
+impl Operation {
+    /// Returns `None` for a write.
+    pub fn to_search_source(self) -> Option<RequestSource> {
+        let Self { assistant_index, session_index, kind } = self;
+        let OperationKind::Search { query, .. } = kind else { return None };
+        Some(RequestSource { assistant_index, session_index, request_seed: query.vector_seed })
+    }
+}
+
 /// A Poisson process of operations.
 pub struct Traffic<'a> {
     workload: &'a Workload,
     shape: TrafficShape,
     rng: Rng,
-    operations_per_second: f64,
     time: Duration,
 }
 
@@ -66,16 +82,15 @@ impl<'a> Traffic<'a> {
         workload: &'a Workload,
         shape: TrafficShape,
         stream_index: usize,
-        operations_per_second: f64,
         start_time: Duration,
     ) -> Self {
         let rng = workload.create_rng(Stream::Traffic, stream_index, start_time.as_secs());
-        Self { workload, shape, rng, operations_per_second, time: start_time }
+        Self { workload, shape, rng, time: start_time }
     }
 
     /// Returns the next operation and its arrival time.
-    pub fn generate_arrival(&mut self) -> (Duration, Operation) {
-        let gap_seconds = (1.0 - self.rng.f64()).ln().abs() / self.operations_per_second;
+    pub fn generate_arrival(&mut self, operations_per_second: f64) -> (Duration, Operation) {
+        let gap_seconds = (1.0 - self.rng.f64()).ln().abs() / operations_per_second;
         self.time += Duration::from_secs_f64(gap_seconds);
         let assistant_index = self.choose_assistant();
         let session_index =
@@ -116,8 +131,12 @@ impl<'a> Traffic<'a> {
 
     fn generate_write(&mut self) -> OperationKind {
         match self.rng.u8(..100) {
-            0..70 => OperationKind::Add,
             70..90 => OperationKind::Update { selector: self.rng.u32(..) },
+            _ if self.shape.constant_live_count => OperationKind::AddOrDelete {
+                selector: self.rng.u32(..),
+                prefers_add: self.rng.bool(),
+            },
+            0..70 => OperationKind::Add,
             _ => OperationKind::Delete { selector: self.rng.u32(..) },
         }
     }
@@ -136,13 +155,14 @@ mod tests {
             zipf_exponent: 0.9,
             idle_share: 0.25,
             hot_seconds: 5,
+            constant_live_count: false,
         };
         let find_hottest = |start_seconds| {
             let start = Duration::from_secs(start_seconds);
-            let mut traffic = Traffic::new(&workload, shape, 0, 34_000.0, start);
+            let mut traffic = Traffic::new(&workload, shape, 0, start);
             let (mut counts, mut search_count) = (vec![0; 1500], 0);
             for _ in 0..34_000 {
-                let (_, operation) = traffic.generate_arrival();
+                let (_, operation) = traffic.generate_arrival(34_000.0);
                 counts[operation.assistant_index] += 1;
                 search_count += i32::from(matches!(operation.kind, OperationKind::Search { .. }));
             }

@@ -1,0 +1,1 @@
+"""The twelve-machine and steady-state benchmarks. README.md describes them."""

@@ -1,0 +1,25 @@
+from tools.peak.caller_figures import format_caller_figures, merge_timelines
+from tools.peak.replica_figures import sum_rates
+
+
+def test_timelines_are_aligned_and_a_failure_counts_as_slow():
+    fast = {"latency_counts": [[1000, 99]], "failure_counts": {}}
+    failed = {"latency_counts": [[10_000_000, 2]], "failure_counts": {"Overloaded": 2}}
+    reports = [
+        {"start_time": 50.1, "searches": {"0": fast, "1": fast, "2": fast}},
+        {"start_time": 51.0, "searches": {"0": failed}},
+    ]
+    timeline = merge_timelines(reports, "searches")
+    assert [timeline[second].failure_counts.total() for second in range(3)] == [0, 2, 0]
+    assert format_caller_figures(list(timeline.values())) == (
+        "count=299 p50=1.0 p99=1.0 p99.9=10000.0 worst_second_p99=10000.0"
+        " failed_or_over_1s=2 failed={'Overloaded': 2}"
+    )
+
+
+def test_rates_sum_over_replicas_and_skip_a_restart():
+    steady, restarted = (
+        [{"time": 5 * index, "cpu_seconds": value} for index, value in enumerate(values)]
+        for values in ([0, 10, 20], [100, 110, 1])
+    )
+    assert sum_rates([steady, restarted])["cpu_seconds"] == 3
