@@ -32,6 +32,8 @@ pub struct MemberStatus {
 pub struct MemberReport {
     #[serde(with = "text")]
     pub origin: Origin,
+    /// The release that the replica runs. Null for releases before 0.3.0.
+    pub version: Option<String>,
     pub state: ReplicaState,
     pub uptime_seconds: f64,
     #[serde(with = "text")]

@@ -30,7 +30,17 @@ struct NamedAudit {
 pub async fn run_status(arguments: ClientArguments) -> Result<()> {
     let replicas = arguments.create_client()?.list_replicas();
     let answers = query_replicas(replicas, async |replica| replica.get_status().await).await?;
-    let header = ["URL", "STATE", "REPLICA", "PEERS", "ENTRIES", "LAG", "BACKLOG", "SAFE TO WIPE"];
+    let header = [
+        "URL",
+        "STATE",
+        "REPLICA",
+        "VERSION",
+        "PEERS",
+        "ENTRIES",
+        "LAG",
+        "BACKLOG",
+        "SAFE TO WIPE",
+    ];
     print_answers(&answers, arguments.json, header, format_status)?;
 
     let answer_count = answers.len();
@@ -72,7 +82,7 @@ async fn audit_replicas(arguments: ClientArguments) -> Result<()> {
     Ok(())
 }
 
-fn format_status(url: String, status: &StatusResponse) -> [String; 8] {
+fn format_status(url: String, status: &StatusResponse) -> [String; 9] {
     let mut state = match status.state {
         ReplicaState::Ready => "ready".to_owned(),
         ReplicaState::CatchingUp => "catching up".to_owned(),
@@ -88,6 +98,7 @@ fn format_status(url: String, status: &StatusResponse) -> [String; 8] {
         url,
         state,
         status.name.to_string(),
+        status.version.as_deref().unwrap_or("before 0.3.0").to_owned(),
         format!("{}/{}", reachable_peers.count(), status.peers.len()),
         status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum::<u64>().to_string(),
         status.lag.to_string(),

@@ -69,6 +69,7 @@ impl Api {
         let status = self.convert_status(status);
         MemberReport {
             origin: status.origin,
+            version: status.version,
             state: status.state,
             uptime_seconds: self.host.get_monotonic_time().as_secs_f64(),
             certificate_expires_at: status.certificate_expires_at,
@@ -99,6 +100,7 @@ impl Api {
         StatusResponse {
             name: config.origin.replica,
             region: self.region.clone(),
+            version: Some(env!("CARGO_PKG_VERSION").to_owned()),
             state: match status.state {
                 ReplicaState::Ready => api::ReplicaState::Ready,
                 ReplicaState::CatchingUp => api::ReplicaState::CatchingUp,
