@@ -79,13 +79,50 @@ async def test_invalid_calls_name_the_cause_and_reach_no_other_assistant(cluster
             ("search_memories", {"query": "x", "k": 0}, "k is 0"),
             ("search_memories", {"query": "x", "filter": {"a": {"$regex": "b"}}}, "$regex"),
             ("list_memories", {"assistant": "ab"}, "unknown field `assistant`"),
-            ("delete_memory", {"id": ""}, "id length"),
+            ("delete_memory", {"id": "x" * 600}, "id length"),
+            ("add_memory", {"text": "x", "metadata": [1]}, "expected a JSON object"),
+            ("list_memories", {"filter": "{"}, "expected a JSON object"),
         ]:
             result = await client.call_tool(name, arguments)
             assert result.is_error
             assert cause in result.content[0].text
         await call_tool(client, "delete_memory", id="1")
         assert (await list_texts(client), await list_texts(other)) == ([], ["private"])
+
+
+async def test_long_integers_are_exact(cluster):
+    number = 123456789012345678901234567890
+    metadata, patch = {"added": number}, {"patched": [{"nested": -number}]}
+    async with connect_client(cluster, "integers") as client:
+        await call_tool(client, "add_memory", text="tea", id="m", metadata=metadata)
+        await call_tool(client, "update_memory", id="m", metadata_patch=patch)
+        [listed] = (await call_tool(client, "list_memories", filter=metadata))["memories"]
+        [found] = (await call_tool(client, "search_memories", query="tea"))["results"]
+        assert listed["metadata"] == found["metadata"] == metadata | patch
+
+
+async def test_objects_can_be_strings_of_json(cluster):
+    metadata = {"kind": "fact", "note": ""}
+    encoded = json.dumps(metadata, indent=2)
+    async with connect_client(cluster, "strings") as client:
+        await call_tool(client, "add_memory", text="tea", metadata=encoded)
+        [listed] = (await call_tool(client, "list_memories", filter=encoded))["memories"]
+        assert listed["metadata"] == metadata
+
+
+async def test_empty_strings_are_unset_arguments(cluster):
+    async with connect_client(cluster, "empty") as client:
+        added = await call_tool(client, "add_memory", text="coffee", id="", metadata="")
+        for patch in ("", {}):
+            await call_tool(client, "update_memory", **added, text="tea", metadata_patch=patch)
+        await call_tool(client, "update_memory", **added, text="", metadata_patch={"note": ""})
+        for name in ("add_memory", "update_memory"):
+            assert (await client.call_tool(name, {**added, "text": ""})).is_error
+
+        page = await call_tool(client, "list_memories", filter="", limit="", cursor="")
+        found = await call_tool(client, "search_memories", query="tea", filter="", k="")
+        for [memory] in (page["memories"], found["results"]):
+            assert (memory["text"], memory["metadata"]) == ("tea", {"note": ""})
 
 
 async def test_session_continues_after_its_replica_is_killed(cluster):

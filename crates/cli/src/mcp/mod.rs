@@ -1,6 +1,9 @@
 //! `mcp`: one assistant's memories as Model Context Protocol tools, over standard input and output.
 //! A model reads the doc comments of the tools and of their fields.
 
+mod json;
+mod transport;
+
 use anyhow::{Context, Result};
 use recallstore_client::api::{
     BatchOperation, BatchOperationKind, BatchRequest, ListOrder, ListRequest, Memory, MemoryBody,
@@ -8,16 +11,17 @@ use recallstore_client::api::{
 };
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
-use rmcp::handler::server::wrapper::{Json, Parameters};
+use rmcp::handler::server::wrapper::Parameters;
 use rmcp::schemars::{self, JsonSchema};
 use rmcp::{ServerHandler, ServiceExt, tool, tool_handler, tool_router};
 use serde::{Deserialize, Serialize};
-use serde_json::value::{RawValue, to_raw_value};
 
+use self::json::{Json, JsonObject};
 use crate::connection::ClientArguments;
 
 /// Smaller than the API's default, because a page goes into a model's context.
 const DEFAULT_PAGE_LIMIT: usize = 20;
+const PIPE_BUFFER_BYTES: usize = 64 << 10;
 
 #[derive(clap::Args)]
 pub struct McpArguments {
@@ -31,12 +35,18 @@ pub struct McpArguments {
 pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result<()> {
     check_assistant(&assistant)?;
     let server = MemoryServer { assistant, session: client.create_session()? };
-    let service = server.serve(rmcp::transport::stdio()).await;
-    service.context("no MCP client connected on standard input")?.waiting().await?;
-    Ok(())
+    let (request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
+    let (response_writer, response_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
+    tokio::spawn(transport::forward_requests(request_writer));
+    let serve = async {
+        let service = server.serve((request_reader, response_writer)).await;
+        service.context("no MCP client connected on standard input")?.waiting().await?;
+        Ok(())
+    };
+    // A host that has closed standard output expects no further response.
+    tokio::join!(serve, transport::forward_responses(response_reader)).0
 }
 
-type JsonObject = serde_json::Map<String, serde_json::Value>;
 /// An error is a tool result, not a protocol error, so that the model can correct its call.
 type ToolError = String;
 
@@ -56,7 +66,7 @@ struct AddInput {
 struct UpdateInput {
     /// The id of an existing memory.
     id: String,
-    /// The new text. By default the text stays.
+    /// The new text. If it is missing or empty, the text stays.
     text: Option<String>,
     /// The metadata keys to set. A null value removes its key, and all other keys stay.
     metadata_patch: Option<JsonObject>,
@@ -141,7 +151,7 @@ impl MemoryServer {
         Parameters(input): Parameters<AddInput>,
     ) -> Result<Json<MemoryId>, ToolError> {
         let Self { assistant, session } = self;
-        let metadata = input.metadata.map(encode_object);
+        let metadata = input.metadata.map(JsonObject::into_raw);
         let memory = MemoryBody { text: input.text, metadata, ..MemoryBody::default() };
         convert_receipt(match input.id {
             Some(id) => session.put_memory(assistant, &id, &memory, WriteOptions::default()).await,
@@ -159,7 +169,10 @@ impl MemoryServer {
             op: BatchOperationKind::Update,
             id: Some(input.id),
             text: input.text,
-            metadata_patch: input.metadata_patch.filter(|keys| !keys.is_empty()).map(encode_object),
+            metadata_patch: input
+                .metadata_patch
+                .filter(|keys| !keys.is_empty())
+                .map(JsonObject::into_raw),
             ..BatchOperation::default()
         };
         let batch = BatchRequest { operations: vec![operation] };
@@ -173,7 +186,7 @@ impl MemoryServer {
         &self,
         Parameters(input): Parameters<SearchInput>,
     ) -> Result<Json<SearchOutput>, ToolError> {
-        let (text, filter) = (Some(input.query), input.filter.map(encode_object));
+        let (text, filter) = (Some(input.query), input.filter.map(JsonObject::into_raw));
         let request = SearchRequest { text, k: input.k, filter, ..SearchRequest::default() };
         let response = self.session.search_memories(&self.assistant, &request).await;
         let response = response.map_err(|error| error.to_string())?;
@@ -184,7 +197,7 @@ impl MemoryServer {
                 response.skipped_count
             ));
         }
-        Ok(Json(SearchOutput { results: convert_memories(response.results)?, warnings }))
+        Ok(Json(SearchOutput { results: convert_memories(response.results), warnings }))
     }
 
     /// List a page of memories, most recently updated first.
@@ -194,7 +207,7 @@ impl MemoryServer {
         Parameters(input): Parameters<ListInput>,
     ) -> Result<Json<ListOutput>, ToolError> {
         let request = ListRequest {
-            filter: input.filter.map(encode_object),
+            filter: input.filter.map(JsonObject::into_raw),
             limit: input.limit.or(Some(DEFAULT_PAGE_LIMIT)),
             cursor: input.cursor,
             order: Some(ListOrder::Newest),
@@ -203,7 +216,7 @@ impl MemoryServer {
         let response = self.session.list_memories(&self.assistant, &request).await;
         let response = response.map_err(|error| error.to_string())?;
         Ok(Json(ListOutput {
-            memories: convert_memories(response.memories)?,
+            memories: convert_memories(response.memories),
             next_cursor: response.next_cursor,
             warnings: list_warnings(&response.read),
         }))
@@ -226,26 +239,19 @@ impl MemoryServer {
 )]
 impl ServerHandler for MemoryServer {}
 
-fn encode_object(object: JsonObject) -> Box<RawValue> {
-    to_raw_value(&object).expect("JSON values always serialize")
-}
-
 fn convert_receipt(result: Result<Receipt<'_>, Error>) -> Result<Json<MemoryId>, ToolError> {
     let receipt = result.map_err(|error| error.to_string())?;
     Ok(Json(MemoryId { id: receipt.id.unwrap_or_default().into_owned() }))
 }
 
-fn convert_memories(memories: Vec<Memory<'_>>) -> Result<Vec<MemoryOutput>, ToolError> {
-    let convert_memory = |memory: Memory<'_>| {
-        Ok(MemoryOutput {
-            metadata: serde_json::from_str(memory.metadata.get())
-                .map_err(|error| format!("metadata of memory {:?}: {error}", memory.id))?,
-            id: memory.id.into_owned(),
-            text: memory.text.into_owned(),
-            created_at: memory.created_at.to_string(),
-            updated_at: memory.updated_at.to_string(),
-            score: memory.score,
-        })
+fn convert_memories(memories: Vec<Memory<'_>>) -> Vec<MemoryOutput> {
+    let convert_memory = |memory: Memory<'_>| MemoryOutput {
+        metadata: JsonObject((*memory.metadata).to_owned()),
+        id: memory.id.into_owned(),
+        text: memory.text.into_owned(),
+        created_at: memory.created_at.to_string(),
+        updated_at: memory.updated_at.to_string(),
+        score: memory.score,
     };
     memories.into_iter().map(convert_memory).collect()
 }

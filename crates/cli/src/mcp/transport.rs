@@ -1,0 +1,84 @@
+//! Rewrites the messages between the standard streams and `rmcp`.
+//!
+//! `rmcp` parses each message into a `serde_json::Value`, which rounds numbers beyond 64 bits.
+//! So metadata and filters pass through it as strings, in both directions.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use rmcp::transport::async_rw::DEFAULT_MAX_LINE_LENGTH;
+use serde_json::Value;
+use serde_json::value::{RawValue, to_raw_value};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+
+/// The arguments of type `JsonObject`.
+const OBJECT_ARGUMENTS: [&str; 3] = ["filter", "metadata", "metadata_patch"];
+
+type Members = BTreeMap<String, Box<RawValue>>;
+/// Returns `None` if the object has another shape than expected, which leaves its message as it is.
+type Edit = fn(&mut Members) -> Option<()>;
+
+/// Copies standard input to `server` until either closes.
+pub async fn forward_requests(server: impl AsyncWrite + Unpin) -> io::Result<()> {
+    forward_lines(tokio::io::stdin(), server, &["params", "arguments"], normalize_arguments).await
+}
+
+/// Copies `server` to standard output until either closes.
+pub async fn forward_responses(server: impl AsyncRead + Unpin) -> io::Result<()> {
+    forward_lines(server, tokio::io::stdout(), &["result"], fill_structured_content).await
+}
+
+fn normalize_arguments(arguments: &mut Members) -> Option<()> {
+    // Some hosts send an empty string for an argument that is not set.
+    arguments.retain(|_, value| value.get() != r#""""#);
+    for (name, value) in arguments {
+        if OBJECT_ARGUMENTS.contains(&name.as_str()) && value.get().starts_with('{') {
+            *value = to_raw_value(value.get()).ok()?;
+        }
+    }
+    Some(())
+}
+
+fn fill_structured_content(result: &mut Members) -> Option<()> {
+    let content: Value = serde_json::from_str(result.get("content")?.get()).ok()?;
+    // A line break in JSON text is whitespace, but would end the message.
+    let json = content[0]["text"].as_str()?.replace(['\n', '\r'], " ");
+    *result.get_mut("structuredContent")? = RawValue::from_string(json).ok()?;
+    Some(())
+}
+
+/// Applies `edit` to the object at `path` in each line that has one.
+async fn forward_lines(
+    input: impl AsyncRead + Unpin,
+    mut output: impl AsyncWrite + Unpin,
+    path: &[&str],
+    edit: Edit,
+) -> io::Result<()> {
+    let mut input = BufReader::new(input);
+    loop {
+        // A longer line is forwarded in parts, and `rmcp` refuses it.
+        let mut bounded_input = (&mut input).take(DEFAULT_MAX_LINE_LENGTH as u64);
+        let mut line = Vec::new();
+        if bounded_input.read_until(b'\n', &mut line).await? == 0 {
+            return Ok(());
+        }
+        let json = str::from_utf8(&line).unwrap_or_default().trim_start_matches('\u{feff}');
+        if let Some(edited) = edit_object(json, path, edit) {
+            line = format!("{edited}\n").into_bytes();
+        }
+        output.write_all(&line).await?;
+        output.flush().await?;
+    }
+}
+
+fn edit_object(json: &str, path: &[&str], edit: Edit) -> Option<Box<RawValue>> {
+    let mut members: Members = serde_json::from_str(json).ok()?;
+    match path {
+        [] => edit(&mut members)?,
+        [name, remaining_path @ ..] => {
+            let member = members.get_mut(*name)?;
+            *member = edit_object(member.get(), remaining_path, edit)?;
+        }
+    }
+    to_raw_value(&members).ok()
+}
