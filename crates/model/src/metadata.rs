@@ -3,8 +3,10 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::iter::zip;
 
 use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::StoreError;
@@ -49,17 +51,38 @@ pub(crate) fn split_members(metadata: &str) -> Vec<(String, &str)> {
 }
 
 pub(crate) fn join_members<'a>(members: impl Iterator<Item = (String, &'a str)>) -> String {
-    let members = members.map(|(key, value)| format!("{}:{value}", serde_json::Value::String(key)));
+    let members = members.map(|(key, value)| format!("{}:{value}", Value::String(key)));
     format!("{{{}}}", Vec::from_iter(members).join(","))
 }
 
 /// Whether two validated objects have the same values, whatever their key order and spacing.
 pub fn is_equal_metadata(left: &str, right: &str) -> bool {
     // A write without metadata stores an empty string.
-    let parse_object = |json: &str| {
-        serde_json::from_str::<serde_json::Value>(if json.is_empty() { "{}" } else { json }).ok()
-    };
-    left == right || parse_object(left).is_some_and(|left| Some(left) == parse_object(right))
+    let [left, right] = [left, right].map(|json| if json.is_empty() { "{}" } else { json.trim() });
+    is_equal_json(left, right)
+}
+
+/// Compares integers by their text, because a `Value` rounds those beyond 64 bits.
+fn is_equal_json(left: &str, right: &str) -> bool {
+    let pair = [left, right];
+    let is_integer = |json: &str| json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit());
+    match pair.map(|json| json.bytes().next()) {
+        _ if left == right => true,
+        [Some(b'{'), Some(b'{')] => {
+            let [left, right] = pair.map(|json| BTreeMap::from_iter(split_members(json)));
+            left.keys().eq(right.keys())
+                && zip(left.values(), right.values())
+                    .all(|(left, right)| is_equal_json(left, right))
+        }
+        [Some(b'['), Some(b'[')] => {
+            let [left, right]: [Vec<&RawValue>; 2] =
+                pair.map(|json| serde_json::from_str(json).unwrap_or_default());
+            left.len() == right.len()
+                && zip(left, right).all(|(left, right)| is_equal_json(left.get(), right.get()))
+        }
+        _ if is_integer(left) || is_integer(right) => false,
+        _ => matches!(pair.map(str::parse::<Value>), [Ok(left), Ok(right)] if left == right),
+    }
 }
 
 /// Keeps the order, repeated keys and the text of numbers, which a map of values would not.
@@ -150,5 +173,22 @@ impl<'de> Visitor<'de> for DepthVisitor {
             max_depth = max_depth.max(depth);
         }
         Ok(Depth(max_depth + 1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn equality_ignores_the_encoding_but_no_digit_of_an_integer() {
+        let stored = r#"{"a":[{"id":123456789012345678901234567890},"é"],"b":1.50}"#;
+        let reencoded = r#" {"b": 1.5, "a": [{"id": 123456789012345678901234567890 }, "\u00e9"]}"#;
+        assert!(is_equal_metadata(stored, reencoded));
+        assert!(is_equal_metadata("", "{ }"));
+        for (old, new) in [("890}", "891}"), ("é", "e"), (r#","é""#, ""), ("b", "c"), (".5", ".6")]
+        {
+            assert!(!is_equal_metadata(stored, &stored.replace(old, new)), "{old} to {new}");
+        }
     }
 }

@@ -150,8 +150,37 @@ pub(super) fn fold_case(text: &[u8]) -> Vec<u8> {
     for chunk in text.chunk_by(|_, next| !next.is_ascii()) {
         match chunk {
             [byte] if byte.is_ascii() => folded.push(byte.to_ascii_lowercase().into()),
-            _ => folded.extend(String::from_utf8_lossy(chunk).nfd().default_case_fold().nfc()),
+            _ => {
+                // The standard library has the case pairs of a newer Unicode than `caseless`.
+                let chunk = String::from_utf8_lossy(chunk);
+                folded.extend(chunk.nfd().flat_map(char::to_lowercase).default_case_fold().nfc());
+            }
         }
     }
     folded.into_bytes()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_character_folds_like_its_other_cases() {
+        // Only Turkic languages pair the dotless i with its uppercase, I.
+        for character in (char::MIN..=char::MAX).filter(|&character| character != 'ı') {
+            let text = character.to_string();
+            let default_folding = caseless::default_case_fold_str(&text);
+            for other in [text.to_lowercase(), text.to_uppercase(), default_folding] {
+                if other != text {
+                    assert_eq!(fold_case(other.as_bytes()), fold_case(text.as_bytes()), "{text}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn case_pairs_of_unicode_17_fold_alike() {
+        let expected = fold_case("\u{a7cf}\u{16ebb}".as_bytes());
+        assert_eq!(fold_case("\u{a7ce}\u{16ea0}".as_bytes()), expected);
+    }
 }
