@@ -53,6 +53,8 @@ pub struct Settings {
     pub scrub_bytes_per_second: u64,
     /// Mean dead data in the log and in the runs, relative to the data that must stay.
     pub garbage_percent: u64,
+    /// Memory for the dead entries that one scan of the rows lists. More garbage takes more scans.
+    pub compaction_plan_bytes: u64,
     /// How long a dead version stays in the trace, and its idempotency key in force.
     pub history_retention: Duration,
     /// The time within which the content of a dead version leaves every file.
@@ -83,6 +85,7 @@ impl Settings {
             reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
             scrub_bytes_per_second: 4 << 20,
             garbage_percent: 20,
+            compaction_plan_bytes: get_share(32, 1 << 20, 4 << 30),
             history_retention: Duration::from_hours(1),
             erasure_deadline: Duration::from_hours(7 * 24),
         }

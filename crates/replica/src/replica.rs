@@ -79,7 +79,7 @@ impl Replica {
         let snapshot = recover_snapshot(&volume, &config)?;
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();
-        let maintenance = Maintenance::open(&volume, &snapshot, now)?;
+        let maintenance = Maintenance::open(&volume, &config, &snapshot, now)?;
         let durable = snapshot.watermark.clone();
         let mut replicator =
             Replicator::new(settings.protocol.clone(), *origin, members, durable, now);

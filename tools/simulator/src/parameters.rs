@@ -82,7 +82,7 @@ impl Parameters {
         Self {
             seed,
             region_sizes,
-            settings: draw_settings(rng),
+            settings: draw_compaction_settings(draw_settings(rng), seed),
             exit_delay: rng.draw_millis(1, 500),
             dimension: rng.draw_item(&[2, 5, 16, 33]),
             tick_interval: TICK_INTERVAL * rng.u32(1..=4).max(replica_count as u32 / 2),
@@ -163,4 +163,10 @@ fn draw_settings(rng: &mut Rng) -> Settings {
         erasure_deadline: Duration::from_secs(rng.draw_item(&[3, 12, 600_000, 600_000])),
         ..Settings::for_memory_budget(0)
     }
+}
+
+/// Has a generator of its own, so that a new setting does not change the rest of a seed's run.
+fn draw_compaction_settings(settings: Settings, seed: u64) -> Settings {
+    let rng = &mut Rng::with_seed(seed ^ u64::from_be_bytes(*b"compacts")).fork();
+    Settings { compaction_plan_bytes: rng.draw_item(&[64, 512, 1 << 20]), ..settings }
 }

@@ -44,6 +44,7 @@ impl GarbagePolicy {
 }
 
 /// Why an entry may shrink.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(super) struct Supersession {
     /// `Bare` or `Skip`.
     pub form: StoredForm,

@@ -7,7 +7,6 @@ mod damage;
 mod dead_versions;
 mod flush;
 mod found_entries;
-mod garbage;
 mod lost_entry;
 mod merge;
 mod rebuild;
@@ -34,7 +33,7 @@ pub(crate) use rebuild::derive_row_run;
 pub(crate) use repair_request::answer_repair_request;
 
 use crate::snapshot::{Layout, Snapshot};
-use crate::{Replica, Worker};
+use crate::{Replica, ReplicaConfig, Worker};
 
 pub(crate) struct Maintenance {
     /// The ranges that running jobs will replace, in the row table and in the index.
@@ -69,7 +68,12 @@ pub(crate) struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn open(volume: &Volume, snapshot: &Snapshot, now: Duration) -> StorageResult<Self> {
+    pub fn open(
+        volume: &Volume,
+        config: &ReplicaConfig,
+        snapshot: &Snapshot,
+        now: Duration,
+    ) -> StorageResult<Self> {
         let salvage = salvage::SalvageState::open(volume);
         let salvage_catalog = salvage_catalog::SalvageCatalog::open(volume)?;
         let pending_count =
@@ -93,7 +97,7 @@ impl Maintenance {
             log_generation: AtomicU64::default(),
             min_pinned_generation: AtomicU64::default(),
             seal_target: AtomicU64::default(),
-            compaction: compaction::Compaction::open(volume)?,
+            compaction: compaction::Compaction::open(volume, config)?,
         })
     }
 

@@ -9,7 +9,7 @@ use recallstore_model::{Dependencies, Entry, Incarnation, LogPosition, Sequence}
 use serde::{Deserialize, Serialize};
 
 /// What remains of an entry in the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[repr(u8)]
 pub enum StoredForm {
     Whole,

@@ -40,6 +40,8 @@ pub struct RowKey {
 }
 
 impl RowKey {
+    pub const MIN: Self = Self { assistant_hash: 0, hash: [0; 2] };
+
     pub fn for_memory(assistant: &str, id: &str) -> Self {
         Self::new(assistant, VectorId::new(assistant, id).0, id.is_empty())
     }

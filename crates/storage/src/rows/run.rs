@@ -53,13 +53,16 @@ impl RowRun {
 
     /// Yields all rows in order. It yields an error for damaged pages, and continues after them.
     pub fn scan_rows(&self) -> impl Iterator<Item = StorageResult<Row>> + '_ {
-        self.scan_from(RowKey::zeroed(), ReadMode::Blocking)
+        self.scan_from(RowKey::MIN, ReadMode::Blocking)
     }
 
-    /// Yields the rows of all `runs` in order. An error sorts first, so it is yielded at once.
-    pub fn scan_union(runs: &[Arc<Self>]) -> impl Iterator<Item = StorageResult<Row>> + '_ {
+    /// Yields the rows of all `runs` from `start` on, in order. An error sorts first, so it is yielded at once.
+    pub fn scan_union_from(
+        runs: &[Arc<Self>],
+        start: RowKey,
+    ) -> impl Iterator<Item = StorageResult<Row>> + '_ {
         runs.iter()
-            .map(|run| run.scan_rows())
+            .map(|run| run.scan_from(start, ReadMode::Blocking))
             .kmerge_by(|left, right| left.as_ref().ok() < right.as_ref().ok())
     }
 
@@ -180,7 +183,7 @@ impl Run for RowRun {
         // Both the entries and the local clock must agree, because either can be ahead.
         let expiry = expiry.min(retention_start.0);
         let mut previous_key = None;
-        let rows = Self::scan_union(inputs).filter_ok(|row| {
+        let rows = Self::scan_union_from(inputs, RowKey::MIN).filter_ok(|row| {
             if row.is_request() {
                 // A frame that has lost an entry gives no receipt.
                 row.timestamp().0 >= expiry

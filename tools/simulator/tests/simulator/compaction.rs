@@ -69,6 +69,40 @@ fn a_store_that_is_smaller_than_a_tail_frees_its_garbage() {
 }
 
 #[test]
+fn a_few_unflushed_deletes_free_the_space_of_large_memories() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = Duration::ZERO;
+    (parameters.settings.tail_bytes, parameters.settings.segment_bytes) = (1 << 20, 1 << 20);
+    let mut cluster = start_with(parameters);
+    let text = "x".repeat(50_000);
+    cluster.put_memory(0, "door", &text).unwrap();
+    cluster.compact_nodes([0]);
+    delete_memory(&mut cluster, 0, "door");
+    cluster.run_for(6 * SECOND);
+    let log_bytes = cluster.get_replica(0).get_status().counters.log_bytes;
+    assert!(log_bytes < 1000, "{log_bytes} bytes for one deleted id");
+}
+
+#[test]
+fn a_purge_of_more_garbage_than_a_plan_holds_stays_within_the_limit() {
+    const PLAN_BYTES: u64 = 1024;
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.compaction_plan_bytes = PLAN_BYTES;
+    let mut cluster = start_with(parameters);
+    // One memory's history also spans several windows of the scan.
+    (0..1100).for_each(|index| cluster.put_memory(index % 2, "m0", SECRET).unwrap());
+    (0..2).for_each(|_| put_memories(&mut cluster, 0, 100));
+    cluster.start_compaction(0);
+    let has_finished = cluster.run_until(60 * SECOND, |cluster| {
+        let plan_bytes = cluster.get_replica(0).count_compaction_bytes();
+        assert!(plan_bytes <= PLAN_BYTES * 5 / 4, "the plan has {plan_bytes} bytes");
+        cluster.get_replica(0).get_status().compaction.is_none()
+    });
+    assert!(has_finished && !cluster.is_stored(0, SECRET));
+    assert!(get_count("scanning again for the garbage that exceeded the plan's limit") > 10);
+}
+
+#[test]
 fn the_deadline_erases_content_despite_restarts_and_a_longer_retention() {
     let mut parameters = Parameters::for_script(&[2]);
     parameters.settings.erasure_deadline = 30 * SECOND;

@@ -1,0 +1,48 @@
+//! Removes dead entries from the log.
+//!
+//! A *pass* scans the rows for dead entries, and rewrites the segments that hold them. A normal
+//! pass frees space where that is cheap. A *purge* removes the content of every dead version from
+//! the log and from the index. `journal/bounded-compaction.md` has the measurements.
+
+mod compactor;
+mod copy;
+mod driver;
+mod job;
+mod policy;
+mod scan;
+mod schedule;
+mod selection;
+
+use parking_lot::Mutex;
+use recallstore_storage::{StorageResult, Volume};
+
+use super::aged_state::StateCheckpoints;
+use crate::{Progress, ReplicaConfig};
+use compactor::Compactor;
+
+pub(super) struct Compaction {
+    /// Used by the worker alone, also during I/O.
+    compactor: Mutex<Compactor>,
+    report: Mutex<CompactionReport>,
+    checkpoints: Mutex<StateCheckpoints>,
+}
+
+/// The state that other threads read or change without waiting for the worker's I/O.
+#[derive(Default)]
+struct CompactionReport {
+    is_purge_requested: bool,
+    purge_progress: Option<Progress>,
+    plan_bytes: u64,
+    /// The log generation when the last purge of this process finished.
+    purged_generation: u64,
+}
+
+impl Compaction {
+    pub fn open(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Self> {
+        Ok(Self {
+            compactor: Mutex::new(Compactor::open(volume, config)?),
+            report: Mutex::default(),
+            checkpoints: Mutex::default(),
+        })
+    }
+}
