@@ -26,7 +26,10 @@ pub use entry::{
     EntryHistory, FrameBuilder, OperationKind, OwnedEntry, RequestIdentity, Skip, Stamp,
 };
 pub use error::{ErrorCode, StoreError};
-pub use format::{BACKUP_FORMAT_VERSION, DISK_FORMAT_VERSION, WIRE_FORMAT_VERSION};
+pub use format::{
+    BACKUP_FORMAT_VERSION, DISK_FORMAT_VERSION, INDEX_FORMAT_VERSION, ROW_FORMAT_VERSION,
+    WIRE_FORMAT_VERSION,
+};
 pub use ids::{
     ClusterId, Incarnation, LogLocation, LogPosition, Origin, ReplicaName, RequestKey, Sequence,
     Timestamp, VectorId, hash_parts,

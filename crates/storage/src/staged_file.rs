@@ -37,7 +37,7 @@ impl StagedFile {
             written_bytes: FILE_HEADER_BYTES,
             synced_bytes: 0,
         };
-        volume.write_header(&*staged.file)?;
+        volume.write_header_in(directory, &*staged.file)?;
         Ok(staged)
     }
 

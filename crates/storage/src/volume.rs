@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{ClusterId, DISK_FORMAT_VERSION};
+use recallstore_model::{ClusterId, DISK_FORMAT_VERSION, INDEX_FORMAT_VERSION, ROW_FORMAT_VERSION};
 
 use crate::{Directory, Disk, File, ReadMode, StorageError, StorageResult};
 
@@ -26,6 +26,17 @@ impl FileHeader {
     }
 }
 
+impl Directory {
+    /// The version in the header of the files that this release writes in the directory.
+    pub(crate) fn format_version(self) -> u32 {
+        match self {
+            Self::Log => DISK_FORMAT_VERSION,
+            Self::Rows => ROW_FORMAT_VERSION,
+            Self::Index => INDEX_FORMAT_VERSION,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Volume {
     pub disk: Arc<dyn Disk>,
@@ -33,21 +44,28 @@ pub struct Volume {
 }
 
 impl Volume {
+    /// Writes the header of a log file.
     pub(crate) fn write_header(&self, file: &dyn File) -> StorageResult<()> {
-        let header = FileHeader::new(self.cluster_id, DISK_FORMAT_VERSION);
+        self.write_header_in(Directory::Log, file)
+    }
+
+    pub(crate) fn write_header_in(
+        &self,
+        directory: Directory,
+        file: &dyn File,
+    ) -> StorageResult<()> {
+        let header = FileHeader::new(self.cluster_id, directory.format_version());
         Ok(file.write_all_at(&[bytemuck::bytes_of(&header)], 0)?)
     }
 
     /// Returns whether the header of a file that this replica uses is intact on the device.
     pub(crate) fn verify_stored_header(&self, file: &dyn File) -> bool {
         file.evict_range(0, FILE_HEADER_BYTES);
-        read_header(file).is_some_and(|header| {
-            header.cluster_id == self.cluster_id && header.format_version <= DISK_FORMAT_VERSION
-        })
+        read_header(file).is_some_and(|header| header.cluster_id == self.cluster_id)
     }
 
-    /// Returns the file's disk format version, or `None` if its header is corrupt. An intact header
-    /// of another cluster or of a newer version is an error, so that the file is never overwritten.
+    /// Returns the file's format version, or `None` if its header is corrupt. An intact header of
+    /// another cluster or of a newer log file is an error, so that the file is never overwritten.
     pub(crate) fn read_format_version(
         &self,
         file: &dyn File,
@@ -56,7 +74,7 @@ impl Volume {
     ) -> StorageResult<Option<u32>> {
         let Some(header) = read_header(file) else { return Ok(None) };
         let file = format!("{}/{name}", directory.as_str());
-        if header.format_version > DISK_FORMAT_VERSION {
+        if directory == Directory::Log && header.format_version > DISK_FORMAT_VERSION {
             return Err(StorageError::UnknownFormat { file, found: header.format_version });
         }
         if header.cluster_id != self.cluster_id {

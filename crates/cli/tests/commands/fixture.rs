@@ -65,7 +65,7 @@ fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
     for message in ["unusable run", "truncating", "damaged", "corrupt"] {
         assert!(!output.contains(message), "{output}");
     }
-    assert!(output.contains("discarding a run of an older disk format"), "{output}");
+    assert!(output.contains("discarding a run of another format version"), "{output}");
     // Release 0.1.0 refuses a log in which any file with a segment's name has another version.
     let guard = fs::read(cluster["r1-1"].directory.join("data/log/0-0.log")).unwrap();
     assert_eq!(guard[16..20], DISK_FORMAT_VERSION.to_le_bytes());

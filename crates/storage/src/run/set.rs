@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::io;
 use std::sync::Arc;
 
-use recallstore_model::{DISK_FORMAT_VERSION, LogPosition};
+use recallstore_model::LogPosition;
 
 use super::{LogRange, Run, RunFile};
 use crate::{Directory, File, LogReader, StorageError, StorageResult, Volume};
@@ -40,7 +40,7 @@ impl<R> Default for RunSet<R> {
 impl<R: Run> RunSet<R> {
     /// Opens the widest runs that are intact and reflect `log`. It removes the other files:
     /// unfinished runs, inputs of finished merges, and runs that are damaged, ahead of the log or
-    /// of an older disk format. The caller derives the resulting gaps from the log.
+    /// of another format version. The caller derives the resulting gaps from the log.
     pub fn open(volume: &Volume, directory: Directory, log: &LogReader) -> StorageResult<Self> {
         let mut names = volume.disk.list_files(directory)?;
         names.sort_by_key(|name| {
@@ -52,12 +52,14 @@ impl<R: Run> RunSet<R> {
                 let is_covered = runs.last().is_some_and(|run| run.file().range().overlaps(range));
                 let file = volume.disk.open_file(directory, name)?;
                 let version = volume.read_format_version(&*file, directory, name)?;
-                if let Some(version @ ..DISK_FORMAT_VERSION) = version {
+                if let Some(version) = version
+                    && version != directory.format_version()
+                {
                     tracing::info!(
                         directory = directory.as_str(),
                         name,
                         version,
-                        "discarding a run of an older disk format"
+                        "discarding a run of another format version"
                     );
                     volume.disk.remove_file(directory, name)?;
                     continue;
