@@ -5,7 +5,8 @@ use recallstore_model::Origin;
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_BATCH_OPERATIONS, MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS,
     MAX_FILTER_CONVERSIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES, MAX_ID_BYTES, MAX_K,
-    MAX_LIST_LIMIT, MAX_METADATA_BYTES, MAX_METADATA_DEPTH, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
+    MAX_LIST_LIMIT, MAX_MERGED_METADATA_BYTES, MAX_METADATA_BYTES, MAX_METADATA_DEPTH,
+    MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
 };
 use serde_json::{Value, json};
 use utoipa::openapi::{RefOr, Schema};
@@ -70,7 +71,7 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         "Metadata": {
             "type": "object",
             "additionalProperties": true,
-            "description": format!("At most {MAX_METADATA_BYTES} bytes and {MAX_METADATA_DEPTH} levels."),
+            "description": format!("At most {MAX_METADATA_BYTES} bytes and {MAX_METADATA_DEPTH} levels. An import accepts {MAX_MERGED_METADATA_BYTES} bytes, which concurrent patches can reach."),
         },
         "MemoryBody": {"properties": {"text": text}},
         "MemoryPatch": {

@@ -1,7 +1,7 @@
 //! Bodies of the routes that import and export memories.
 
 use recallstore_model::limits::MAX_BATCH_OPERATIONS;
-use recallstore_model::{DateTime, ImportOutcome};
+use recallstore_model::{DateTime, EntityTag, ImportOutcome};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use utoipa::ToSchema;
@@ -16,6 +16,9 @@ use crate::{AssistantSelection, Embedding, MemoryBody, ReadFields};
 pub struct ImportRequest {
     #[serde(deserialize_with = "deserialize_bounded::<_, _, MAX_BATCH_OPERATIONS>")]
     pub memories: Vec<ImportedMemory>,
+    /// Writes every memory as a put, which also replaces later writes and undoes deletes.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub overwrite: bool,
 }
 
 /// An id and the fields of a put.
@@ -36,12 +39,15 @@ pub struct ImportedMemory {
     pub created_at: Option<DateTime>,
     #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
     pub updated_at: Option<DateTime>,
+    /// The ETag of a version to replace. It has no effect unless only imports wrote that version.
+    #[serde(default, with = "optional_text", skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<EntityTag>,
 }
 
 impl ImportedMemory {
-    /// Returns the id and the other fields.
+    /// Returns the id and the fields of a put.
     pub fn into_parts(self) -> (String, MemoryBody) {
-        let Self { id, text, metadata, embedding, created_at, updated_at } = self;
+        let Self { id, text, metadata, embedding, created_at, updated_at, .. } = self;
         (id, MemoryBody { text, metadata, embedding, created_at, updated_at })
     }
 }

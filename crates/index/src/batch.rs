@@ -20,12 +20,27 @@ const WORD_BYTES: usize = size_of::<u64>();
 struct RecordHeader {
     slot: Slot,
     factors: CodeFactors,
-    field_bytes: [u16; 5],
-    padding: [u16; 3],
+    /// The only length that can exceed 16 bits, after a merge of many patched keys.
+    history_bytes: u64,
+    other_field_bytes: [u16; 4],
 }
 
-fn count_record_words(field_bytes: [u16; 5]) -> usize {
-    let field_bytes: usize = field_bytes.into_iter().map(usize::from).sum();
+impl RecordHeader {
+    /// Returns the length of each field, in stored order.
+    #[inline]
+    fn get_field_bytes(&self) -> [usize; 5] {
+        let [assistant, id, metadata, code] = self.other_field_bytes.map(usize::from);
+        [assistant, id, self.history_bytes as usize, metadata, code]
+    }
+
+    fn set_field_bytes(&mut self, [assistant, id, history, metadata, code]: [usize; 5]) {
+        self.history_bytes = history as u64;
+        self.other_field_bytes = [assistant, id, metadata, code].map(|length| length as u16);
+    }
+}
+
+fn count_record_words(field_bytes: [usize; 5]) -> usize {
+    let field_bytes: usize = field_bytes.into_iter().sum();
     (size_of::<RecordHeader>() + field_bytes).div_ceil(WORD_BYTES)
 }
 
@@ -66,13 +81,13 @@ impl IndexBatch {
         while offset < words.len() {
             let (header, _) = split_header_mut(bytemuck::cast_slice_mut(&mut words[offset..]));
             header.slot.position.0 += start.0;
-            offset += count_record_words(header.field_bytes);
+            offset += count_record_words(header.get_field_bytes());
         }
         let mut offset = 0;
         std::iter::from_fn(move || {
             let record =
                 (offset < self.words.len()).then(|| OwnedRecord { batch: self.clone(), offset })?;
-            offset += count_record_words(record.split_fields().0.field_bytes);
+            offset += count_record_words(record.split_fields().0.get_field_bytes());
             Some(record)
         })
     }
@@ -114,8 +129,8 @@ impl OwnedRecord {
         let bytes: &[u8] = bytemuck::cast_slice(&self.batch.words[self.offset..]);
         let (header, mut remaining) = bytes.split_at(size_of::<RecordHeader>());
         let header: &RecordHeader = bytemuck::from_bytes(header);
-        let fields = header.field_bytes.map(|byte_count| {
-            let (field, rest) = remaining.split_at(byte_count.into());
+        let fields = header.get_field_bytes().map(|byte_count| {
+            let (field, rest) = remaining.split_at(byte_count);
             remaining = rest;
             field
         });
@@ -139,18 +154,17 @@ fn get_history(entry: Entry<'_>) -> FieldRevisions<'_> {
 }
 
 /// An embedding of the wrong length is not indexed, because this step has no error path.
-fn measure_fields(entry: Entry<'_>, dimension: usize) -> [u16; 5] {
+fn measure_fields(entry: Entry<'_>, dimension: usize) -> [usize; 5] {
     let [assistant_bytes, id_bytes, metadata_bytes] = get_text_fields(entry).map(str::len);
     let has_embedding = entry.embedding_bytes().len() == dimension * size_of::<f32>();
     let code_bytes = if has_embedding { get_code_bytes(dimension) } else { 0 };
     let history_bytes = get_history(entry).as_bytes().len();
     [assistant_bytes, id_bytes, history_bytes, metadata_bytes, code_bytes]
-        .map(|byte_count| byte_count as u16)
 }
 
 fn encode_record(entry: Entry<'_>, position: LogPosition, dimension: usize, output: &mut [u8]) {
     let (header, mut remaining) = split_header_mut(output);
-    header.field_bytes = measure_fields(entry, dimension);
+    header.set_field_bytes(measure_fields(entry, dimension));
     header.slot = Slot {
         version: entry.version(),
         creation: entry.creation(),
@@ -170,9 +184,9 @@ fn encode_record(entry: Entry<'_>, position: LogPosition, dimension: usize, outp
         field.copy_from_slice(bytes);
         remaining = rest;
     }
-    if let [.., code_bytes @ (1..)] = header.field_bytes {
+    if let [.., code_bytes @ (1..)] = header.get_field_bytes() {
         let embedding = entry.embedding_bytes();
-        header.factors = encode_vector(embedding, &mut remaining[..code_bytes.into()]);
+        header.factors = encode_vector(embedding, &mut remaining[..code_bytes]);
         header.slot.embedding_hash = xxh3_64(embedding);
         header.slot.embedding_kind = entry.embedding_kind() as u8;
     }

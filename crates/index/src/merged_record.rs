@@ -25,17 +25,26 @@ pub(crate) struct SourceHeader {
     position: LogPosition,
     /// Zero if the memory takes no content from the entry.
     entry_bytes: u32,
+    /// The low 16 bits of the length of the field revisions.
     revision_bytes: u16,
     is_bare: u8,
-    is_format_1: u8,
+    /// The lowest bit is set for an entry of format 1. The others continue `revision_bytes`.
+    format_and_high_bits: u8,
+}
+
+impl SourceHeader {
+    fn count_revision_bytes(&self) -> usize {
+        usize::from(self.format_and_high_bits >> 1) << u16::BITS | usize::from(self.revision_bytes)
+    }
 }
 
 type Source<'a> = (SourceHeader, &'a [u8]);
 
 fn to_sibling<'a>((header, revisions): &Source<'a>) -> Sibling<'a> {
-    let SourceHeader { version, creation, is_format_1, .. } = *header;
+    let SourceHeader { version, creation, .. } = *header;
+    let is_format_1 = header.format_and_high_bits & 1 != 0;
     Sibling {
-        lineage: Lineage { version, creation, is_format_1: is_format_1 != 0, ..Lineage::default() },
+        lineage: Lineage { version, creation, is_format_1, ..Lineage::default() },
         revisions: FieldRevisions::from_bytes(revisions),
     }
 }
@@ -46,7 +55,8 @@ impl<'a> Record<'a> {
         let Slot { version, creation, position, entry_bytes, is_bare, kind, .. } = *self.slot;
         let single = (!self.slot.is_merged()).then(|| {
             let revision_bytes = self.history.len() as u16;
-            let is_format_1 = (kind == RecordKind::Format1Entry as u8).into();
+            let format_and_high_bits = u8::from(kind == RecordKind::Format1Entry as u8)
+                | ((self.history.len() >> u16::BITS) as u8) << 1;
             let header = SourceHeader {
                 version,
                 creation,
@@ -54,7 +64,7 @@ impl<'a> Record<'a> {
                 entry_bytes,
                 revision_bytes,
                 is_bare,
-                is_format_1,
+                format_and_high_bits,
             };
             (header, self.history)
         });
@@ -62,7 +72,7 @@ impl<'a> Record<'a> {
         single.into_iter().chain(std::iter::from_fn(move || {
             let header: SourceHeader =
                 bytemuck::pod_read_unaligned(encoded.split_off(..size_of::<SourceHeader>())?);
-            Some((header, encoded.split_off(..usize::from(header.revision_bytes))?))
+            Some((header, encoded.split_off(..header.count_revision_bytes())?))
         }))
     }
 

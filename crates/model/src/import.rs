@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// What an import found under an id. Only `created` writes anything.
+/// What an import found under an id. Only `created` and `replaced` write anything.
 #[derive(
     Clone,
     Copy,
@@ -25,4 +25,6 @@ pub enum ImportOutcome {
     Different,
     Deleted,
     Erased,
+    /// The memory was written because of `replaces` or `overwrite`.
+    Replaced,
 }

@@ -9,6 +9,12 @@ pub const MAX_METADATA_BYTES: usize = 64 << 10;
 pub const MAX_METADATA_DEPTH: usize = 16;
 /// Distinct top-level keys that `metadata_patch` may name until `metadata` is replaced.
 pub const MAX_PATCHED_KEYS: usize = 2000;
+/// Every pair of replicas has a link, so the cost grows with the square of this.
+pub const MAX_MEMBERS: usize = 64;
+/// The size of the merge if every member patches one memory up to the limit, without seeing the
+/// others. Updates keep such metadata, and imports accept it.
+pub const MAX_MERGED_METADATA_BYTES: usize = MAX_MEMBERS * MAX_METADATA_BYTES;
+pub const MAX_MERGED_PATCHED_KEYS: usize = MAX_MEMBERS * MAX_PATCHED_KEYS;
 /// Parents that one entry records. They serve only to report conflicts.
 pub const MAX_PARENT_COUNT: usize = 1024;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
@@ -30,12 +36,17 @@ pub const MAX_FILTER_DEPTH: usize = 16;
 pub const MAX_DIMENSION: usize = 4096;
 
 /// A field revision takes 24 bytes, and a parent 16.
-const MAX_EXTENSION_BYTES: usize = 24 * MAX_PATCHED_KEYS + 16 * MAX_PARENT_COUNT;
+const MAX_EXTENSION_BYTES: usize = 24 * MAX_MERGED_PATCHED_KEYS + 16 * MAX_PARENT_COUNT;
 /// Upper bound of one encoded entry; 2 KiB covers the fixed parts, the assistant and the id.
 pub const MAX_ENTRY_BYTES: usize =
-    MAX_EXTENSION_BYTES + MAX_TEXT_BYTES + MAX_METADATA_BYTES + 4 * MAX_DIMENSION + 2048;
+    MAX_EXTENSION_BYTES + MAX_TEXT_BYTES + MAX_MERGED_METADATA_BYTES + 4 * MAX_DIMENSION + 2048;
 /// Upper bound of one frame. It exceeds the body limit because updates store whole records.
-pub const MAX_FRAME_BYTES: usize = MAX_BATCH_OPERATIONS * MAX_ENTRY_BYTES;
+/// Only a batch that updates merged memories beyond `MAX_METADATA_BYTES` can reach it.
+pub const MAX_FRAME_BYTES: usize = MAX_BATCH_OPERATIONS * (256 << 10);
+
+/// The id that a delete by filter deletes if it has no match, so that the log holds its attempt.
+/// No request can write it, and receipts omit it.
+pub const NO_MATCH_ID: &str = "$no-match-5f0c1b7e9a3d4c62";
 
 /// Refuses a `value` outside `minimum..=maximum`. `subject` names what was counted.
 pub fn check_range(
@@ -58,6 +69,14 @@ pub fn check_assistant(assistant: &str) -> Result<(), StoreError> {
 
 pub fn check_id(id: &str) -> Result<(), StoreError> {
     check_range("id length in bytes", id.len(), 1, MAX_ID_BYTES)
+}
+
+/// Accepts what [`check_id`] does, except for the reserved id.
+pub fn check_written_id(id: &str) -> Result<(), StoreError> {
+    if id == NO_MATCH_ID {
+        return Err(StoreError::invalid_request(format!("the id {id:?} is reserved")));
+    }
+    check_id(id)
 }
 
 /// Refuses an embedding of the wrong dimension, or one whose cosine is undefined.

@@ -10,23 +10,46 @@ use serde_json::Value;
 use serde_json::value::RawValue;
 
 use crate::StoreError;
-use crate::limits::{MAX_METADATA_BYTES, MAX_METADATA_DEPTH, MAX_PATCHED_KEYS, check_range};
+use crate::limits::{
+    MAX_MERGED_METADATA_BYTES, MAX_METADATA_BYTES, MAX_METADATA_DEPTH, MAX_PATCHED_KEYS,
+    check_range,
+};
 
 /// Accepts a JSON object within the size and depth limits. The object itself is level 1.
 pub fn validate_metadata(json: &str) -> Result<(), StoreError> {
-    validate_object("metadata", json)
+    validate_object("metadata", json, MAX_METADATA_BYTES)
+}
+
+/// Accepts what [`validate_metadata`] does, and the larger objects that a merge can produce.
+pub fn validate_merged_metadata(json: &str) -> Result<(), StoreError> {
+    validate_object("metadata", json, MAX_MERGED_METADATA_BYTES)
+}
+
+/// Refuses `updated` metadata above the size limit, unless it adds nothing to `base`.
+///
+/// Each key is compared by itself. If an update could exchange old keys for new ones, repeated
+/// merges would grow without a bound.
+pub fn check_metadata_growth(base: &str, updated: &str) -> Result<(), StoreError> {
+    let adds_nothing = || {
+        let base = BTreeMap::from_iter(split_members(base));
+        (split_members(updated).into_iter())
+            .all(|(key, value)| base.get(&key).is_some_and(|old| value.len() <= old.len()))
+    };
+    let keeps_merge = updated.len() > MAX_METADATA_BYTES && (updated == base || adds_nothing());
+    let max_bytes = if keeps_merge { MAX_MERGED_METADATA_BYTES } else { MAX_METADATA_BYTES };
+    check_range("metadata size in bytes after the update", updated.len(), 0, max_bytes)
 }
 
 /// Accepts what [`validate_metadata`] does, except for an empty object.
 pub fn validate_patch(json: &str) -> Result<(), StoreError> {
-    validate_object("metadata_patch", json)?;
+    validate_object("metadata_patch", json, MAX_METADATA_BYTES)?;
     let key_count = split_members(json).len();
     check_range("the number of keys in metadata_patch", key_count, 1, MAX_PATCHED_KEYS)
 }
 
-fn validate_object(subject: &str, json: &str) -> Result<(), StoreError> {
-    if json.len() > MAX_METADATA_BYTES {
-        return check_range(&format!("{subject} size in bytes"), json.len(), 0, MAX_METADATA_BYTES);
+fn validate_object(subject: &str, json: &str, max_bytes: usize) -> Result<(), StoreError> {
+    if json.len() > max_bytes {
+        return check_range(&format!("{subject} size in bytes"), json.len(), 0, max_bytes);
     }
     let depth = measure_depth(subject, json.as_bytes())?;
     if !json.trim_ascii_start().starts_with('{') {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use http::uri::Authority;
 use recallstore_api::{ReplicaUrl, Watermark};
-use recallstore_model::limits::{MAX_DIMENSION, check_range};
+use recallstore_model::limits::{MAX_DIMENSION, MAX_MEMBERS, check_range};
 use recallstore_model::{ClusterId, DateTime, Member, ReplicaName, TokenKey};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
@@ -217,9 +217,6 @@ pub(crate) fn check_new_member(member: &Member, members: &[Member]) -> Result<()
     }
     Ok(())
 }
-
-/// Every pair of replicas has a link, so the cost grows with the square of this.
-const MAX_MEMBERS: usize = 64;
 
 pub(crate) fn check_member_count(member_count: usize) -> Result<()> {
     ensure!(

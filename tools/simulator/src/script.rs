@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, OwnedEntry, Token};
+use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, Token};
 use recallstore_replica::{
     Directory, Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction,
     WriteResponse,
@@ -41,8 +41,18 @@ impl Simulation {
     }
 
     pub fn begin_import(&mut self, id: &str, text: &str) -> WriteIndex {
+        self.begin_replacing_import(id, text, None)
+    }
+
+    pub fn begin_replacing_import(
+        &mut self,
+        id: &str,
+        text: &str,
+        replaces: Option<EntityTag>,
+    ) -> WriteIndex {
         let memory = MemoryInput {
             text: format!("{} {text}", self.clients.writes.len()),
+            replaces,
             ..MemoryInput::default()
         };
         let session = self.create_session();

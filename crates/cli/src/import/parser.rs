@@ -4,9 +4,10 @@
 use anyhow::{Result, anyhow};
 use recallstore_client::api::{MemoryRecord, parse_object};
 use recallstore_model::limits::{
-    MAX_METADATA_BYTES, MAX_TEXT_BYTES, check_assistant, check_embedding, check_id, check_range,
+    MAX_METADATA_BYTES, MAX_TEXT_BYTES, check_assistant, check_embedding, check_range,
+    check_written_id,
 };
-use recallstore_model::metadata::validate_metadata;
+use recallstore_model::metadata::validate_merged_metadata;
 use recallstore_model::{StoreError, hash_parts};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -46,14 +47,14 @@ pub fn parse_chunk(chunk: &Chunk, dimension: usize) -> Vec<Result<Line>> {
 fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, StoreError> {
     let mut record: MemoryRecord = parse_object("record", bytes)?;
     check_assistant(&record.assistant)?;
-    record.id.as_deref().map_or(Ok(()), check_id)?;
+    record.id.as_deref().map_or(Ok(()), check_written_id)?;
     check_range("text length in bytes", record.text.len(), 0, MAX_TEXT_BYTES)?;
     if let Some(json) =
         record.metadata.as_mut().filter(|json| json.get().len() > MAX_METADATA_BYTES)
     {
         *json = remove_optional_escapes(json);
     }
-    record.metadata.as_ref().map_or(Ok(()), |json| validate_metadata(json.get()))?;
+    record.metadata.as_ref().map_or(Ok(()), |json| validate_merged_metadata(json.get()))?;
     if let Some(Some(embedding)) = &mut record.embedding {
         check_embedding(&embedding.0, dimension)?;
         // The scheduler's memory limit does not count spare capacity.

@@ -7,8 +7,8 @@ use futures_util::{Stream, stream};
 use tokio::sync::mpsc;
 
 const CHUNK_BYTES: usize = 256 << 10;
-/// Several times the largest valid memory, even if every character of its text is escaped.
-const MAX_LINE_BYTES: usize = 4 << 20;
+/// Holds the largest memory that a merge can produce, even if every character is escaped.
+const MAX_LINE_BYTES: usize = 32 << 20;
 
 pub struct Chunk {
     pub first_line_number: u64,

@@ -100,6 +100,7 @@ impl Scheduler {
             embedding,
             created_at,
             updated_at,
+            replaces: None,
         });
         if batch.byte_count >= MAX_BATCH_BYTES || batch.memory_count() == MAX_BATCH_OPERATIONS {
             self.open_batch_numbers.remove(&assistant);

@@ -4,11 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use recallstore_client::api::{
-    BatchOperation, BatchOperationKind, BatchRequest, Embedding, ImportOutcome, ImportRequest,
-    ImportedMemory, Memory,
-};
-use recallstore_client::{ErrorCode, Precondition, Session, WriteOptions};
+use recallstore_client::api::{Embedding, ImportOutcome, ImportRequest, ImportedMemory, Memory};
+use recallstore_client::{Session, WriteOptions};
 use recallstore_vector::embed_text;
 use tokio::sync::Mutex;
 
@@ -42,15 +39,11 @@ impl BatchWriter {
         line_numbers: &[u64],
         memories: Vec<ImportedMemory>,
     ) -> Result<()> {
-        let options = WriteOptions::default();
+        let request = ImportRequest { memories, overwrite: self.overwrite };
+        let outcomes = self.send_request(assistant, &request).await?;
         if self.overwrite {
-            let batch = BatchRequest { operations: memories.into_iter().map(build_put).collect() };
-            self.session.write_batch(assistant, &batch, options).await?;
             return Ok(());
         }
-        let request = ImportRequest { memories };
-        let outcomes = self.session.import_memories(assistant, &request, options).await?.outcomes;
-        ensure!(outcomes.len() == line_numbers.len(), "the response lacks the outcome of a line");
         let mut different_lines = BTreeMap::<String, DifferentLine>::new();
         let mut history = self.history.lock().await;
         for ((&number, memory), outcome) in line_numbers.iter().zip(request.memories).zip(outcomes)
@@ -58,7 +51,7 @@ impl BatchWriter {
             let previous = history.record_line(assistant, &memory.id, hash_line(&memory));
             let replaceable = previous.context(TEMPORARY_FILE_ERROR)?;
             match outcome {
-                ImportOutcome::Created | ImportOutcome::Unchanged => {
+                ImportOutcome::Created | ImportOutcome::Unchanged | ImportOutcome::Replaced => {
                     different_lines.remove(&memory.id);
                 }
                 ImportOutcome::Different => {
@@ -87,39 +80,38 @@ impl BatchWriter {
             .await
     }
 
+    async fn send_request(
+        &self,
+        assistant: &str,
+        request: &ImportRequest,
+    ) -> Result<Vec<ImportOutcome>> {
+        let options = WriteOptions::default();
+        let outcomes = self.session.import_memories(assistant, request, options).await?.outcomes;
+        ensure!(
+            outcomes.len() == request.memories.len(),
+            "the response lacks the outcome of a line"
+        );
+        Ok(outcomes)
+    }
+
+    /// Replaces the version of an earlier line. The replica keeps one that has the same content,
+    /// but comes from a put or update.
     async fn replace_or_skip(&self, assistant: &str, line: DifferentLine) -> Result<()> {
-        let (id, body) = line.memory.into_parts();
+        let (id, mut outcome) = (line.memory.id.clone(), ImportOutcome::Different);
         if let Some(replaceable) = line.replaceable
             && let Some(stored) = self.session.get_memory_with_embedding(assistant, &id).await?
             && has_version(&stored.memory, replaceable)
         {
-            let (precondition, options) =
-                (Precondition::Matches(stored.memory.etag), WriteOptions::default());
-            let result =
-                self.session.update_memory(assistant, &id, precondition, &body, options).await;
-            let code = result.as_ref().err().and_then(|error| error.refusal_code());
-            if !matches!(code, Some(ErrorCode::PreconditionFailed | ErrorCode::EmbeddingMismatch)) {
-                return Ok(result.map(drop)?);
-            }
+            let memory = ImportedMemory { replaces: Some(stored.memory.etag), ..line.memory };
+            let request = ImportRequest { memories: vec![memory], overwrite: false };
+            outcome = self.send_request(assistant, &request).await?[0];
         }
-        let (assistant, outcome) = (assistant.to_owned(), ImportOutcome::Different);
-        let line = SkippedLine { number: line.number, assistant, id, outcome };
-        self.history.lock().await.record_skip(&line).context(TEMPORARY_FILE_ERROR)
-    }
-}
-
-fn build_put(memory: ImportedMemory) -> BatchOperation {
-    let ImportedMemory { id, text, metadata, embedding, created_at, updated_at } = memory;
-    let (op, id, text) = (BatchOperationKind::Put, Some(id), Some(text));
-    BatchOperation {
-        op,
-        id,
-        text,
-        metadata,
-        embedding,
-        created_at,
-        updated_at,
-        ..Default::default()
+        if let ImportOutcome::Different | ImportOutcome::Deleted | ImportOutcome::Erased = outcome {
+            let assistant = assistant.to_owned();
+            let line = SkippedLine { number: line.number, assistant, id, outcome };
+            self.history.lock().await.record_skip(&line).context(TEMPORARY_FILE_ERROR)?;
+        }
+        Ok(())
     }
 }
 

@@ -156,7 +156,7 @@ fn saved_forms_give_the_same_memories_and_invalid_lines_name_their_cause() {
         assert!(is_expected, "{message}");
     }
     import_file(&cluster, b"\xff\xfe{\0", &[]).expect_failure(1, "line 1: record is not UTF-8");
-    import_file(&cluster, "x".repeat(5 << 20), &[]).expect_failure(1, "line 1 has more than");
+    import_file(&cluster, "x".repeat(33 << 20), &[]).expect_failure(1, "line 1 has more than");
     assert_eq!(export_text(&cluster, &[]).lines().count(), 2);
 }
 
@@ -209,6 +209,50 @@ fn a_line_replaces_only_the_version_of_an_earlier_line() {
     assert_eq!(import_texts(&["1", "2", "3", "2"]), (0, json!("2")));
     assert_eq!(import_texts(&["1", "2", "3", "4"]), (0, json!("4")));
     assert_eq!(import_texts(&["1", "2"]), (1, json!("4")));
+    // The update has the content of an earlier line, but is not its version.
+    run_command(cluster.directory(), &["update", "a", "m", "--text", "1"]).expect_success();
+    cluster.wait_until_converged();
+    assert_eq!(import_texts(&["1", "2"]), (1, json!("1")));
+}
+
+#[test]
+fn a_merge_beyond_the_limits_can_be_updated_exported_and_imported() {
+    let source = build_pair().with_topology(2, 2).with_dimension(2).with_proxies().start().unwrap();
+    let update_memory = |replica: &str, mut changes: Value| {
+        (changes["op"], changes["id"]) = (json!("update"), json!("m"));
+        let request = source[replica].build_request("POST", "/v1/assistants/a/batch");
+        request.with_body(json!({"operations": [changes]})).send()
+    };
+    import_file(&source, r#"{"assistant": "a", "id": "m", "text": "old"}"#, &[]).expect_success();
+    source.wait_until_converged();
+    source.partition_network(&["r1"]);
+    // Each patch is within the limits on bytes and on patched keys, and their merge exceeds both.
+    for replica in ["r1-1", "r2-1"] {
+        let patch =
+            Value::from_iter((0..1500).map(|key| (format!("{replica}-{key}"), "x".repeat(20))));
+        update_memory(replica, json!({"metadata_patch": patch})).expect_ok();
+    }
+    source.heal_network();
+    source.wait_until_converged();
+
+    // Both updates store the merged metadata, and are then merged themselves.
+    source.partition_network(&["r1"]);
+    update_memory("r1-1", json!({"text": "new"})).expect_ok();
+    update_memory("r2-1", json!({"metadata_patch": {"r1-1-0": null, "r1-1-1": "y"}})).expect_ok();
+    source.heal_network();
+    let record = export_records(&source, "a").remove(0);
+    assert_eq!([&record["text"], &record["metadata"]["r1-1-1"]], ["new", "y"]);
+    assert_eq!(record["metadata"].as_object().unwrap().len(), 2999);
+    run_command(source.directory(), &["audit"]).expect_success();
+    let growth = update_memory("r1-1", json!({"metadata_patch": {"r1-1-1": "yy"}}));
+    assert!(growth.status == 400 && growth.text.contains("metadata size"), "{}", growth.text);
+    update_memory("r1-1", json!({"metadata": record["metadata"]})).expect_ok();
+
+    let (expected, target) = (export_text(&source, &[]), start_cluster());
+    for options in [&[][..], &["--overwrite"]] {
+        import_file(&target, &expected, options).expect_success();
+        assert!(export_text(&target, &[]) == expected);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use bytemuck::Zeroable;
 use super::extension::{SectionKind, count_section_bytes, write_sections};
 use super::header::{
     DEPENDENCY_COUNT_SHIFT, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_FORMAT_2, FLAG_HAS_MORE, Field,
-    HEADER_BYTES, Header, OperationKind, WORD_BYTES, write_checksum,
+    HEADER_BYTES, Header, OperationKind, PackedLengths, WORD_BYTES, write_checksum,
 };
 use super::{Dependencies, Entries, Entry, OwnedEntry};
 use crate::limits::MAX_PARENT_COUNT;
@@ -235,8 +235,7 @@ fn write_entry(
         assistant_bytes: convert_length(assistant.len()),
         id_bytes: convert_length(id.len()),
         embedding_bytes: convert_length(content.embedding_bytes.len()),
-        text_and_extension_lengths: Header::pack_lengths(content.text.len(), extension_bytes),
-        metadata_bytes: convert_length(content.metadata.len()),
+        lengths: PackedLengths::new(content.text.len(), content.metadata.len(), extension_bytes),
         created_at: content.created_at.unwrap_or(UNDATED),
         updated_at: content.updated_at.unwrap_or(UNDATED),
         ..header

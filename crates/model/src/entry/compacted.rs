@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use bytemuck::Zeroable;
 use serde::{Deserialize, Serialize};
 
-use super::header::{DEPENDENCY_BYTES, FLAG_BARE, FLAG_ENDS_FRAME, Field, Header, write_checksum};
+use super::header::{
+    DEPENDENCY_BYTES, FLAG_BARE, FLAG_ENDS_FRAME, Field, Header, PackedLengths, write_checksum,
+};
 use super::{EmbeddingKind, Entry, OperationKind, OwnedEntry};
 use crate::{ClusterId, Incarnation, Origin, Sequence, Timestamp, VersionVector};
 
@@ -139,8 +141,7 @@ impl Entry<'_> {
             flags: whole.flags | FLAG_BARE,
             embedding_kind: EmbeddingKind::None as u8,
             embedding_bytes: 0,
-            text_and_extension_lengths: Header::pack_lengths(0, extension.len()),
-            metadata_bytes: 0,
+            lengths: PackedLengths::new(0, 0, extension.len()),
             ..*whole
         };
         let suffix = whole.locate_field(Field::Dependencies).start..extension.end;

@@ -73,8 +73,7 @@ pub(super) fn is_valid_extension(mut bytes: &[u8]) -> bool {
         let item_bytes = SectionKind::get_stored_item_bytes(kind);
         let is_whole =
             item_bytes.is_some_and(|item_bytes| content.len().is_multiple_of(item_bytes));
-        // The index stores the length of the field revisions in 16 bits.
-        if !is_whole || content.len() > u16::MAX.into() {
+        if !is_whole {
             return false;
         }
     }

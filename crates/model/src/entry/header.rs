@@ -3,7 +3,7 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::MAX_TEXT_BYTES;
+use crate::limits::{MAX_MERGED_METADATA_BYTES, MAX_TEXT_BYTES};
 use crate::{ClusterId, DateTime, Incarnation, RequestKey, Sequence, Timestamp};
 
 pub(super) const HEADER_BYTES: usize = size_of::<Header>();
@@ -24,6 +24,10 @@ pub(super) const DEPENDENCY_BYTES: usize = 16;
 pub(super) const WORD_BYTES: usize = size_of::<u64>();
 const TEXT_LENGTH_BITS: u32 = 17;
 const _: () = assert!(MAX_TEXT_BYTES < 1 << TEXT_LENGTH_BITS);
+const METADATA_LENGTH_BITS: u32 = 27;
+const _: () = assert!(MAX_MERGED_METADATA_BYTES < 1 << METADATA_LENGTH_BITS);
+/// The bits of the extension's length that share a field with the text's length.
+const EXTENSION_LOW_BITS: u32 = u32::BITS - TEXT_LENGTH_BITS;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -40,9 +44,7 @@ pub(super) struct Header {
     pub assistant_bytes: u16,
     pub id_bytes: u16,
     pub embedding_bytes: u32,
-    /// The text's length in bytes and, in the bits that it cannot reach, the extension's in words.
-    pub text_and_extension_lengths: u32,
-    pub metadata_bytes: u32,
+    pub lengths: PackedLengths,
     pub incarnation: Incarnation,
     pub sequence: Sequence,
     pub timestamp: Timestamp,
@@ -68,24 +70,58 @@ pub(super) enum Field {
     Extension,
 }
 
-impl Header {
-    pub fn pack_lengths(text_bytes: usize, extension_bytes: usize) -> u32 {
-        assert!(text_bytes <= MAX_TEXT_BYTES, "a text of {text_bytes} bytes was not refused");
-        let lengths = (extension_bytes / WORD_BYTES) << TEXT_LENGTH_BITS | text_bytes;
-        lengths.try_into().expect("the sections of an extension are bounded")
+/// The lengths of the text and the metadata in bytes. The bits that those cannot reach, and that
+/// older formats therefore left zero, hold the extension's length in words.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, packed)]
+pub(super) struct PackedLengths {
+    text_and_low_bits: u32,
+    metadata_and_high_bits: u32,
+}
+
+impl PackedLengths {
+    pub fn new(text_bytes: usize, metadata_bytes: usize, extension_bytes: usize) -> Self {
+        let pack_field = |length: usize, length_bits: u32, extension_bits: usize| {
+            assert!(length < 1 << length_bits, "a field of {length} bytes was not refused");
+            let field = extension_bits << length_bits | length;
+            field.try_into().expect("the sections of an extension are bounded")
+        };
+        let word_count = extension_bytes / WORD_BYTES;
+        let (low_bits, high_bits) =
+            (word_count % (1 << EXTENSION_LOW_BITS), word_count >> EXTENSION_LOW_BITS);
+        Self {
+            text_and_low_bits: pack_field(text_bytes, TEXT_LENGTH_BITS, low_bits),
+            metadata_and_high_bits: pack_field(metadata_bytes, METADATA_LENGTH_BITS, high_bits),
+        }
     }
 
+    /// Returns the lengths of the text, the metadata and the extension, in bytes.
+    #[inline]
+    fn unpack(self) -> [usize; 3] {
+        let Self { text_and_low_bits: text, metadata_and_high_bits: metadata } = self;
+        let word_count =
+            (metadata >> METADATA_LENGTH_BITS) << EXTENSION_LOW_BITS | text >> TEXT_LENGTH_BITS;
+        [
+            (text % (1 << TEXT_LENGTH_BITS)) as usize,
+            (metadata % (1 << METADATA_LENGTH_BITS)) as usize,
+            word_count as usize * WORD_BYTES,
+        ]
+    }
+}
+
+impl Header {
     #[inline]
     pub fn locate_field(&self, field: Field) -> std::ops::Range<usize> {
+        let [text_bytes, metadata_bytes, extension_bytes] = self.lengths.unpack();
         let lengths = [
             self.embedding_bytes as usize,
             self.replica_bytes as usize,
             self.assistant_bytes as usize,
             self.id_bytes as usize,
-            (self.text_and_extension_lengths % (1 << TEXT_LENGTH_BITS)) as usize,
-            self.metadata_bytes as usize,
+            text_bytes,
+            metadata_bytes,
             (self.flags >> DEPENDENCY_COUNT_SHIFT) as usize * DEPENDENCY_BYTES,
-            (self.text_and_extension_lengths >> TEXT_LENGTH_BITS) as usize * WORD_BYTES,
+            extension_bytes,
         ];
         let start = HEADER_BYTES + lengths[..field as usize].iter().sum::<usize>();
         start..start + lengths[field as usize]

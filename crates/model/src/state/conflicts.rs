@@ -43,11 +43,13 @@ impl From<Entry<'_>> for WriteSummary {
     fn from(entry: Entry<'_>) -> Self {
         let revisions = entry.field_revisions();
         let writer = entry.request().map(|request| WriterId::new(&request.to_seed(), 0));
+        let latest = revisions.get_latest_revision();
         // The entry of a late attempt has a greater timestamp than the fields that it wrote.
         let written = revisions.iter().filter(|(field, revision)| {
             entry.version().is_update()
                 && ![FieldId::ROOT, FieldId::UPDATED_AT].contains(field)
                 && (revision.timestamp == entry.timestamp()
+                    || *revision == latest && latest.is_from_import() && writer.is_none()
                     || writer.is_some_and(|writer| writer.is_same_request(revision.writer)))
         });
         let request = match entry.operation() {

@@ -71,6 +71,13 @@ pub struct Revision {
     pub writer: WriterId,
 }
 
+impl Revision {
+    /// The revisions of imports count from zero. Those of all other writes are times, far above.
+    pub fn is_from_import(self) -> bool {
+        self.timestamp.0 <= u32::MAX.into()
+    }
+}
+
 /// One stored item of [`FieldRevisions`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C, packed)]

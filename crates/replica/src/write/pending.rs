@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use recallstore_model::limits::NO_MATCH_ID;
 use recallstore_model::{
     Entries, Entry, ErrorCode, Incarnation, OperationKind, Sequence, StoreError,
 };
@@ -49,7 +50,7 @@ impl PendingWrite {
         let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
         // The deletes that follow an erase are part of it.
         let operations = frame.iter().take(if erase.is_some() { 1 } else { usize::MAX });
-        let receipts = operations.map(|entry| Receipt {
+        let receipts = operations.filter(|entry| entry.id() != NO_MATCH_ID).map(|entry| Receipt {
             id: entry.id().to_owned(),
             origin: entry.origin(),
             sequence: entry.sequence(),

@@ -49,6 +49,10 @@ pub struct MemoryInput {
     pub embedding: EmbeddingInput,
     pub created_at: Option<DateTime>,
     pub updated_at: Option<DateTime>,
+    /// Whether it comes from an import, whose metadata can be as large as a merge makes it.
+    pub is_imported: bool,
+    /// Used only by `WriteAction::Import`: the ETag of an earlier import's version to replace.
+    pub replaces: Option<EntityTag>,
 }
 
 /// The fields that an update replaces. `None` keeps the stored value, except that `updated_at`

@@ -2,9 +2,9 @@
 
 use recallstore_model::limits::{
     MAX_BATCH_OPERATIONS, MAX_IDEMPOTENCY_KEY_BYTES, MAX_TEXT_BYTES, check_assistant,
-    check_embedding, check_id, check_range,
+    check_embedding, check_range, check_written_id,
 };
-use recallstore_model::metadata::{validate_metadata, validate_patch};
+use recallstore_model::metadata::{validate_merged_metadata, validate_metadata, validate_patch};
 use recallstore_model::{DateTime, EmbeddingKind, KEY_ASSISTANT, OperationKind, StoreError};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -23,6 +23,8 @@ pub(super) struct OperationFields<'a> {
     pub embedding: Option<&'a EmbeddingInput>,
     pub created_at: Option<DateTime>,
     pub updated_at: Option<DateTime>,
+    /// Whether `metadata` can be the result of a merge. The plan compares an update's with its base.
+    may_be_merged: bool,
 }
 
 impl<'a> OperationFields<'a> {
@@ -41,6 +43,7 @@ impl<'a> OperationFields<'a> {
             embedding: memory.map(|memory| &memory.embedding),
             created_at: memory.and_then(|memory| memory.created_at),
             updated_at: memory.and_then(|memory| memory.updated_at),
+            may_be_merged: memory.is_some_and(|memory| memory.is_imported),
         }
     }
 
@@ -95,6 +98,7 @@ impl<'a> From<&'a Operation> for OperationFields<'a> {
                 embedding: changes.embedding.as_ref(),
                 created_at: changes.created_at,
                 updated_at: changes.updated_at,
+                may_be_merged: true,
             },
         }
     }
@@ -151,9 +155,10 @@ fn add_array_index(error: StoreError, array_name: &str, index: usize, count: usi
 
 fn validate_operation(fields: OperationFields<'_>, dimension: usize) -> Result<(), StoreError> {
     let OperationFields { kind, id, text, metadata, metadata_patch, embedding, .. } = fields;
-    id.map_or(Ok(()), check_id)?;
+    id.map_or(Ok(()), check_written_id)?;
     check_range("text length in bytes", text.map_or(0, str::len), 0, MAX_TEXT_BYTES)?;
-    metadata.map_or(Ok(()), validate_metadata)?;
+    let validate = if fields.may_be_merged { validate_merged_metadata } else { validate_metadata };
+    metadata.map_or(Ok(()), validate)?;
     metadata_patch.map_or(Ok(()), validate_patch)?;
     match (kind, text, metadata, metadata_patch, embedding) {
         (.., Some(_), Some(_), _) => Err(StoreError::invalid_request(

@@ -6,9 +6,9 @@ use http::HeaderMap;
 use recallstore_api::{
     self as api, BatchOperation, BatchOperationKind, BatchRequest, BatchResponse,
     DeleteMatchingRequest, DeleteMatchingResponse, Embedding, EraseRequest, ImportRequest,
-    ImportResponse, ImportedMemory, MemoryBody, MemoryPatch,
+    ImportResponse, MemoryBody, MemoryPatch,
 };
-use recallstore_model::{ErrorCode, StoreError};
+use recallstore_model::{ErrorCode, ImportOutcome, StoreError};
 use recallstore_replica::{
     EmbeddingInput, MemoryChanges, MemoryInput, Operation, Precondition, ReadContext, WriteAction,
     WriteRequest, WriteResponse,
@@ -38,6 +38,7 @@ impl Api {
     ) -> ApiResult {
         let admission = check_queue_delay(body.executor.tenant());
         let is_batch = matches!(route, WriteRoute::Batch);
+        let is_import = matches!(route, WriteRoute::Import);
         let options = headers::parse_write_options(headers, self)?;
         let action = parse_action(&assistant, route, headers, body).await?;
         let operation_count = match &action {
@@ -60,7 +61,11 @@ impl Api {
 
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.
-        let response = body.executor.commit_write(write).await?;
+        let mut response = body.executor.commit_write(write).await?;
+        if is_import {
+            // With `overwrite`, the write was a batch of puts, which has no outcomes.
+            response.import_outcomes.resize(operation_count, ImportOutcome::Replaced);
+        }
         Ok(self.render_write(response, is_batch, parameters.full_watermark))
     }
 
@@ -147,13 +152,7 @@ async fn parse_action(
         }
         (WriteRoute::Delete { id }, _) => Operation::Delete { id },
         (WriteRoute::Batch, _) => return body.parse_and_convert(convert_batch).await,
-        (WriteRoute::Import, _) => {
-            let request: ImportRequest = body.parse_json().await?;
-            let memories = request.memories.into_iter().map(ImportedMemory::into_parts);
-            return Ok(WriteAction::Import(
-                memories.map(|(id, body)| (id, convert_memory(body))).collect(),
-            ));
-        }
+        (WriteRoute::Import, _) => return Ok(convert_import(body.parse_json().await?)),
         (WriteRoute::DeleteMatching, _) => {
             let request: DeleteMatchingRequest = body.parse_json().await?;
             let filter =
@@ -167,6 +166,19 @@ async fn parse_action(
         }
     };
     Ok(WriteAction::Batch(vec![operation]))
+}
+
+fn convert_import(request: ImportRequest) -> WriteAction {
+    let memories = request.memories.into_iter().map(|memory| {
+        let replaces = memory.replaces;
+        let (id, body) = memory.into_parts();
+        (id, MemoryInput { is_imported: true, replaces, ..convert_memory(body) })
+    });
+    if request.overwrite {
+        WriteAction::Batch(memories.map(|(id, memory)| Operation::Put { id, memory }).collect())
+    } else {
+        WriteAction::Import(memories.collect())
+    }
 }
 
 fn convert_batch(batch: BatchRequest) -> ApiResult<WriteAction> {
@@ -236,6 +248,7 @@ fn convert_memory(body: MemoryBody) -> MemoryInput {
         embedding: body.embedding.map_or(EmbeddingInput::BuiltIn, convert_embedding),
         created_at: body.created_at,
         updated_at: body.updated_at,
+        ..MemoryInput::default()
     }
 }
 

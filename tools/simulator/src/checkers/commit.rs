@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use recallstore_model::{Entries, MAX_CLOCK_ERROR, OperationKind, Timestamp, VersionVector};
-use recallstore_replica::MemoryChanges;
+use recallstore_replica::{MemoryChanges, WriteAction};
 
 use super::{c3_delete_wins, c6_time, w3_atomic_batches};
 use crate::Simulation;
@@ -111,6 +111,9 @@ impl<'a> Commit<'a> {
             c3_delete_wins::check_update(entry, base.as_ref());
             let record = match base.as_ref().filter(|_| entry.operation() == OperationKind::Update)
             {
+                Some(base) if matches!(self.write.input.action, WriteAction::Import(_)) => {
+                    base.apply_import(entry, &changes, dimension)
+                }
                 Some(base) => {
                     base.apply_update((index, entry), &changes, self.write.key_timestamp, dimension)
                 }

@@ -1,5 +1,6 @@
 //! T1: a replica that holds an attempt answers a repeat with its receipt or with `unknown`.
 
+use recallstore_model::limits::NO_MATCH_ID;
 use recallstore_model::{Entries, ErrorCode, OperationKind, Sequence, StoreError, VersionVector};
 use recallstore_replica::{WriteAction, WriteResponse};
 
@@ -52,12 +53,16 @@ pub fn check_receipts(write: &Write, response: &WriteResponse) {
             .map(|receipt| (receipt.origin, receipt.sequence, &*receipt.id, receipt.entity_tag));
         let expected = (frame.iter())
             .filter(|entry| !is_erase || entry.operation() == OperationKind::Erase)
+            .filter(|entry| entry.id() != NO_MATCH_ID)
             .map(|entry| (entry.origin(), entry.sequence(), entry.id(), entry.entity_tag()));
         actual.eq(expected)
             && response.erased_count == frame.iter().find_map(|entry| entry.erased_count())
     };
-    let may_be_empty =
-        matches!(write.input.action, WriteAction::DeleteMatching(_) | WriteAction::Import(_));
+    // Only its time can protect later puts from the repeat of a delete by filter that has no frame.
+    let may_be_empty = match write.input.action {
+        WriteAction::DeleteMatching(_) => write.key_timestamp.is_some(),
+        ref action => matches!(action, WriteAction::Import(_)),
+    };
     require!(
         "T1",
         may_be_empty && receipts.is_empty() || write.frames.iter().any(matches_frame),

@@ -30,7 +30,10 @@ pub fn find_changes(input: &WriteInput, index: usize, entry: Entry<'_>) -> Memor
         WriteAction::Import(memories) => {
             let (id, memory) =
                 memories.iter().find(|(id, _)| id == entry.id()).unwrap_or(&memories[0]);
-            (OperationKind::Add, Some(id), memory.clone().into())
+            // W6 checks that an update replaces only what imports wrote.
+            let is_update = memory.replaces.is_some() && entry.operation() == OperationKind::Update;
+            let kind = if is_update { OperationKind::Update } else { OperationKind::Add };
+            (kind, Some(id), memory.clone().into())
         }
         WriteAction::Batch(operations) => {
             let is_last = index + 1 == operations.len();

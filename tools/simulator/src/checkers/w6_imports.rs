@@ -1,11 +1,13 @@
-//! W6: an import writes only the ids that its replica never held, and reports what the others hold.
+//! W6: an import writes only the ids that its replica never held, or a version that it names and
+//! that only imports wrote. It reports what the others hold.
 //!
-//! W3 requires its entries to be adds, so S1 verifies that they lose to every other write.
+//! The model ranks its entries below every other write, so S1 verifies that they undo nothing.
 
-use recallstore_model::{ImportOutcome, VersionVector};
+use recallstore_model::{ImportOutcome, OperationKind, VersionVector};
 use recallstore_replica::{MemoryInput, WriteAction, WriteResponse};
 
 use super::commit::{Change, Commit, ExecutionWindow};
+use super::w2_refusals::find_write;
 use crate::Simulation;
 use crate::model::{Memory, Record};
 
@@ -13,12 +15,27 @@ pub fn check_change(commit: &Commit<'_>, change: &Change) {
     if let WriteAction::Import(_) = commit.write.input.action {
         let entry = change.record.entry.as_entry();
         let held = commit.simulation.model.find_memory(entry.assistant(), entry.id(), commit.held);
+        let is_allowed = match entry.operation() {
+            OperationKind::Update => is_written_by_imports(commit, entry.assistant(), entry.id()),
+            _ => held.is_none(),
+        };
         require!(
             "W6",
-            held.is_none() && !change.is_repeated_id,
+            is_allowed && !change.is_repeated_id,
             "an import wrote {entry:?} over {held:?}"
         );
     }
+}
+
+fn is_written_by_imports(
+    Commit { simulation, held, .. }: &Commit<'_>,
+    assistant: &str,
+    id: &str,
+) -> bool {
+    simulation.model.iter_versions(assistant, id, held).all(|record| {
+        let write = find_write(simulation, simulation.model.get_frame(record.get_id()));
+        matches!(simulation.clients.writes[write.0].input.action, WriteAction::Import(_))
+    })
 }
 
 /// Returns the stored memories of the import, for each watermark that gives the reported outcomes.
@@ -33,6 +50,7 @@ pub fn check_outcomes<'a>(
         let (id, input) = &memories[index];
         let receipt = response.receipts.iter().find(|receipt| receipt.id == *id);
         let stored = match (model.find_memory(assistant, id, watermark), receipt) {
+            (Some(_), Some(_)) if input.replaces.is_some() => return Some(ImportOutcome::Replaced),
             (None, None) | (Some(_), Some(_)) => return None,
             (None, _) if memories[..index].iter().all(|(earlier, _)| earlier != id) => {
                 return Some(ImportOutcome::Created);

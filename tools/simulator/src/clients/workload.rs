@@ -1,5 +1,6 @@
 //! Draws requests on a few assistants and ids, so that most writes conflict.
 
+use recallstore_model::limits::check_written_id;
 use recallstore_model::{DateTime, EmbeddingKind, Entry, OwnedEntry, VersionVector};
 use recallstore_replica::{
     Durability, EmbeddingInput, ListCursor, ListOrder, ListRequest, MemoryChanges, MemoryInput,
@@ -32,7 +33,14 @@ impl Simulation {
             }
             8..13 => {
                 let count = self.rng.usize(1..=4);
-                let draw_item = |_| (self.draw_id(&assistant), self.draw_memory());
+                let draw_item = |_| {
+                    let id = self.draw_id(&assistant);
+                    let latest = self.model.iter_written_versions(&assistant, &id).next();
+                    let replaces = latest
+                        .filter(|_| count == 1)
+                        .map(|latest| latest.entry.as_entry().entity_tag());
+                    (id, MemoryInput { replaces, ..self.draw_memory() })
+                };
                 WriteAction::Import((0..count).map(draw_item).collect())
             }
             choice => {
@@ -195,6 +203,7 @@ impl Simulation {
             embedding,
             created_at: self.rng.draw_percent(10).then(|| DateTime(self.rng.i64(0..1000))),
             updated_at: self.rng.draw_percent(20).then(|| DateTime(self.rng.i64(0..3))),
+            ..MemoryInput::default()
         }
     }
 
@@ -216,7 +225,9 @@ impl Simulation {
     fn draw_id(&mut self, assistant: &str) -> String {
         let recent = self.clients.writes.iter().rev().take(8).nth(self.rng.usize(..24));
         let entry = recent.and_then(|write| write.frames.first()?.iter().next());
-        match entry.filter(|entry| entry.assistant() == assistant && !entry.id().is_empty()) {
+        match entry
+            .filter(|entry| entry.assistant() == assistant && check_written_id(entry.id()).is_ok())
+        {
             Some(entry) => entry.id().to_owned(),
             None => format!("m{}", self.draw_skewed_index(self.parameters.workload.id_count)),
         }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Timestamp, WriterId};
 use recallstore_replica::MemoryChanges;
 
-use super::fields::{Fields, UpdateOrder, Values};
+use super::fields::{Fields, UPDATED_AT, UpdateOrder, Values};
 use super::{EntryId, get_entry_id};
 
 /// Of the stored conflict fields, the model reads only the timestamp.
@@ -72,6 +72,19 @@ impl Record {
             order,
             ..*self
         }
+    }
+
+    /// Returns the record of an import that replaced this state. It ranks below every other update.
+    pub fn apply_import(
+        &self,
+        entry: Entry<'_>,
+        changes: &MemoryChanges,
+        dimension: usize,
+    ) -> Self {
+        let previous = self.fields.get_rank(UPDATED_AT).1.timestamp;
+        let record =
+            self.apply_update((0, entry), changes, Some(Timestamp(previous.0 + 1)), dimension);
+        Self { request_timestamp: entry.timestamp(), ..record }
     }
 
     /// Returns the record of an update with which a repair restored this state.

@@ -1,7 +1,7 @@
 //! W6: an import never replaces or revives a memory.
 
 use recallstore_model::ErrorCode::{NotFound, ReplicationTimeout};
-use recallstore_model::ImportOutcome::{Created, Deleted, Different, Erased, Unchanged};
+use recallstore_model::ImportOutcome::{Created, Deleted, Different, Erased, Replaced, Unchanged};
 use recallstore_simulator::Simulation;
 
 use crate::compaction::delete_memory;
@@ -43,4 +43,27 @@ fn an_unchanged_import_waits_for_a_second_copy_of_the_stored_memory() {
     for _ in 0..2 {
         assert_eq!(send_attempt(&mut cluster, import, 0).err(), Some(ReplicationTimeout));
     }
+}
+
+#[test]
+fn an_import_that_replaces_an_earlier_one_still_loses_to_an_update() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let import_text = |cluster: &mut Simulation, node, text, replaces, expected| {
+        let import = cluster.begin_replacing_import("drink", text, replaces);
+        let response = send_attempt(cluster, import, node).unwrap();
+        assert_eq!(response.import_outcomes, [expected]);
+        response.receipts.first().map(|receipt| receipt.entity_tag)
+    };
+    let imported_tag = import_text(&mut cluster, 0, "tea", None, Created);
+    import_text(&mut cluster, 0, "water", imported_tag, Replaced);
+    import_text(&mut cluster, 0, "juice", imported_tag, Different);
+    let update = cluster.begin_batch(vec![build_text_update("drink", "coffee")]);
+    let updated_tag = send_attempt(&mut cluster, update, 0).unwrap().receipts[0].entity_tag;
+    import_text(&mut cluster, 0, "water", Some(updated_tag), Different);
+
+    let imported_tag = import_text(&mut cluster, 2, "tea", None, Created);
+    import_text(&mut cluster, 2, "water", imported_tag, Replaced);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
 }

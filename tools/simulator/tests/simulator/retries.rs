@@ -184,3 +184,18 @@ fn an_abandoned_delete_by_filter_undoes_no_put_after_a_retry_without_matches() {
     assert_eq!(send_attempt(&mut cluster, deletion, 0).unwrap().receipts, []);
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
 }
+
+#[test]
+fn a_repeated_delete_by_filter_that_had_no_match_keeps_a_later_put() {
+    for style in [RetryStyle::OpaqueKey, RetryStyle::TimestampedKey] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        let delete = cluster.begin_delete_by_filter("tea");
+        cluster.set_retry_style(delete, style);
+        assert_eq!(send_attempt(&mut cluster, delete, 0).unwrap().receipts, []);
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        for node in [0, 1] {
+            assert_eq!(send_attempt(&mut cluster, delete, node).unwrap().receipts, []);
+            assert_eq!(cluster.get_text(node, "drink").unwrap(), "tea");
+        }
+    }
+}

@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry as MapEntry;
 
+use recallstore_model::limits::{MAX_FRAME_BYTES, check_range};
 use recallstore_model::{
     Ancestor, EntityTag, EntryDraft, EntryHistory, ErrorCode, Fields, FrameBuilder, OperationKind,
     OwnedEntry, Revision, StoreError, Timestamp, WriterId, hash_parts, merge_entries,
@@ -17,24 +18,27 @@ use crate::stored_memory::StoredMemory;
 use crate::write::validate::{OperationFields, add_operation_index};
 use crate::{EmbeddingInput, Operation, Precondition};
 
+/// Leaves space in the frame for the dependencies, which are added after the plan.
+const MAX_BATCH_STORED_BYTES: usize = MAX_FRAME_BYTES - 1024;
+
 /// What the snapshot has of an id that the batch names.
-struct Target {
-    memory: StoredMemory,
+pub(super) struct Target {
+    pub memory: StoredMemory,
     /// The entries that supply its content, if it is live and an operation needs them.
-    sources: Vec<OwnedEntry>,
+    pub sources: Vec<OwnedEntry>,
 }
 
 /// A live memory as the next operation sees it: stored, or written earlier in the same batch.
-struct Record<'a> {
-    fields: Fields<'a>,
+pub(super) struct Record<'a> {
+    pub fields: Fields<'a>,
     /// `None` if a put of this batch started the generation.
-    ancestor: Option<Ancestor>,
+    pub ancestor: Option<Ancestor>,
     /// `None` for a version of this batch, whose tag no client can know.
-    entity_tag: Option<EntityTag>,
+    pub entity_tag: Option<EntityTag>,
 }
 
 impl Target {
-    fn to_record(&self) -> Option<Record<'_>> {
+    pub fn to_record(&self) -> Option<Record<'_>> {
         let generation = self.sources.first()?.as_entry().version().generation;
         let creation = self.memory.heads.find_creation_source()?.creation;
         Some(Record {
@@ -69,6 +73,8 @@ impl<'a> Planner<'a> {
             let record = (self.apply_operation(operation, index, stored, records.remove(&*id)))
                 .map_err(|error| add_operation_index(error, index, operations.len()))?;
             self.push_record(operation.kind, &id, stored, &record);
+            let subject = "the size in bytes of the memories that the batch stores";
+            check_range(subject, self.draft.builder.byte_count(), 0, MAX_BATCH_STORED_BYTES)?;
             if let Some(id) = operation.id.filter(|_| operation.kind.has_content()) {
                 records.insert(id, record);
             }
@@ -173,7 +179,7 @@ impl<'a> Planner<'a> {
         Ok(Record { fields, ancestor: base.ancestor, entity_tag: None })
     }
 
-    fn push_record(
+    pub(super) fn push_record(
         &mut self,
         operation: OperationKind,
         id: &str,

@@ -2,7 +2,7 @@
 
 use recallstore_index::{AssistantView, ListOrder};
 use recallstore_model::filter::Filter;
-use recallstore_model::limits::MAX_DELETE_MATCHES;
+use recallstore_model::limits::{MAX_DELETE_MATCHES, NO_MATCH_ID};
 use recallstore_model::{Entries, EntryHistory, LogPosition, OperationKind};
 use recallstore_storage::{RowKey, StorageResult};
 
@@ -71,6 +71,17 @@ impl Planner<'_> {
                 self.draft.timing.record_held_version(memory.timestamp);
                 self.draft.read_keys.push(key);
             }
+        }
+        // Without a stored attempt, a repeat would evaluate the filter again. An opaque key has no
+        // time that keeps such a repeat from deleting what was put since.
+        let has_opaque_key =
+            self.context.identity.is_some() && self.draft.timing.key_timestamp().is_none();
+        if has_opaque_key && self.draft.builder.byte_count() == 0 {
+            tracing::debug!("storing the attempt of a delete by filter that has no match");
+            self.push_tombstone(OperationKind::Delete, NO_MATCH_ID, &EntryHistory::default());
+            let previous = self.find_memory(NO_MATCH_ID)?;
+            self.draft.timing.record_held_version(previous.get_timestamp());
+            self.draft.ordered_keys.push(previous.key);
         }
         self.draft.builder.set_has_more_matches(matches.has_more);
         self.draft.read_keys.push(self.erase_key);

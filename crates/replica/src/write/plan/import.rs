@@ -1,19 +1,20 @@
-//! Plans an import, which writes only the ids that were never written.
+//! Plans an import, which writes only ids that were never written, or only by earlier imports.
 //!
-//! Its entries are adds, the lowest versions. So even on a replica that lacks a later put, update,
-//! delete or erase of an id, an import cannot undo it.
+//! Its entries are adds, the lowest versions, or updates with the lowest field revisions. So even on
+//! a replica that lacks a later put, update, delete or erase of an id, an import cannot undo it.
 
 use std::collections::BTreeMap;
 
 use recallstore_model::metadata::is_equal_metadata;
 use recallstore_model::{
-    EntryDraft, EntryHistory, Fields, ImportOutcome, OperationKind, OwnedEntry, Revision,
-    Timestamp, WriterId,
+    EmbeddingKind, EntityTag, EntryDraft, EntryHistory, FieldId, Fields, ImportOutcome,
+    OperationKind, Revision, Timestamp, WriterId,
 };
 use recallstore_storage::reduce_memory_charge;
 
 use super::Planner;
-use super::operation::build_fields;
+use super::batch::{Record, Target};
+use super::operation::{apply_update, build_fields};
 use crate::MemoryInput;
 use crate::error::Failure;
 use crate::stored_memory::StoredMemory;
@@ -23,8 +24,8 @@ impl Planner<'_> {
     pub fn plan_import(&mut self, memories: &[(String, MemoryInput)]) -> Result<(), Failure> {
         self.follow_erase();
         let mut created = BTreeMap::new();
-        for operation in memories.iter().map(OperationFields::from) {
-            let id = operation.id.unwrap_or_default();
+        for memory in memories {
+            let (id, operation) = (memory.0.as_str(), OperationFields::from(memory));
             // Imports of equal content are one version, with one ETag.
             let writer = WriterId::new(&operation.compute_fingerprint(0, true).to_le_bytes(), 0);
             let root = Revision { timestamp: Timestamp(0), writer };
@@ -45,17 +46,20 @@ impl Planner<'_> {
                 created.insert(id, fields);
                 ImportOutcome::Created
             } else {
-                self.compare_with_stored(&stored, &fields)?
+                self.import_existing_id(stored, operation, &fields, memory.1.replaces)?
             };
             self.draft.outcome.import_outcomes.push(outcome);
         }
         Ok(())
     }
 
-    fn compare_with_stored(
+    /// Compares the imported `fields` with `stored`, and writes them if `replaces` allows it.
+    fn import_existing_id(
         &mut self,
-        stored: &StoredMemory,
+        stored: StoredMemory,
+        mut operation: OperationFields<'_>,
         fields: &Fields<'_>,
+        replaces: Option<EntityTag>,
     ) -> Result<ImportOutcome, Failure> {
         let rows = stored.heads.iter().chain(stored.find_hiding_erase());
         self.draft.outcome.relied_on.extend(rows.map(|row| row.version.entry_id()));
@@ -67,8 +71,37 @@ impl Planner<'_> {
         }
         let sources = stored.read_sources(self.context.snapshot, self.context.mode)?;
         reduce_memory_charge(0);
-        Ok(compare_fields(&Fields::from_entries(sources.iter().map(OwnedEntry::as_entry)), fields))
+        let target = Target { memory: stored, sources };
+        let Record { fields: base, ancestor, entity_tag } =
+            target.to_record().expect("a live memory has a source");
+        let outcome = compare_fields(&base, fields);
+        let is_replaceable = replaces == entity_tag
+            && is_written_by_imports(&base)
+            && !self.draft.written_keys.contains(&target.memory.key);
+        if outcome == ImportOutcome::Unchanged || !is_replaceable {
+            return Ok(outcome);
+        }
+        let revision = Revision {
+            timestamp: Timestamp(base.revisions.get_latest_revision().timestamp.0 + 1),
+            writer: fields.revisions.get_revision(FieldId::ROOT).writer,
+        };
+        // The imported memory is complete, so it keeps neither the metadata nor the embedding.
+        operation.metadata.get_or_insert("{}");
+        let base = Fields { embedding_kind: EmbeddingKind::None, ..base };
+        let fields = apply_update(operation, revision, base, self.context.config.dimension)?;
+        let (id, record) =
+            (operation.id.unwrap_or_default(), Record { fields, ancestor, entity_tag: None });
+        self.draft.read_keys.push(self.erase_key);
+        self.draft.timing.record_held_version(target.memory.get_timestamp());
+        self.push_record(OperationKind::Update, id, Some(&target.memory), &record);
+        Ok(ImportOutcome::Replaced)
     }
+}
+
+/// Whether an import created the memory that has `fields`, and no other write has changed it.
+fn is_written_by_imports(fields: &Fields<'_>) -> bool {
+    fields.revisions.get_revision(FieldId::ROOT) != Revision::default()
+        && fields.revisions.get_latest_revision().is_from_import()
 }
 
 fn compare_fields(stored: &Fields<'_>, imported: &Fields<'_>) -> ImportOutcome {

@@ -2,8 +2,8 @@
 
 use std::borrow::Cow;
 
-use recallstore_model::limits::{MAX_METADATA_BYTES, MAX_PATCHED_KEYS, check_range};
-use recallstore_model::metadata::apply_patch;
+use recallstore_model::limits::{MAX_MERGED_PATCHED_KEYS, MAX_PATCHED_KEYS, check_range};
+use recallstore_model::metadata::{apply_patch, check_metadata_growth};
 use recallstore_model::{EmbeddingKind, ErrorCode, FieldId, Fields, Revision, StoreError};
 use recallstore_vector::embed_text;
 
@@ -29,6 +29,10 @@ pub(super) fn apply_update<'a>(
 ) -> Result<Fields<'a>, StoreError> {
     check_embedding_kind(operation, &base)?;
     let later_state = (revision <= base.revisions.get_latest_revision()).then(|| base.clone());
+    // A merge can exceed the limits, so they apply only to what an update adds.
+    let base_metadata = base.metadata.clone();
+    let max_key_count =
+        base.revisions.count_metadata_keys().clamp(MAX_PATCHED_KEYS, MAX_MERGED_PATCHED_KEYS);
     let mut fields = replace_values(operation, base, dimension);
     // Attempts of one text update can inherit different embedding kinds, which must differ in their ETags.
     let inherits_no_embedding =
@@ -56,14 +60,9 @@ pub(super) fn apply_update<'a>(
         tracing::debug!("keeping fields that are later than a repeated update");
         fields = Fields::merge_states(&[later_state, fields]);
     }
-    check_range(
-        "the metadata's size in bytes after the update",
-        fields.metadata.len(),
-        0,
-        MAX_METADATA_BYTES,
-    )?;
+    check_metadata_growth(&base_metadata, &fields.metadata)?;
     let subject = "the number of keys that were patched since `metadata` was last replaced";
-    check_range(subject, fields.revisions.count_metadata_keys(), 0, MAX_PATCHED_KEYS)?;
+    check_range(subject, fields.revisions.count_metadata_keys(), 0, max_key_count)?;
     Ok(fields)
 }
 
