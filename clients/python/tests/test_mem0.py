@@ -1,5 +1,6 @@
 import itertools
 import json
+import uuid
 from urllib.parse import unquote
 
 import pytest
@@ -214,7 +215,7 @@ async def test_entities_rank_memories_with_a_key_for_the_collection(
     options = ["--json", "--role=write", f"--prefix=mem0/{assistant}/"]
     key = json.loads(cluster.run_command("keys", "create", *options))["key"]
     with Client(urls, key, timeout=60) as client:
-        config["vector_store"]["config"]["client"] = client
+        config["vector_store"]["config"] |= {"client": client, "require_legacy_access": False}
         memory = memory_type.from_config(config)
         await resolve_result(memory.add("Tea in Oslo", user_id="u1"))
         response = await resolve_result(
@@ -265,6 +266,44 @@ def test_erase_user_removes_and_counts_all_records_of_one_user(memory, store, cl
         memory_count=2, entity_count=2, reference_count=10
     )
     assert list_records(client, assistant) == expected
+
+
+@pytest.mark.parametrize("user_id", ["ada\n", "\u00a0ada ", 0, uuid.UUID(int=7)])
+@without_proxies
+def test_erase_user_takes_the_ids_that_mem0_takes(memory, store, client, assistant, user_id):
+    memory.add("text", user_id=user_id, infer=False)
+    assert store.erase_user(user_id) == UserErasure(1, 0, 1)
+    assert list_records(client, assistant) == []
+
+
+@without_proxies
+def test_ids_that_cannot_be_erased_are_refused(store):
+    for user_id in (None, "", " ", " * "):
+        with pytest.raises(ValueError, match="user_id is"):
+            store.erase_user(user_id)
+    with pytest.raises(ValueError, match="whitespace"):
+        store.insert([VECTOR], [{"user_id": "ada "}])
+
+
+@without_proxies
+def test_erasure_fails_if_the_key_does_not_cover_legacy_entities(
+    cluster, urls, config, client, assistant
+):
+    write_legacy_entity(client, assistant, "ada", "m")
+    options = ["--json", "--role=write", f"--prefix=mem0/{assistant}/"]
+    key = json.loads(cluster.run_command("keys", "create", *options))["key"]
+    with Client(urls, key, timeout=60) as restricted_client:
+        config["vector_store"]["config"]["client"] = restricted_client
+        memory = Memory.from_config(config)
+        memory.add("text", user_id="ada", infer=False)
+        for erase in (
+            lambda: memory.vector_store.erase_user("ada"),
+            memory.entity_store.reset,
+            memory.reset,
+        ):
+            with pytest.raises(PermissionError, match=f"mem0/{assistant}_entities/"):
+                erase()
+        assert list_texts(memory.get_all(filters={"user_id": "ada"})) == ["text"]
 
 
 @pytest.mark.parametrize("key", ["user_id", "agent_id", "run_id"])

@@ -22,6 +22,8 @@ class RecallMem0Config(BaseModel):
     collection_name: str = "mem0"
     embedding_model_dims: int | None = None
     """Accepted as for other providers. The cluster fixes the dimension."""
+    require_legacy_access: bool = True
+    """Whether an erasure fails if the API key does not cover the entities of release 0.1.0."""
     parent_collection_name: str | None = None
     """Set in the copy from which mem0 creates the store of a collection's entities."""
 

@@ -47,10 +47,13 @@ def list_collections(client: Client) -> list[str]:
     return sorted({unquote(name.split("/")[1]) for name in client.list_assistants(ROOT_PREFIX)})
 
 
-def open_entity_layouts(client: Client, collection_name: str) -> list["Layout"]:
+def open_entity_layouts(
+    client: Client, collection_name: str, *, require_legacy_access: bool
+) -> list["Layout"]:
     """Returns the layouts that hold the entities of a collection. The first takes new ones.
 
     Version 0.1.0 stored entities beside their collection, which a key for its prefix cannot access.
+    With such a key they are left out, unless `require_legacy_access` is set.
     """
     prefixes = [build_prefix(collection_name) + "entities/"]
     legacy_prefix = build_prefix(collection_name + ENTITY_COLLECTION_SUFFIX)
@@ -60,6 +63,12 @@ def open_entity_layouts(client: Client, collection_name: str) -> list["Layout"]:
     except RefusedError as error:
         if error.code != "forbidden":
             raise
+        if require_legacy_access:
+            raise PermissionError(
+                f"nothing was erased, because the API key does not cover {legacy_prefix!r}, where "
+                "release 0.1.0 stored entities; use a key that does, or set "
+                "require_legacy_access=False if that prefix is empty"
+            ) from error
     return [Layout(client, prefix) for prefix in prefixes]
 
 

@@ -54,9 +54,22 @@ def check_scope(payload: JsonObject, stored: Memory | None) -> None:
     for key in SCOPE_KEYS:
         if payload.get(key) is not None:
             check_scope_value(key, payload[key])
+    # `erase_user` could not reach an id that `Memory` would have trimmed.
+    user_id = payload.get("user_id")
+    if stored is None and user_id is not None and user_id != normalize_user_id(user_id):
+        raise ValueError(f"user_id is {user_id!r}, but must not start or end with whitespace")
     # A move between partitions could not be atomic.
     if stored and list_scopes(stored.metadata) != list_scopes(payload):
         raise ValueError(f"the user_id, agent_id and run_id of memory {stored.id!r} cannot change")
+
+
+def normalize_user_id(user_id: object) -> str:
+    """Returns the id under which mem0's `Memory` stores the records of `user_id`."""
+    trimmed_id = str(user_id).strip()
+    if user_id is None or not trimmed_id:
+        raise ValueError(f"user_id is {user_id!r}, but must not be empty")
+    check_scope_value("user_id", trimmed_id)
+    return trimmed_id
 
 
 class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
@@ -66,10 +79,12 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         collection_name: str = "mem0",
         embedding_model_dims: int | None = None,
         parent_collection_name: str | None = None,
+        require_legacy_access: bool = True,
     ) -> None:
         self.embedding_model_dims = embedding_model_dims
         self._client = client
         self._parent_collection_name = parent_collection_name
+        self._require_legacy_access = require_legacy_access
         self.create_col(collection_name)
 
     def create_col(
@@ -165,13 +180,11 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
                 self._client.delete_memory(memory.assistant, vector_id)
                 layout.delete_locator(vector_id)
 
-    def erase_user(self, user_id: str) -> UserErasure:
+    def erase_user(self, user_id: str | int | uuid.UUID) -> UserErasure:
         """Removes all records of `user_id`. A repeated call completes one that has failed."""
-        check_scope_value("user_id", user_id)
-        layouts = [*self._open_layouts(), *open_entity_layouts(self._client, self.collection_name)]
-        erasures = [
-            each.erase_partition(each.get_partition({"user_id": user_id})) for each in layouts
-        ]
+        scope = {"user_id": normalize_user_id(user_id)}
+        layouts = self._open_layouts_for_erasure()
+        erasures = [layout.erase_partition(layout.get_partition(scope)) for layout in layouts]
         return UserErasure(
             memory_count=erasures[0].memory_count,
             entity_count=sum(each.memory_count for each in erasures[1:]),
@@ -188,11 +201,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         return {"name": self.collection_name, "distance": "cosine"}
 
     def delete_col(self) -> None:
-        layouts = self._open_layouts()
         # mem0 resets the entities only if this process has used them.
-        if self._get_entity_owner() is None:
-            layouts = [*open_entity_layouts(self._client, self.collection_name), *layouts]
-        for layout in layouts:
+        for layout in reversed(self._open_layouts_for_erasure()):
             layout.erase_collection()
 
     def reset(self) -> None:
@@ -210,8 +220,20 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             if (owner := self._get_entity_owner()) is None:
                 self._layouts = [Layout(self._client, build_prefix(self.collection_name))]
             else:
-                self._layouts = open_entity_layouts(self._client, owner)
+                self._layouts = open_entity_layouts(
+                    self._client, owner, require_legacy_access=False
+                )
         return self._layouts
+
+    def _open_layouts_for_erasure(self) -> builtins.list[Layout]:
+        """Returns the layouts of this store's records, followed by those of their entities."""
+        owner = self._get_entity_owner()
+        entity_layouts = open_entity_layouts(
+            self._client,
+            self.collection_name if owner is None else owner,
+            require_legacy_access=self._require_legacy_access,
+        )
+        return [*self._open_layouts(), *entity_layouts] if owner is None else entity_layouts
 
     def _find_memory(self, id: str) -> Memory | None:
         return next(filter(None, (layout.find_memory(id) for layout in self._open_layouts())), None)
