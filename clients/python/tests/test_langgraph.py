@@ -1,3 +1,4 @@
+import json
 import random
 from typing import TypedDict
 
@@ -17,7 +18,7 @@ from langgraph.store.memory import InMemoryStore
 
 from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.proxies import PROXIES, without_proxies
-from recallstore import Prefix, Put
+from recallstore import Client, Prefix, Put
 from recallstore.langgraph import RecallStore
 
 INDEX = {"dims": DIMENSION, "embed": DeterministicFakeEmbedding(size=DIMENSION), "fields": ["text"]}
@@ -161,6 +162,21 @@ def test_vectors_of_a_concurrently_replaced_version_are_ignored(store, client, a
     assert [(item.key, item.score) for item in store.search((), query="z", limit=2)] == expected
     store.delete(("a",), "k")
     assert [memory.id for memory in client.list_memories(Prefix(assistant))] == ["0:other"]
+
+
+@without_proxies
+def test_read_key_ignores_the_orphans_that_it_cannot_delete(
+    cluster, urls, store, client, assistant
+):
+    store.put(("a",), "k", {"parts": ["x", "y", "z"]}, index=["parts[*]"])
+    client.delete_memory(f"{assistant}.a.", "0:k")
+    options = ["--json", "--role=read", f"--prefix={assistant}"]
+    key = json.loads(cluster.run_command("keys", "create", *options))["key"]
+    with Client(urls, key, token=client.token, timeout=60) as reader:
+        reads = [SearchOp((), query="z"), ListNamespacesOp()]
+        assert RecallStore(reader, name=assistant, index=INDEX).batch(reads) == [[], []]
+    assert store.collect_garbage(("b",)) == 0
+    assert store.collect_garbage(("a",)) == 2
 
 
 @pytest.mark.parametrize(

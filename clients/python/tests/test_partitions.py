@@ -5,9 +5,12 @@ from pathlib import Path
 
 import pytest
 import pytest_asyncio
+from langchain_core.embeddings import DeterministicFakeEmbedding
+from langgraph.store.base import ListNamespacesOp, SearchOp
 
 from clients.python.tests.local_cluster import BINARY, DIMENSION
-from recallstore import Client, EntryId, SessionWriteLostError
+from recallstore import Client, EntryId, Prefix, SessionWriteLostError
+from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, UserErasure
 from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
 
@@ -97,6 +100,46 @@ async def test_erase_user_names_the_replicas_that_it_could_not_cover(cluster, cl
         assert first.erase_user("ada") == UserErasure(0, 0, 0, ["r2-1", "r2-2"])
     assert first.erase_user("ada") == UserErasure(memory_count=0, entity_count=0, reference_count=2)
     assert list(clients[0].list_assistants(f"mem0/{assistant}")) == []
+
+
+NAMESPACE = ("users", "ada")
+THREE_TEXTS = {"texts": ["tea", "coffee", "water"]}
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def stores_with_orphans(cluster, clients, assistant):
+    """The second region has deleted a LangGraph item without having seen its three vectors."""
+    index = {"embed": DeterministicFakeEmbedding(size=DIMENSION), "fields": ["texts[*]"]}
+    first, second = (RecallStore(client, name=assistant, index=index) for client in clients)
+    async with partition_regions(cluster):
+        first.put(NAMESPACE, "key", THREE_TEXTS)
+        second.delete(NAMESPACE, "key")
+    assert first.get(NAMESPACE, "key") is None
+    assert count_memories(clients[0], assistant) == 2
+    return first, second
+
+
+def count_memories(client, prefix):
+    return len(list(client.list_memories(Prefix(prefix))))
+
+
+@pytest.mark.parametrize("read", [SearchOp(NAMESPACE, query="tea"), ListNamespacesOp()])
+async def test_reads_collect_orphaned_vectors(stores_with_orphans, clients, assistant, read):
+    assert stores_with_orphans[0].batch([read]) == [[]]
+    assert count_memories(clients[0], assistant) == 0
+
+
+async def test_garbage_collection_keeps_the_vectors_of_a_concurrent_put(
+    cluster, stores_with_orphans, clients, assistant
+):
+    first, second = stores_with_orphans
+    async with partition_regions(cluster):
+        first.put(NAMESPACE, "key", THREE_TEXTS)
+        assert second.collect_garbage() == 2
+    assert second.collect_garbage() == 0
+    assert count_memories(clients[1], assistant) == 3
+    for text in THREE_TEXTS["texts"]:
+        assert [item.score for item in second.search(NAMESPACE, query=text)] == [pytest.approx(1)]
 
 
 async def test_write_that_was_lost_with_its_region_is_raised_once(cluster, clients, assistant):

@@ -1,8 +1,9 @@
 """The memories that represent an item.
 
 The primary memory `0:KEY` has the value as JSON text, and the first vector. Each further vector
-is a memory `N:KEY` without text. One batch writes them all, with one random `version`. Concurrent
-writes of a key can leave vectors of the losing version, which a search recognizes by that field.
+is a memory `N/VERSION` without text. One batch writes them all, with one random `version`.
+Concurrent writes of a key can leave vectors of the losing version. No put reuses their ids, so
+deleting them cannot remove a vector that another region writes meanwhile.
 """
 
 import json
@@ -18,6 +19,7 @@ from recallstore._limits import MAX_METADATA_BYTES
 from recallstore.langgraph._filters import build_filter_metadata, compute_digest
 
 IS_PRIMARY = {"vector_index": 0}
+IS_SECONDARY = {"vector_index": {"$gt": 0}}
 HAS_NO_VECTOR = {"vector_count": 0}
 
 
@@ -30,18 +32,14 @@ def parse_namespace(assistant: str) -> tuple[str, ...]:
     return tuple(assistant.split(".")[1:-1])
 
 
-def build_memory_id(key: str, vector_index: int = 0) -> str:
-    return f"{vector_index}:{key}"
-
-
-def parse_key(memory: Memory) -> str:
-    return memory.id.partition(":")[2]
+def build_primary_id(key: str) -> str:
+    return f"0:{key}"
 
 
 def parse_item_fields(primary: Memory) -> dict[str, Any]:
     return {
         "namespace": parse_namespace(primary.assistant),
-        "key": parse_key(primary),
+        "key": primary.id.partition(":")[2],
         "value": json.loads(primary.text),
         "created_at": primary.created_at,
         "updated_at": primary.updated_at,
@@ -52,7 +50,7 @@ def plan_write(
     op: PutOp, vectors: Sequence[Embedding], stored: list[Memory]
 ) -> list[BatchOperation]:
     """Returns the operations that replace `stored`, the current memories of `op.key`."""
-    primary_id = build_memory_id(op.key)
+    primary_id = build_primary_id(op.key)
     operations: dict[str, BatchOperation] = {
         id: Delete(id) for id in (primary_id, *(memory.id for memory in stored))
     }
@@ -72,7 +70,7 @@ def plan_write(
         )
     created_at = next((memory.created_at for memory in stored if memory.id == primary_id), None)
     for index in range(max(1, len(vectors))):
-        id = build_memory_id(op.key, index)
+        id = primary_id if index == 0 else f"{index}/{metadata['version']}"
         operations[id] = Put(
             id,
             text if index == 0 else "",

@@ -9,6 +9,7 @@ from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_FILTER_VALUES, MAX_K
 from recallstore.langgraph._filters import translate_filter
 from recallstore.langgraph._items import HAS_NO_VECTOR, IS_PRIMARY, parse_item_fields
+from recallstore.langgraph._orphans import list_primaries, try_delete_orphans
 
 
 def search_items(
@@ -54,6 +55,8 @@ def rank_items(
         for primary in primaries:
             score = best_hits[primary.metadata["version"]].score
             items[primary.assistant, primary.id] = score, primary
+        if superseded := best_hits.keys() - {primary.metadata["version"] for primary in primaries}:
+            try_delete_orphans(client, scope, list(superseded))
         # A version without a primary was replaced, and the next search finds its successor.
         if len(hits) < k and len(primaries) == len(best_hits) < missing_count:
             break
@@ -66,7 +69,5 @@ def fetch_primaries(client: Client, scope: Prefix, hits: dict[str, ScoredMemory]
     """Returns the primary memory of each version in `hits` that is still current."""
     primaries: list[Memory] = [hit for hit in hits.values() if hit.metadata["vector_index"] == 0]
     if versions := [version for version, hit in hits.items() if hit.metadata["vector_index"] > 0]:
-        primaries += client.list_memories(
-            scope, filter={**IS_PRIMARY, "version": {"$in": versions}}
-        )
+        primaries += list_primaries(client, scope, versions)
     return primaries

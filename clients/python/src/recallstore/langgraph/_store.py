@@ -1,6 +1,7 @@
 """Runs batches of LangGraph's operations."""
 
 import asyncio
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -27,13 +28,14 @@ from recallstore._batches import write_groups
 from recallstore._limits import MAX_FILTER_VALUES
 from recallstore.langgraph._filters import compute_digest
 from recallstore.langgraph._items import (
+    IS_PRIMARY,
     build_assistant,
-    build_memory_id,
+    build_primary_id,
     parse_item_fields,
-    parse_key,
     parse_namespace,
     plan_write,
 )
+from recallstore.langgraph._orphans import delete_orphans, try_delete_orphans
 from recallstore.langgraph._search import search_items
 
 Namespace = tuple[str, ...]
@@ -80,6 +82,11 @@ class RecallStore(BaseStore):
         documents = await model.aembed_documents(batch.documents) if batch.documents else []
         return await asyncio.to_thread(self._run_batch, batch, queries, documents)
 
+    def collect_garbage(self, namespace_prefix: Namespace = ()) -> int:
+        """Deletes the vectors of puts that lost to a concurrent write, and returns their count."""
+        validate_operation(SearchOp(namespace_prefix))
+        return delete_orphans(self._client, Prefix(build_assistant(self._name, namespace_prefix)))
+
     def _prepare_batch(self, ops: Iterable[Op]) -> Batch:
         ops = list(ops)
         puts: dict[Namespace, dict[str, PutOp]] = defaultdict(dict)
@@ -114,7 +121,7 @@ class RecallStore(BaseStore):
     def _run_read(self, op: Op, query_vectors: dict[str, Embedding]) -> Result:
         if isinstance(op, GetOp):
             assistant = build_assistant(self._name, op.namespace)
-            primary = self._client.get_memory(assistant, build_memory_id(op.key))
+            primary = self._client.get_memory(assistant, build_primary_id(op.key))
             return Item(**parse_item_fields(primary)) if primary else None
         if isinstance(op, SearchOp):
             scope = Prefix(build_assistant(self._name, op.namespace_prefix))
@@ -127,14 +134,22 @@ class RecallStore(BaseStore):
         conditions = op.match_conditions or ()
         path = next((tuple(each.path) for each in conditions if each.match_type == "prefix"), ())
         literal_prefix = path[: path.index("*")] if "*" in path else path
-        assistants = self._client.list_assistants(build_assistant(self._name, literal_prefix))
-        namespaces = {
-            namespace[: op.max_depth]
-            for namespace in map(parse_namespace, assistants)
-            if all(matches_condition(namespace, condition) for condition in conditions)
-        }
+        assistants: dict[Namespace, list[str]] = defaultdict(list)
+        for assistant in self._client.list_assistants(build_assistant(self._name, literal_prefix)):
+            namespace = parse_namespace(assistant)
+            if all(matches_condition(namespace, condition) for condition in conditions):
+                assistants[namespace[: op.max_depth]].append(assistant)
         # Assistants order by bytes, which differs from the order of tuples.
-        return sorted(namespaces)[op.offset : op.offset + op.limit]
+        namespaces = (each for each in sorted(assistants) if self._has_items(assistants[each]))
+        return list(itertools.islice(namespaces, op.offset, op.offset + op.limit))
+
+    def _has_items(self, assistants: list[str]) -> bool:
+        """Also collects each assistant that turns out to hold only orphans."""
+        for assistant in assistants:
+            if any(self._client.list_memories(assistant, filter=IS_PRIMARY, limit=1)):
+                return True
+            try_delete_orphans(self._client, assistant)
+        return False
 
     def _write_items(
         self, assistant: str, puts: dict[str, PutOp], vectors: dict[str, Embedding]
@@ -144,10 +159,10 @@ class RecallStore(BaseStore):
         for start in range(0, len(digests), MAX_FILTER_VALUES):
             filter = {"key": {"$in": digests[start : start + MAX_FILTER_VALUES]}}
             for memory in self._client.list_memories(assistant, filter=filter):
-                stored[parse_key(memory)].append(memory)
+                stored[memory.metadata["key"]].append(memory)
         groups = [
-            plan_write(op, [vectors[text] for text in self._extract_texts(op)], stored[key])
-            for key, op in puts.items()
+            plan_write(op, [vectors[text] for text in self._extract_texts(op)], stored[digest])
+            for digest, op in zip(digests, puts.values(), strict=True)
         ]
         write_groups(self._client, assistant, groups)
 
