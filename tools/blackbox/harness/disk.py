@@ -1,16 +1,19 @@
 """An ext4 file system on a loop device, which can lose power, stall, fill up or fail reads."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import functools
 import os
 import struct
 import subprocess
+import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
+CLONE_NEWNS = 0x20000
 FS_IOC_SHUTDOWN = 0x8004587D
 FIFREEZE = 0xC0045877
 FITHAW = 0xC0045878
@@ -31,8 +34,30 @@ def run_command(*arguments: str | Path, expected_status: int = 0) -> str:
     return result.stdout
 
 
+def get_mount_namespace() -> int:
+    return Path("/proc/thread-self/ns/mnt").stat().st_ino
+
+
+@functools.cache
+def enter_mount_namespace() -> int:
+    """Moves this thread, and the threads and processes that it starts, to a new mount namespace.
+
+    Any process can copy the host's namespace. Its copy of a mount keeps a file system that was
+    shut down alive after `umount`, and the next `mount` then gets that one, which fails with EIO.
+    """
+    if sys.platform != "linux":
+        raise OSError("mount namespaces need Linux")
+    # `os.unshare` needs Python 3.12.
+    if ctypes.CDLL(None, use_errno=True).unshare(CLONE_NEWNS) != 0:
+        raise OSError(f"unshare(CLONE_NEWNS) failed: {os.strerror(ctypes.get_errno())}")
+    # Mounts and unmounts still propagate from the host, but no longer to it.
+    run_command("mount", "--make-rslave", "/")
+    return get_mount_namespace()
+
+
 class LoopDisk:
     def __init__(self, mount_point: Path, size_bytes: int) -> None:
+        self._mount_namespace = enter_mount_namespace()
         self.mount_point = mount_point.resolve()
         self._image = self.mount_point.with_suffix(".img")
         self._canary = self.mount_point / "canary"
@@ -58,6 +83,8 @@ class LoopDisk:
         run_command("e2fsck", "-fy", self._image, expected_status=1)
 
     def mount(self) -> None:
+        if get_mount_namespace() != self._mount_namespace:
+            raise RuntimeError("this thread started before the first LoopDisk's mount namespace")
         # `loop` detaches the device on unmount, `discard` keeps the image sparse, and a long
         # `commit` interval stops the journal from hiding a missing directory sync.
         options = "loop,discard,noinit_itable,commit=300"

@@ -28,6 +28,7 @@ Link = tuple[str, str]
 class LinkState(ctypes.Structure):
     _fields_ = (
         ("byte_limit", ctypes.c_int64),
+        ("reset_count", ctypes.c_int64),
         ("is_reset", ctypes.c_bool),
         ("forwarded_bytes", ctypes.c_int64),
         ("blocked_count", ctypes.c_int64),
@@ -109,6 +110,7 @@ class Network:
         for link in links:
             self._states[link].byte_limit = 0
             self._states[link].is_reset = True
+            self._states[link].reset_count += 1
 
     def heal_links(self) -> None:
         for state in self._states.values():
@@ -221,6 +223,7 @@ async def receive_chunks(
 async def send_chunks(
     queue: asyncio.Queue[tuple[float, bytes]], writer: asyncio.StreamWriter, state: LinkState
 ) -> None:
+    initial_reset_count = state.reset_count
     while True:
         due_time, chunk = await queue.get()
         if (remaining_s := due_time - time.monotonic()) > 0:
@@ -230,6 +233,9 @@ async def send_chunks(
             raise ConnectionAbortedError
         while chunk:
             byte_count = min(len(chunk), await wait_for_allowance(state))
+            # `raise_on_reset` can miss a reset that is shorter than `POLL_INTERVAL_S`.
+            if state.reset_count != initial_reset_count:
+                raise ConnectionResetError
             state.forwarded_bytes += byte_count
             writer.write(chunk[:byte_count])
             chunk = chunk[byte_count:]

@@ -1,7 +1,9 @@
 """Old, empty, full, damaged and powerless disks."""
 
 import asyncio
+import os
 import random
+from pathlib import Path
 
 import pytest
 
@@ -53,6 +55,12 @@ def test_power_loss_drops_unsynced_data(disk):
     disk.cut_power()
     assert disk.restore_power()
     assert not (disk.mount_point / "unsynced").exists()
+
+
+def test_mount_is_invisible_to_the_parent_process(disk):
+    disk.mount()
+    assert str(disk.mount_point) in Path("/proc/self/mounts").read_text()
+    assert str(disk.mount_point) not in Path(f"/proc/{os.getppid()}/mounts").read_text()
 
 
 def test_power_loss_refuses_the_mount_of_another_image(disk, tmp_path):
