@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import os
+import shutil
 import subprocess
 import time
 
@@ -35,6 +36,8 @@ def configure_nginx(directory, port, upstream_url):
 
 
 def configure_traefik(directory, port, upstream_url):
+    if not shutil.which("traefik"):
+        pytest.skip("traefik is not on PATH; scripts/install-proxies needs micromamba for it")
     (directory / "routes.toml").write_text(f"""
         http.routers.replica = {{ rule = "PathPrefix(`/`)", service = "replica" }}
         http.services.replica.loadBalancer.servers = [{{ url = "{upstream_url}" }}]
