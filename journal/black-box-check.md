@@ -359,3 +359,11 @@ Both were reverted, because a silent loss is worse than a false report. The dire
 
 The third attempt uses no clock. Only a put ends a delete, so a delete that seems to lose to an update proves that compaction removed the put. It passed 28,000 seeds and
 eight runs on four replicas. It does not cover a compacted put between a delete and another put.
+
+## Two faults of the harness
+
+A power loss once ended with `EIO` after the remount. Running `unshare --mount sleep 3` between the mount and the power loss reproduces it: the copied mount keeps
+the shut-down file system alive, and `mount` reuses it. With the harness in its own mount namespace, the same steps pass.
+
+A test of a lost write failed in 3 of 6 runs on a 32-core machine, because the write survived. Its partition lasted 20 to 45 ms, and the proxies poll for a reset every
+50 ms, so they delivered the held bytes after the heal. They now count resets, and 12 of 12 runs pass.

@@ -82,6 +82,9 @@ A path with n dots has 2^n spellings, so both evaluators follow the keys that ex
 `caseless` and `unicode-normalization`. Ending with NFD, as Unicode does for equality, would find `e` in `é` and 하 in 한. Compatibility normalization
 would equate `x²` with `x2`, and can expand a character eighteenfold. `icu_casemap` would add ICU4X's provider crates to the server.
 
+`caseless` has Unicode 16, so pairs that lowercasing had matched, such as U+A7CE and U+A7CF, stopped matching. The fold now lowercases first, with the standard
+library's Unicode 17. A test checks every character against its lowercase, uppercase and default folding. The figures below predate that step.
+
 Nanoseconds per byte, the best of 500 calls on about 1 KB, on two busy cores. Pure ASCII needs no table and is unchanged.
 
 | Text | Lowercasing | Folding | Folding that skips ASCII characters (chosen) |

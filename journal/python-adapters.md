@@ -25,6 +25,16 @@ and a search drops a hit whose version has no primary memory.
 The differential test first failed on `index=["$"]`. I had assumed that it embeds the whole value, as `fields=["$"]` does. `InMemoryStore` reads it
 as a field named `$`, and the adapter now does too. The test's reference removes empty namespaces and old vectors, which `InMemoryStore` keeps.
 
+### Collecting a loser's vectors
+
+A put with three vectors that lost to a delete across a partition left two embeddings live, and its namespace listed. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Delete `1:KEY` to `999:KEY` without reading | 1,000 tombstones for each delete. |
+| Delete the orphans under their ids `N:KEY` | Such a delete can win over a new put in another region, and remove vectors of a live item. |
+| Name further vectors `N/VERSION`, and collect them in reads and in `collect_garbage` (chosen) | Safe in a partition. Replacing an item of n vectors leaves n - 1 deleted ids, and each listed namespace costs a request. |
+
 ## mem0's ids and scopes
 
 | Option | Verdict |
@@ -54,6 +64,9 @@ mem0 opens a second collection, `COLLECTION_entities`, and only logs its errors.
 
 Deriving the references from the user's live memories would miss those of deleted memories and failed adds. A list of references for each user would add a write
 to every add, and lack the existing data. So `erase_user` scans. New references name their partition in the metadata, so only old ones are read from the log.
+
+A key for `mem0/COLLECTION/` cannot see whether old entities exist, and the erasure used to assume that none do. Old locators are no evidence either way, because
+entities outlive their memories. So the erasure now fails, unless the configuration states that there are none.
 
 ## mem0's updates
 
