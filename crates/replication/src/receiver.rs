@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Origin, Sequence};
+use recallstore_model::{Incarnation, Origin, Sequence};
 
+use crate::source::{RelayMonitor, StreamSample};
 use crate::stall::StallTimer;
 use crate::{FrameSpan, Link, Message, Replicator, Stream, TARGET_MESSAGE_BYTES};
 
@@ -23,11 +24,13 @@ pub(crate) struct Inbound {
     accepted: Sequence,
     /// The last accepted sequence that came from a peer, and not from a salvage file.
     received: Sequence,
+    accepted_bytes: u64,
     queued_bytes: u64,
     window_bytes: u64,
     subscription: Option<Subscription>,
     stall: StallTimer,
     replacement_until: Duration,
+    relay_monitor: RelayMonitor,
 }
 
 #[derive(Clone, Copy)]
@@ -64,6 +67,10 @@ impl Inbound {
         &self.stall
     }
 
+    pub fn get_relay_monitor(&self) -> &RelayMonitor {
+        &self.relay_monitor
+    }
+
     pub fn get_received_sequence(&self) -> Sequence {
         self.received
     }
@@ -94,6 +101,7 @@ impl Replicator {
             if stream.is_some() {
                 inbound.received = span.last();
             }
+            inbound.accepted_bytes += span.byte_count();
             inbound.queued_bytes += span.byte_count();
             inbound.stall = StallTimer::default();
         } else {
@@ -174,7 +182,9 @@ impl Replicator {
             .collect();
         origins.sort_unstable();
         origins.dedup();
+        let missing_count = self.count_missing_entries();
         for origin in origins {
+            self.monitor_relay(origin, missing_count, now);
             self.update_subscription(origin, now);
         }
         self.update_windows(now);
@@ -188,8 +198,9 @@ impl Replicator {
     /// A shared window lets one origin fill a long link, and bounds the memory of many.
     fn update_windows(&mut self, now: Duration) {
         let count_missing = |&Origin { incarnation, .. }| {
-            let held = self.iter_contacts().map(|peer| peer.durable.get(incarnation).0).max();
-            held.unwrap_or(0).saturating_sub(self.durable.get(incarnation).0)
+            self.find_offered_sequence(incarnation)
+                .0
+                .saturating_sub(self.durable.get(incarnation).0)
         };
         let missing_counts: Vec<u64> = self.inbound.keys().map(count_missing).collect();
         let total_count = missing_counts.iter().copied().fold(0, u64::saturating_add);
@@ -200,9 +211,35 @@ impl Replicator {
         let shared_bytes = if self.is_replaying { self.settings.replay_window_bytes } else { 0 };
         for (inbound, missing_count) in self.inbound.values_mut().zip(missing_counts) {
             let share = missing_count as f64 / total_count.max(1) as f64;
-            inbound.window_bytes =
+            let window_bytes =
                 self.settings.stream_window_bytes + (share * shared_bytes as f64) as u64;
+            inbound.window_bytes = inbound.relay_monitor.limit_window(window_bytes);
         }
+    }
+
+    /// Returns the last sequence of `origin` that a connected peer holds.
+    pub(crate) fn find_offered_sequence(&self, origin: Incarnation) -> Sequence {
+        self.iter_contacts().map(|peer| peer.durable.get(origin)).max().unwrap_or_default()
+    }
+
+    fn monitor_relay(&mut self, origin: Origin, missing_count: u64, now: Duration) {
+        let Inbound { accepted, accepted_bytes, subscription, .. } = *self.get_inbound(origin);
+        let relay = (subscription
+            .and_then(|subscription| self.find_linked_peer(subscription.link)))
+        .filter(|peer| peer.is_same_region && peer.member.name != origin.replica);
+        let sample = StreamSample {
+            time: now,
+            relay: relay.map(|peer| peer.member.name),
+            is_source_exhausted: relay
+                .is_some_and(|peer| !peer.has_entries_after(origin, accepted)),
+            accepted,
+            offered: self.find_offered_sequence(origin.incarnation),
+            accepted_bytes,
+            missing_count,
+        };
+        let inbound = self.get_inbound(origin);
+        inbound.relay_monitor.record_sample(sample);
+        inbound.window_bytes = inbound.relay_monitor.limit_window(inbound.window_bytes);
     }
 
     fn update_subscription(&mut self, origin: Origin, now: Duration) {
@@ -286,11 +323,13 @@ impl Replicator {
         self.inbound.entry(origin).or_insert_with(|| Inbound {
             accepted: self.durable.get(origin.incarnation),
             received: Sequence(0),
+            accepted_bytes: 0,
             queued_bytes: 0,
             window_bytes: self.settings.stream_window_bytes,
             subscription: None,
             stall: StallTimer::default(),
             replacement_until: Duration::ZERO,
+            relay_monitor: RelayMonitor::default(),
         })
     }
 }

@@ -20,6 +20,8 @@ pub struct Network {
     /// Indexed by sender, then receiver.
     blocked_until: Vec<Vec<Duration>>,
     region_link: SharedLink,
+    /// If present, `region_link` carries only what this node receives from other regions.
+    limited_node: Option<usize>,
     /// When a message other than a heartbeat was last sent.
     pub last_activity_at: Duration,
     pub cross_region_frame_bytes: usize,
@@ -77,6 +79,7 @@ impl Network {
             connection_count: 0,
             blocked_until: vec![vec![Duration::ZERO; node_count]; node_count],
             region_link: SharedLink::default(),
+            limited_node: None,
             last_activity_at: Duration::ZERO,
             cross_region_frame_bytes: 0,
         }
@@ -127,6 +130,13 @@ impl Simulation {
     pub fn limit_bandwidth(&mut self, bytes_per_second: usize, duration: Duration) {
         self.network.region_link =
             SharedLink::new(bytes_per_second, self.now.saturating_add(duration));
+        self.network.limited_node = None;
+    }
+
+    /// Limits only the frames that `node` receives from other regions, until the network heals.
+    pub fn limit_node_bandwidth(&mut self, node: usize, bytes_per_second: usize) {
+        self.limit_bandwidth(bytes_per_second, Duration::MAX);
+        self.network.limited_node = Some(node);
     }
 
     /// Whether a peer of `node` last reported a full disk, although its disk has no limit.
@@ -253,8 +263,10 @@ impl Simulation {
         let [first, second] = self.get_connection(address).each_ref().map(|end| end.node);
         let mut delay = self.rng.draw_micros(50, self.parameters.max_local_delay_micros);
         if !self.is_same_region(first, second) {
-            delay +=
-                self.parameters.region_delay + self.network.region_link.get_queue_delay(self.now);
+            delay += self.parameters.region_delay;
+            if self.network.limited_node.is_none_or(|node| node == [first, second][address.side]) {
+                delay += self.network.region_link.get_queue_delay(self.now);
+            }
         }
         let arrival = self.now + delay;
         let queue =
@@ -279,6 +291,7 @@ impl Simulation {
             return self.schedule_delivery(address, POLL_INTERVAL);
         }
         if let Some((_, Packet::Message { unsent_bytes, .. })) = queue.packets.front_mut()
+            && self.network.limited_node.is_none_or(|node| node == receiver)
             && let Some(delay) = self.network.region_link.transmit_chunk(unsent_bytes, self.now)
         {
             self.schedule_delivery(address, delay);

@@ -77,6 +77,25 @@ impl Simulation {
         self.heal_network();
         self.wait_for_convergence();
     }
+
+    /// Writes on `writer` several times as fast as `slow_node`, which is in another region, can
+    /// receive from there. Every other replica must stay current.
+    pub fn check_slow_node(&mut self, writer: usize, slow_node: usize) {
+        self.limit_node_bandwidth(slow_node, 2000);
+        for _ in 0..200 {
+            w4_availability::check_writes(self, [writer]);
+            self.run_for(Duration::from_millis(25));
+        }
+        self.run_for(Duration::from_secs(1));
+        for node in self.list_nodes().filter(|node| *node != slow_node) {
+            let lag = self.get_replica(node).get_status().lag;
+            require!(
+                "traffic",
+                lag == 0,
+                "node {node} lacks {lag} entries beside the slow node {slow_node}"
+            );
+        }
+    }
 }
 
 fn count_other_regions(simulation: &Simulation) -> usize {

@@ -2,17 +2,44 @@
 
 use recallstore_simulator::{Parameters, Simulation, get_count};
 
+use crate::{SECOND, UNTIL_HEALED};
+
+fn start_with_wide_windows(region_sizes: &[usize]) -> Simulation {
+    let mut parameters = Parameters::for_script(region_sizes);
+    parameters.settings.tail_bytes = 1 << 20;
+    parameters.settings.protocol.stream_window_bytes = 1 << 16;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster
+}
+
 #[test]
 fn a_backlog_crosses_a_slow_link_once() {
     for (region_sizes, batch_count, batch_size) in
         [(&[2, 2][..], 1, 60), (&[2, 2], 20, 1), (&[3, 1, 2], 4, 20)]
     {
-        let mut parameters = Parameters::for_script(region_sizes);
-        parameters.settings.tail_bytes = 1 << 20;
-        parameters.settings.protocol.stream_window_bytes = 1 << 16;
-        let mut cluster = Simulation::new(parameters);
-        cluster.wait_for_convergence();
+        let mut cluster = start_with_wide_windows(region_sizes);
         cluster.check_slow_heal(batch_count, batch_size);
         assert_eq!(get_count("out of service: entries from peers are not being applied"), 0);
     }
+}
+
+#[test]
+fn a_slow_relay_delays_no_other_replica() {
+    for slow_node in 2..5 {
+        start_with_wide_windows(&[2, 3]).check_slow_node(0, slow_node);
+    }
+}
+
+#[test]
+fn a_relay_stays_if_the_link_between_the_regions_is_slow() {
+    let mut cluster = start_with_wide_windows(&[2, 2]);
+    cluster.limit_bandwidth(2000, UNTIL_HEALED);
+    for _ in 0..600 {
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        cluster.run_for(SECOND / 25);
+    }
+    assert_eq!(get_count("keeping a relay that is as fast as the probed source"), 2);
+    assert_eq!(get_count("replacing a slow relay"), 0);
+    cluster.check_recovery();
 }

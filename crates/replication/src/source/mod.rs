@@ -1,10 +1,14 @@
 //! Chooses the peer to pull an origin from, so that an entry enters a region about once.
 
+mod relay_monitor;
+
 use std::time::Duration;
 
 use recallstore_model::Origin;
+pub(crate) use relay_monitor::{RelayMonitor, StreamSample};
 
 use crate::peer::Peer;
+use crate::receiver::Inbound;
 use crate::{Link, ProtocolSettings, ReplicaState, Replicator};
 
 /// For this long, the region's peers are presumed to reach a newly connected replica too. Without
@@ -61,7 +65,7 @@ impl Replicator {
         current: Option<Link>,
         now: Duration,
     ) -> Option<Link> {
-        let nearest = (self.iter_holders(origin))
+        let nearest = (self.iter_holders(origin).filter(|peer| !self.is_slow_relay(peer, origin)))
             .max_by_key(|peer| (peer.is_same_region, peer.link() == current));
         let owner = self.find_owner(origin).filter(|owner| {
             // An equally near source stays while it has more, because its frames are in flight.
@@ -69,7 +73,7 @@ impl Replicator {
                 peer.link() != current || peer.is_same_region != owner.is_same_region
             })
         });
-        let holder = owner.or(nearest)?;
+        let holder = owner.or(nearest).or_else(|| self.iter_holders(origin).next())?;
         if holder.is_same_region {
             return holder.link();
         }
@@ -84,6 +88,11 @@ impl Replicator {
         holders.sort_by_key(|peer| !peer.is_same_region);
         let next = holders.iter().skip_while(|peer| peer.link() != current).nth(1);
         next.or(holders.first())?.link()
+    }
+
+    fn is_slow_relay(&self, peer: &Peer, origin: Origin) -> bool {
+        let monitor = self.inbound.get(&origin).map(Inbound::get_relay_monitor);
+        monitor.and_then(RelayMonitor::get_excluded_relay) == Some(peer.member.name)
     }
 
     /// Returns the peer that pulls `origin` into this region, or `None` if this replica does.
@@ -112,6 +121,7 @@ impl Replicator {
             let max_delay = if report.is_disk_full { stall_timeout } else { stale_timeout };
             let is_eligible =
                 (is_fetching || is_link_new || report.contacts.contains(&remote.member.name))
+                    && !self.is_slow_relay(peer, origin)
                     && report.blocked_duration < max_delay
                     && peer.durable.get(origin.incarnation).0 >= min_sequence;
             is_eligible.then(|| RelayPriority::new(is_fetching, report.state))
