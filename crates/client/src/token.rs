@@ -67,19 +67,20 @@ fn merge_tokens(current: &str, sent: &str, received: &str) -> String {
     let mut tokens: Vec<_> = texts.map(|text| (text, Token::decode_unverified(text))).collect();
     tokens.sort_by_key(|(_, token)| token.as_ref().map(|token| token.timestamp));
 
-    let mut union = Token::default();
-    let mut kept_texts = Vec::new();
-    for (text, token) in tokens.into_iter().rev() {
-        match token {
-            Some(token) if !kept_texts.is_empty() && union.includes_token(&token) => continue,
-            Some(token) => union.merge_token(&token),
-            // The format of a newer server.
-            None => {}
+    let mut index = 0;
+    while index < tokens.len() && tokens.len() > 1 {
+        let mut others = Token::default();
+        for (_, other) in tokens[..index].iter().chain(&tokens[index + 1..]) {
+            other.iter().for_each(|other| others.merge_token(other));
         }
-        kept_texts.push(text);
+        // A token that cannot be decoded has the format of a newer server.
+        if tokens[index].1.as_ref().is_some_and(|token| others.includes_token(token)) {
+            tokens.remove(index);
+        } else {
+            index += 1;
+        }
     }
-    kept_texts.reverse();
-    kept_texts.join(",")
+    Vec::from_iter(tokens.iter().map(|(text, _)| *text)).join(",")
 }
 
 fn parse_header(text: &str) -> Option<HeaderValue> {
@@ -97,7 +98,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn concurrent_writes_leave_a_complete_token_with_one_part_per_origin() {
+    fn concurrent_writes_leave_a_complete_token_with_two_parts_per_origin() {
         let key = TokenKey([7; 32]);
         let mut numbers: Vec<u64> = (1..=1000).collect();
         fastrand::Rng::with_seed(1).shuffle(&mut numbers);
@@ -110,7 +111,7 @@ mod tests {
             expected.merge_token(&token);
             session.merge_response(None, &token.encode(&key));
             assert!(Token::decode(&session.export(), &key).unwrap().includes_token(&expected));
-            assert!(session.export().split(',').count() <= 3);
+            assert!(session.export().split(',').count() <= 6);
         }
     }
 }

@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, KEY_ASSISTANT, OperationKind, Origin, Sequence, Timestamp, hash_parts};
+use crate::{
+    Entry, Incarnation, KEY_ASSISTANT, OperationKind, Origin, Sequence, Timestamp, hash_parts,
+};
 
 /// Distinguishes loss records from the other entries of [`KEY_ASSISTANT`].
 const ENTRY_ID_PREFIX: &str = "loss/";
@@ -23,6 +25,10 @@ impl LossId {
         let (first, last) = range.split_once('-')?;
         let (first, last) = (Sequence(first.parse().ok()?), Sequence(last.parse().ok()?));
         Some(Self { origin: origin.parse().ok()?, first, last })
+    }
+
+    pub fn contains(self, (incarnation, sequence): (Incarnation, Sequence)) -> bool {
+        incarnation == self.origin.incarnation && (self.first..=self.last).contains(&sequence)
     }
 
     pub fn entry_count(self) -> u64 {
@@ -52,6 +58,16 @@ pub struct Loss {
     pub id: LossId,
     /// `None` for several entries, and if nothing of the entry is legible.
     pub operation: Option<LostOperation>,
+}
+
+impl Loss {
+    /// Returns the assistant of the lost write, unless it is unknown or shows corruption.
+    pub(crate) fn find_intact_assistant(&self) -> Option<&str> {
+        let LostOperation { assistant, id, is_verified, .. } = self.operation.as_ref()?;
+        let is_corrupt = |character: char| character.is_control() || character == '\u{fffd}';
+        (*is_verified || !assistant.contains(is_corrupt) && !id.contains(is_corrupt))
+            .then_some(assistant)
+    }
 }
 
 impl fmt::Display for Loss {
@@ -152,6 +168,16 @@ impl LossTable {
     /// Yields each loss with the last of its sequences that was recovered, or zero.
     pub fn iter_losses(&self) -> impl Iterator<Item = (&Loss, Sequence)> {
         self.0.values().filter_map(|state| Some((state.loss.as_ref()?, state.last_recovered)))
+    }
+
+    /// The part of `iter_losses` that belongs to `origin`.
+    pub(crate) fn iter_origin_losses(
+        &self,
+        origin: Origin,
+    ) -> impl Iterator<Item = (&Loss, Sequence)> {
+        let build_bound = |sequence| LossId { origin, first: sequence, last: sequence };
+        (self.0.range(build_bound(Sequence(0))..=build_bound(Sequence(u64::MAX))))
+            .filter_map(|(_, state)| Some((state.loss.as_ref()?, state.last_recovered)))
     }
 
     fn merge_state(&mut self, id: LossId, other: LossState) {

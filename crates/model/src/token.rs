@@ -1,11 +1,15 @@
 //! Session tokens: what a client has written and read, signed so that every replica can trust it.
 
+mod write_summary;
+
 use base64_simd::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::write_summary::{EarlierWrites, WriteSummary};
 use crate::{
-    Entry, ErrorCode, Incarnation, Sequence, StoreError, Timestamp, Version, VersionVector,
+    Entry, ErrorCode, Incarnation, LossId, LossTable, Sequence, StoreError, Timestamp, Version,
+    VersionVector,
 };
 
 const SIGNATURE_BYTES: usize = 16;
@@ -34,6 +38,7 @@ pub struct Token {
     /// The session's last acknowledged write on each origin, oldest first. It omits the writes that
     /// a listed one depends on, directly or not, because no replica serves that one without them.
     writes: SmallVec<[(Incarnation, Sequence); 4]>,
+    summary: WriteSummary,
     /// Writes that have left `writes`, while the entry that depends on them can still be lost.
     omitted: Vec<OmittedWrite>,
     /// The newest version that the session read from each origin, while some member may lack it.
@@ -74,27 +79,71 @@ impl ReadPosition {
 }
 
 impl Token {
-    pub fn record_write(&mut self, incarnation: Incarnation, mut sequence: Sequence) {
-        if let Some(index) = self.writes.iter().position(|write| write.0 == incarnation) {
-            sequence = sequence.max(self.writes.remove(index).1);
-        }
-        self.writes.push((incarnation, sequence));
+    pub fn record_write(&mut self, incarnation: Incarnation, sequence: Sequence) {
+        let earlier = EarlierWrites { first_sequence: sequence, reported_loss_count: 0 };
+        self.insert_write((incarnation, sequence), earlier);
     }
 
-    /// Removes the session's writes on `incarnation` after the sequence `surviving`. The writes that
-    /// only a removed one depended on are listed again.
+    fn insert_write(&mut self, mut write: (Incarnation, Sequence), mut earlier: EarlierWrites) {
+        if let Some(index) = self.writes.iter().position(|own| own.0 == write.0) {
+            write.1 = write.1.max(self.writes[index].1);
+            earlier = earlier.merge_with(self.summary.origins[index]);
+            self.remove_write(index);
+        }
+        self.writes.push(write);
+        self.summary.origins.push(earlier);
+    }
+
+    fn remove_write(&mut self, index: usize) {
+        self.writes.remove(index);
+        self.summary.origins.remove(index);
+    }
+
+    /// Removes the session's writes on `incarnation` after the sequence `surviving`.
     pub fn roll_back_write(&mut self, incarnation: Incarnation, surviving: Sequence) {
         let is_lost =
             |write: (Incarnation, Sequence)| write.0 == incarnation && write.1 > surviving;
-        if let Some(write) = self.writes.iter_mut().find(|write| is_lost(**write)) {
-            write.1 = surviving;
+        match self.writes.iter().position(|write| is_lost(*write)) {
+            Some(index) if surviving == Sequence(0) => self.remove_write(index),
+            Some(index) => self.writes[index].1 = surviving,
+            None => {}
         }
-        self.writes.retain(|write| write.1 > Sequence(0));
+        self.restore_omitted_writes(is_lost);
+    }
+
+    /// Lists the writes again that only a lost entry depended on.
+    fn restore_omitted_writes(&mut self, is_lost: impl Fn((Incarnation, Sequence)) -> bool) {
         let restored: Vec<_> =
             self.omitted.extract_if(.., |omitted| is_lost(omitted.dependent)).collect();
         for OmittedWrite { write, .. } in restored {
-            self.record_write(write.0, write.1);
+            self.insert_write(write, EarlierWrites::default());
         }
+    }
+
+    /// Returns the losses that can include a write of the session, unless they were reported to it,
+    /// and marks them as reported. `watermark` supplies the names of the origins.
+    pub fn take_unreported_losses(
+        &mut self,
+        losses: &LossTable,
+        watermark: &VersionVector,
+    ) -> Vec<LossId> {
+        let mut unreported = Vec::new();
+        for (index, &(incarnation, last)) in self.writes.iter().enumerate() {
+            let Some(origin) = watermark.find_origin(incarnation) else { continue };
+            let mut matching = Vec::from_iter(
+                (losses.iter_origin_losses(origin))
+                    .filter(|(loss, _)| self.summary.may_include_loss(index, last, loss)),
+            );
+            // Recovered losses stay in the count, so that it never falls.
+            let reported_count = &mut self.summary.origins[index].reported_loss_count;
+            if matching.len() > *reported_count {
+                *reported_count = matching.len();
+                matching.retain(|(loss, last_recovered)| *last_recovered < loss.id.last.min(last));
+                unreported.extend(matching.iter().map(|(loss, _)| loss.id));
+            }
+        }
+        self.restore_omitted_writes(|entry| unreported.iter().any(|id| id.contains(entry)));
+        unreported
     }
 
     pub fn record_read(&mut self, read: ReadPosition) {
@@ -141,24 +190,32 @@ impl Token {
         self.timestamp = self.timestamp.max(other.timestamp);
         self.known_member_count = self.known_member_count.max(other.known_member_count);
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
-        for &(incarnation, sequence) in &other.writes {
-            self.record_write(incarnation, sequence);
-        }
+        other.iter_write_ranges().for_each(|(write, earlier)| self.insert_write(write, earlier));
+        self.summary.merge_assistants(&other.summary);
         other.reads.iter().for_each(|read| self.record_read(*read));
         other.observations.iter().for_each(|observation| self.record_observation(*observation));
     }
 
     /// Whether merging `other` into this token would add nothing.
     pub fn includes_token(&self, other: &Self) -> bool {
-        let includes_write = |write: &(Incarnation, Sequence)| {
-            self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
+        let includes_write = |(write, earlier): ((Incarnation, Sequence), EarlierWrites)| {
+            self.iter_write_ranges().any(|(own, own_earlier)| {
+                own.0 == write.0
+                    && own.1 >= write.1
+                    && own_earlier.merge_with(earlier) == own_earlier
+            })
         };
         self.timestamp >= other.timestamp
             && self.known_member_count >= other.known_member_count
             && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
-            && other.writes.iter().all(includes_write)
+            && other.iter_write_ranges().all(includes_write)
+            && self.summary.includes_assistants(&other.summary)
             && other.reads.iter().all(|read| self.includes_read(read))
             && other.observations.iter().all(|other| other.is_covered_by(self.iter_entry_ids()))
+    }
+
+    fn iter_write_ranges(&self) -> impl Iterator<Item = ((Incarnation, Sequence), EarlierWrites)> {
+        self.writes.iter().copied().zip(self.summary.origins.iter().copied())
     }
 
     /// Returns a write of the session that `watermark` lacks.
@@ -175,9 +232,10 @@ impl Token {
     pub fn record_entry(&mut self, entry: Entry<'_>) {
         let dependent = (entry.incarnation(), entry.sequence());
         self.record_write(dependent.0, dependent.1);
+        self.summary.add_assistant(entry.assistant());
         for write in entry.iter_dependencies() {
             if let Some(index) = self.writes.iter().position(|own| *own == write) {
-                self.writes.remove(index);
+                self.remove_write(index);
                 self.record_omitted_write(OmittedWrite { write, dependent });
             }
         }
@@ -210,8 +268,9 @@ impl Token {
             self.known_member_count,
             &self.observations,
         );
-        let mut bytes = postcard::to_extend(&content, Vec::with_capacity(96))
+        let bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
+        let mut bytes = self.summary.append_to(bytes);
         bytes.extend(key.sign_payload(&bytes));
         URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
@@ -248,11 +307,12 @@ impl Token {
         let ((timestamp, writes, omitted, reads), remainder): ((_, Vec<_>, _, _), _) =
             postcard::take_from_bytes(payload).ok()?;
         // The tokens of release 0.1.0 end here.
-        let (known_member_count, observations) =
-            postcard::from_bytes(remainder).unwrap_or_default();
+        let ((known_member_count, observations), remainder) =
+            postcard::take_from_bytes(remainder).unwrap_or_default();
         Some(Self {
             timestamp,
             known_member_count,
+            summary: WriteSummary::decode(remainder, writes.len()),
             writes: writes.into(),
             omitted,
             reads,

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use recallstore_model::limits::{MAX_BATCH_OPERATIONS, check_range};
 use recallstore_model::{
-    ErrorCode, KEY_ASSISTANT, Loss, LossId, LossRecord, LostOperation, Sequence, StoreError,
-    Timestamp, Token,
+    ErrorCode, KEY_ASSISTANT, Loss, LossId, LossRecord, LostOperation, StoreError, Timestamp, Token,
 };
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
@@ -72,12 +71,13 @@ pub(crate) fn iter_loss_reports(
     })
 }
 
-/// Returns the loss that includes the latest write of `token` on some origin.
-pub(crate) fn find_session_loss(snapshot: &Snapshot, token: &Token) -> Option<(LossId, Sequence)> {
+/// Returns a loss that can include a write of `token`, and that was not reported to its session,
+/// with the token that the session continues with.
+pub(crate) fn find_session_loss(snapshot: &Snapshot, token: &Token) -> Option<(LossId, Token)> {
     let losses = Some(&snapshot.keys.losses).filter(|losses| !losses.is_empty())?;
-    token.writes().iter().find_map(|&(incarnation, sequence)| {
-        Some((losses.find_loss(snapshot.watermark.find_origin(incarnation)?, sequence)?, sequence))
-    })
+    let mut next_token = token.clone();
+    let id = next_token.take_unreported_losses(losses, &snapshot.watermark).pop()?;
+    Some((id, next_token))
 }
 
 fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<bool> {

@@ -2,7 +2,7 @@
 
 use std::task::Poll;
 
-use recallstore_model::{ErrorCode, Sequence, StoreError, Token};
+use recallstore_model::{ErrorCode, StoreError, Token};
 use recallstore_replication::{LossCheck, LostWrite};
 
 use crate::losses::find_session_loss;
@@ -29,28 +29,40 @@ impl Replica {
 
     /// It is pending for about two heartbeat intervals and one round trip to the farthest member.
     pub fn poll_loss_check(&self, check: LossCheck, token: &Token) -> Poll<Option<SessionLoss>> {
+        if let Some((id, token)) = find_session_loss(&self.snapshot.load(), token) {
+            let write = LostWrite {
+                incarnation: id.origin.incarnation,
+                sequence: id.last,
+                surviving_sequence: self.snapshot.load().watermark.get(id.origin.incarnation),
+            };
+            let cause = format!("Recall-Token covers {id}, but every copy of that write is lost");
+            return Poll::Ready(Some(self.build_session_loss(vec![write], &cause, &token)));
+        }
         let mut token = token.clone();
-        let result = match find_session_loss(&self.snapshot.load(), &token) {
-            Some((id, sequence)) => {
-                let incarnation = id.origin.incarnation;
-                let surviving_sequence = Sequence(id.first.0.saturating_sub(1));
-                token.roll_back_write(incarnation, surviving_sequence);
-                Poll::Ready(vec![LostWrite { incarnation, sequence, surviving_sequence }])
-            }
-            None => self.update_core(|core, _| core.replicator.poll_loss_check(check, &mut token)),
-        };
+        let result = self.update_core(|core, _| core.replicator.poll_loss_check(check, &mut token));
         result.map(|lost_writes| {
             let LostWrite { incarnation, sequence, .. } = *lost_writes.first()?;
-            tracing::warn!(%incarnation, %sequence, "no member holds an acknowledged write");
-            let message = format!(
+            let cause = format!(
                 "Recall-Token needs sequence {sequence} of incarnation {incarnation}, but every \
-                 copy of that write is lost; continue with the token of this response"
+                 copy of that write is lost"
             );
-            Some(SessionLoss {
-                lost_writes,
-                error: StoreError::new(ErrorCode::SessionWriteLost, message),
-                context: build_context(&self.snapshot.load(), &token),
-            })
+            Some(self.build_session_loss(lost_writes, &cause, &token))
         })
+    }
+
+    fn build_session_loss(
+        &self,
+        lost_writes: Vec<LostWrite>,
+        cause: &str,
+        token: &Token,
+    ) -> SessionLoss {
+        let LostWrite { incarnation, sequence, .. } = lost_writes[0];
+        tracing::warn!(%incarnation, %sequence, "no member holds an acknowledged write");
+        let message = format!("{cause}; continue with the token of this response");
+        SessionLoss {
+            lost_writes,
+            error: StoreError::new(ErrorCode::SessionWriteLost, message),
+            context: build_context(&self.snapshot.load(), token),
+        }
     }
 }

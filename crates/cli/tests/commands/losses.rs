@@ -261,3 +261,36 @@ fn a_restored_replica_returns_a_lost_entry_to_all_members() {
     cluster.wait_until_converged();
     run_line(&cluster, "audit").expect_success();
 }
+
+/// A token named only the last write on each origin, so the session got 404.
+#[test]
+fn a_lost_write_that_precedes_another_is_reported_once_and_only_to_its_session() {
+    // The second pattern makes the corrupt entry name another assistant.
+    for pattern in ["bob's lost", "boblost"] {
+        let cluster = start_filled_pair(MEMORY_COUNT);
+        let replica = &cluster["r1-1"];
+        let build_request = |method: &str, assistant: &str, id: &str, token: &Value| {
+            (replica.build_request(method, &format!("/v1/assistants/{assistant}/memories/{id}")))
+                .with_header("recall-token", token.as_str().unwrap_or_default())
+        };
+        let put_memory = |assistant: &str, id: &str, token: &Value| {
+            let request = build_request("PUT", assistant, id, token);
+            let body = json!({"text": format!("{assistant}'s {id}")});
+            request.with_body(body).send().expect_ok()["token"].take()
+        };
+        let earlier_session = put_memory("bob", "earlier", &Value::Null);
+        let (mut session, mut other_session) = (Value::Null, Value::Null);
+        for id in ["first", "lost", "last"] {
+            session = put_memory("bob", id, &session);
+            other_session = put_memory("eve", id, &other_session);
+        }
+        let later_session = put_memory("bob", "later", &Value::Null);
+        destroy_last_copy(&cluster, pattern);
+
+        let response = build_request("GET", "bob", "lost", &session).send();
+        assert_eq!(response.json["error"]["code"], "session_write_lost", "{}", response.text);
+        for token in [&response.json["token"], &earlier_session, &other_session, &later_session] {
+            assert_eq!(build_request("GET", "bob", "lost", token).send().status, 404);
+        }
+    }
+}

@@ -1,8 +1,10 @@
 //! Finds entries among corrupt bytes, and gives a recovered entry a new identity.
 
+use std::ops::Range;
+
 use bytemuck::Zeroable;
 
-use super::header::{FLAG_ENDS_FRAME, Field, HEADER_BYTES, Header, write_checksum};
+use super::header::{CHECKSUM_BYTES, FLAG_ENDS_FRAME, Field, HEADER_BYTES, Header, write_checksum};
 use super::{Entries, Entry, OperationKind};
 use crate::{ClusterId, Incarnation, LostOperation, RequestKey, Sequence};
 
@@ -57,14 +59,36 @@ impl LostOperation {
         if header.entry_byte_count() != bytes.len() || kind == OperationKind::Skip {
             return None;
         }
-        let read_name = |field| String::from_utf8_lossy(&bytes[header.locate_field(field)]).into();
+        let assistant = correct_field(bytes, header.locate_field(Field::Assistant));
         let operation = Self {
             kind,
-            assistant: read_name(Field::Assistant),
-            id: read_name(Field::Id),
+            assistant: String::from_utf8_lossy(&assistant).into(),
+            id: String::from_utf8_lossy(&bytes[header.locate_field(Field::Id)]).into(),
             timestamp: header.timestamp,
             is_verified: false,
         };
         Some(((header.incarnation, header.sequence), operation))
     }
+}
+
+/// Returns the bytes of `field`, with one of them changed if that restores the checksum of `entry`.
+/// One wrong byte could otherwise name another assistant, and hide the loss from its session.
+fn correct_field(entry: &[u8], field: Range<usize>) -> Vec<u8> {
+    let [prefix, suffix] =
+        [&entry[CHECKSUM_BYTES..field.start], &entry[field.end..]].map(|bytes| {
+            let mut hasher = crc32fast::Hasher::new();
+            hasher.update(bytes);
+            hasher
+        });
+    let stored = &entry[field];
+    let mut candidates = (0..stored.len()).flat_map(|index| {
+        (0..=u8::MAX).map(move |byte| [&stored[..index], &[byte], &stored[index + 1..]].concat())
+    });
+    let restores_checksum = |candidate: &Vec<u8>| {
+        let mut hasher = prefix.clone();
+        hasher.update(candidate);
+        hasher.combine(&suffix);
+        entry.starts_with(&hasher.finalize().to_le_bytes())
+    };
+    candidates.find(restores_checksum).unwrap_or_else(|| stored.to_vec())
 }
