@@ -19,8 +19,6 @@ pub(crate) struct WriteAttempts {
     /// Empty before the first attempt, unless the caller has chosen it.
     key: HeaderValue,
     is_generated: bool,
-    /// The time in a generated `key`.
-    key_timestamp: Option<Timestamp>,
     in_doubt_count: u32,
     /// The timestamp that the last `invalid_timestamp` refusal requires of the next key.
     required_timestamp: Option<Timestamp>,
@@ -31,7 +29,6 @@ impl WriteAttempts {
         Self {
             is_generated: key.is_none(),
             key: key.unwrap_or(HeaderValue::from_static("")),
-            key_timestamp: None,
             in_doubt_count: 0,
             required_timestamp: None,
         }
@@ -45,11 +42,8 @@ impl WriteAttempts {
             let timestamp = (self.required_timestamp.take())
                 .unwrap_or_else(|| choose_request_timestamp(server_time, token_timestamp));
             self.key = generate_key(timestamp).try_into().expect("a generated key is ASCII");
-            self.key_timestamp = Some(timestamp);
         }
         self.in_doubt_count += 1;
-        // After a wrong clock, a retry could otherwise lose to an earlier write of its own session.
-        is_first |= self.key_timestamp.is_some_and(|timestamp| timestamp <= token_timestamp);
         Attempt { key: self.key.clone(), is_first }
     }
 

@@ -39,7 +39,7 @@ define_u64_newtype!(
     Sequence, "{}"
 );
 define_u64_newtype!(
-    /// Hybrid logical timestamp, in nanoseconds since the Unix epoch.
+    /// A reading of the version clock in nanoseconds, normally close to the time since the Unix epoch.
     Timestamp, "{}"
 );
 define_u64_newtype!(

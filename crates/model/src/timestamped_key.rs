@@ -3,12 +3,13 @@
 //! Every attempt with such a key writes the same version, on any replica and at any later time.
 //! So any receipt is final, and a late attempt cannot undo a later write.
 
+use std::ops::{Add, Sub};
 use std::time::Duration;
 
 use crate::metadata::abbreviate_text;
 use crate::{StoreError, Timestamp};
 
-/// How far a timestamp may be from a replica's physical time and still count as the present.
+/// How far a key's time may be from a replica's version clock and still count as the present.
 pub const MAX_CLOCK_ERROR: Duration = Duration::from_millis(500);
 
 const PREFIX: &str = "recallstore-v2.";
@@ -46,22 +47,33 @@ impl Timestamp {
         Self(self.0.saturating_add(STEP_NANOSECONDS))
     }
 
-    /// Whether this timestamp exceeds `other` by more than [`MAX_CLOCK_ERROR`].
-    pub fn is_far_ahead_of(self, other: Self) -> bool {
-        u128::from(self.0.saturating_sub(other.0)) > MAX_CLOCK_ERROR.as_nanos()
+    /// Returns zero if `earlier` is later.
+    pub fn duration_since(self, earlier: Self) -> Duration {
+        Duration::from_nanos(self.0.saturating_sub(earlier.0))
     }
 }
 
-/// Returns the timestamp of a session's next request.
-///
-/// It exceeds `token_timestamp` unless that came from a wrong clock, which must not spread to
-/// other memories. The replica then waits for the session's entries instead.
-pub fn choose_request_timestamp(server_time: Timestamp, token_timestamp: Timestamp) -> Timestamp {
-    if token_timestamp.is_far_ahead_of(server_time) {
-        server_time
-    } else {
-        server_time.max(token_timestamp.next())
+/// Saturates.
+impl Add<Duration> for Timestamp {
+    type Output = Self;
+
+    fn add(self, duration: Duration) -> Self {
+        Self(self.0.saturating_add(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
     }
+}
+
+/// Saturates.
+impl Sub<Duration> for Timestamp {
+    type Output = Self;
+
+    fn sub(self, duration: Duration) -> Self {
+        Self(self.0.saturating_sub(duration.as_nanos().try_into().unwrap_or(u64::MAX)))
+    }
+}
+
+/// Returns the timestamp of a session's next request, which must be sent with the same token.
+pub fn choose_request_timestamp(server_time: Timestamp, token_timestamp: Timestamp) -> Timestamp {
+    server_time.max(token_timestamp.next())
 }
 
 #[cfg(test)]
@@ -79,8 +91,8 @@ mod tests {
     }
 
     #[test]
-    fn a_request_follows_its_token_only_within_the_clock_bound() {
+    fn a_request_is_always_later_than_its_token() {
         let choose = |token| choose_request_timestamp(Timestamp(5000), Timestamp(token)).0;
-        assert_eq!([0, 9000, 500_005_001].map(choose), [5000, 10_000, 5000]);
+        assert_eq!([0, 9000, 1 << 60].map(choose), [5000, 10_000, (1 << 60) + 1000]);
     }
 }

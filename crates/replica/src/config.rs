@@ -59,6 +59,8 @@ pub struct Settings {
     pub history_retention: Duration,
     /// The time within which the content of a dead version leaves every file.
     pub erasure_deadline: Duration,
+    /// How often the clocks and the ages of entries are persisted.
+    pub clock_save_interval: Duration,
 }
 
 impl Settings {
@@ -88,8 +90,14 @@ impl Settings {
             compaction_plan_bytes: get_share(32, 1 << 20, 4 << 30),
             history_retention: Duration::from_hours(1),
             erasure_deadline: Duration::from_hours(7 * 24),
+            clock_save_interval: Duration::from_secs(2),
         }
         .with_tail_bytes(get_share(16, 1 << 20, 1 << 30))
+    }
+
+    /// Leaves time before the erasure deadline to finish a purge, or to repeat it after a crash.
+    pub(crate) fn compute_purge_interval(&self) -> Duration {
+        self.erasure_deadline / 3
     }
 
     /// Also scales the steps of a replay, so that it cannot overshoot into the part of the index

@@ -25,10 +25,12 @@ pub enum Worker {
     Scrub,
     /// Counts the writes that lost to a concurrent one.
     Conflicts,
+    /// Measures the ages of entries, and persists them with the clocks.
+    Checkpoint,
 }
 
 impl Worker {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Commit,
         Self::Ship,
         Self::Flush,
@@ -37,12 +39,18 @@ impl Worker {
         Self::Compact,
         Self::Scrub,
         Self::Conflicts,
+        Self::Checkpoint,
     ];
 
     /// The number of threads that this kind of work can use on `core_count` cores.
     pub fn get_thread_count(self, core_count: usize) -> usize {
         match self {
-            Self::Commit | Self::Flush | Self::Compact | Self::Scrub | Self::Conflicts => 1,
+            Self::Commit
+            | Self::Flush
+            | Self::Compact
+            | Self::Scrub
+            | Self::Conflicts
+            | Self::Checkpoint => 1,
             // At least two, so that a long merge or read does not delay the short ones.
             Self::Ship | Self::Merge => core_count.clamp(2, 4),
             Self::Rebuild => (core_count / 2).clamp(1, 8),

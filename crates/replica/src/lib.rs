@@ -25,6 +25,7 @@ mod replica;
 mod snapshot;
 mod status;
 mod stored_memory;
+mod time;
 mod write;
 
 pub use audit::AuditReport;

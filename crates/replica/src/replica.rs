@@ -9,7 +9,9 @@ use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
 use recallstore_index::ViewCache;
 use recallstore_model::{ErrorCode, StoreError, Timestamp, VersionVector};
-use recallstore_replication::{Action, Message, ReplicaState, Replicator};
+use recallstore_replication::{
+    Action, ClockSynchronizer, Message, ReplicaState, Replicator, VersionClock,
+};
 use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
 
 use crate::clock::StallDetector;
@@ -21,7 +23,8 @@ use crate::membership::MembershipState;
 use crate::peers::ShipJob;
 use crate::recovery::recover_snapshot;
 use crate::snapshot::Snapshot;
-use crate::write::{CommitQueue, PendingWrites};
+use crate::time::TimeRecorder;
+use crate::write::{CommitQueue, EarlyWrites, PendingWrites};
 use crate::{Counters, Host, ReplicaConfig, RequestError, Worker};
 
 pub const TICK_INTERVAL: Duration = Duration::from_millis(10);
@@ -47,6 +50,9 @@ pub struct Replica {
     pub(crate) views: ViewCache,
     conflicts: ConflictCounter,
     pub(crate) stalls: StallDetector,
+    pub(crate) version_clock: Arc<VersionClock>,
+    /// Used by the checkpoint worker alone, also during I/O.
+    pub(crate) time_recorder: Mutex<TimeRecorder>,
     pub(crate) maintenance: Maintenance,
     /// Makes the ids of adds without an idempotency key unique within this origin.
     pub(crate) anonymous_request_count: AtomicU64,
@@ -61,6 +67,7 @@ pub struct Replica {
 pub(crate) struct Core {
     pub replicator: Replicator,
     pub membership: MembershipState,
+    pub early_writes: EarlyWrites,
     pub queue: CommitQueue,
     pub pending: PendingWrites,
     pub ship_jobs: VecDeque<ShipJob>,
@@ -76,13 +83,26 @@ impl Replica {
         host: Arc<dyn Host>,
     ) -> StorageResult<Self> {
         let volume = Volume { disk, cluster_id: config.cluster_id };
-        let snapshot = recover_snapshot(&volume, &config)?;
+        let mut snapshot = recover_snapshot(&volume, &config)?;
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();
         let maintenance = Maintenance::open(&volume, &config, &snapshot, now)?;
+        let (time_recorder, clock_reading) = TimeRecorder::open(&volume, now)?;
+        snapshot.aged = Arc::new(time_recorder.to_aged_state());
+        let mut max_timestamp = Timestamp(0);
+        (snapshot.rows())
+            .visit_summaries(|summary| max_timestamp = max_timestamp.max(summary.max_timestamp()));
+        let synchronizer = ClockSynchronizer::new(clock_reading, max_timestamp, now);
+        let version_clock = synchronizer.clock().clone();
         let durable = snapshot.watermark.clone();
-        let mut replicator =
-            Replicator::new(settings.protocol.clone(), *origin, members, durable, now);
+        let mut replicator = Replicator::new(
+            settings.protocol.clone(),
+            *origin,
+            members,
+            durable,
+            synchronizer,
+            now,
+        );
         replicator.set_salvaging(maintenance.has_salvage_files());
         replicator.finish_origins(&config.restored_watermark);
         let has_filling_marker = volume.has_filling_marker()?;
@@ -92,6 +112,7 @@ impl Replica {
         let core = Core {
             replicator,
             membership: MembershipState::default(),
+            early_writes: EarlyWrites::default(),
             queue: CommitQueue::new(settings.small_write_bytes),
             pending: PendingWrites::default(),
             ship_jobs: VecDeque::new(),
@@ -110,6 +131,8 @@ impl Replica {
             views: ViewCache::new(settings.cache_bytes / 2, config.hash_seed()),
             conflicts: ConflictCounter::new(end),
             stalls: StallDetector::new(now),
+            version_clock,
+            time_recorder: Mutex::new(time_recorder),
             snapshot: ArcSwap::from_pointee(snapshot),
             publish_lock: Mutex::new(()),
             core: Mutex::new(core),
@@ -132,7 +155,7 @@ impl Replica {
     }
 
     pub fn handle_tick(&self) {
-        let (now, removal) = self.update_core(|core, now| {
+        let (now, removal, due_writes) = self.update_core(|core, now| {
             if self.was_paused(now) {
                 core.replicator.restart_catch_up(now);
             }
@@ -156,9 +179,10 @@ impl Replica {
                     self.host.wake_worker(worker);
                 }
             }
-            (now, self.advance_drain(core, now))
+            let due_writes = core.early_writes.take_due_writes(self.version_clock.read_time(now));
+            (now, self.advance_drain(core, now), due_writes)
         });
-        if let Some((write, callback)) = removal {
+        for (write, callback) in due_writes.into_iter().chain(removal) {
             self.submit_write(write, callback);
         }
         // Last, so that requests see either the stall or the state that results from it.
@@ -181,6 +205,7 @@ impl Replica {
             Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
             Worker::Compact => Ok(self.repair_log()? | self.compact_log()?),
             Worker::Conflicts => Ok(self.tolerate_failure(worker, self.count_conflicts())),
+            Worker::Checkpoint => Ok(self.tolerate_failure(worker, self.record_checkpoint())),
             Worker::Scrub => Ok(self.scrub_and_salvage()),
         }
     }
@@ -192,7 +217,7 @@ impl Replica {
             self.conflicts.scan_new_entries(
                 &snapshot,
                 missing_count,
-                self.compute_retention_start(),
+                self.read_version_clock() - self.config.settings.history_retention,
                 now,
             )?;
         }
@@ -202,17 +227,6 @@ impl Replica {
     /// Returns how many writes this process has seen lose to a concurrent one.
     pub fn get_conflict_count(&self) -> u64 {
         self.conflicts.get_count()
-    }
-
-    /// Returns the time from which clients derive the timestamps of their requests.
-    pub fn get_time(&self) -> Timestamp {
-        self.get_physical_time()
-    }
-
-    /// Returns the seconds by which the wall clock is ahead of the median of the members' clocks.
-    pub fn get_clock_offset_seconds(&self) -> f64 {
-        let (wall_time, now) = (self.host.get_wall_time(), self.host.get_monotonic_time());
-        self.snapshot.load().cluster.clocks.measure_error(wall_time, now) as f64 / 1e9
     }
 
     pub fn check_ready(&self) -> Result<(), StoreError> {
@@ -258,11 +272,6 @@ impl Replica {
         let protocol = &self.config.settings.protocol;
         self.stalls.get_time_since_tick(now) + 2 * protocol.heartbeat_interval
             > protocol.peer_timeout
-    }
-
-    pub(crate) fn get_physical_time(&self) -> Timestamp {
-        let (wall_time, now) = (self.host.get_wall_time(), self.host.get_monotonic_time());
-        self.snapshot.load().cluster.clocks.correct_wall_time(wall_time, now)
     }
 
     /// Runs `update` with the monotonic time, then executes the protocol's resulting actions.

@@ -17,6 +17,7 @@ use crate::ReplicaConfig;
 use crate::config::estimate_entry_count;
 use crate::keys::KeyTable;
 use crate::read::entry_cache::EntryCache;
+use crate::time::AgedState;
 
 /// The largest default tail.
 const MAX_RESERVED_TAIL_BYTES: u64 = 1 << 30;
@@ -32,6 +33,7 @@ pub(crate) struct Snapshot {
     pub missing_dependencies: Dependencies,
     pub cluster: Arc<ClusterView>,
     pub keys: KeyTable,
+    pub aged: Arc<AgedState>,
     /// Shared by all snapshots.
     pub entries: Arc<EntryCache>,
 }

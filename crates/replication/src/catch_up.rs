@@ -51,6 +51,8 @@ impl Replicator {
             is_caught_up &= target.is_empty();
         }
         if self.state == ReplicaState::CatchingUp && is_caught_up && self.has_enough_contacts(now) {
+            let peer_clocks = self.peers.iter().filter_map(|peer| peer.estimate_version_clock(now));
+            self.synchronizer.start_clock(self.build_version_report(), peer_clocks, now);
             tracing::info!("ready");
             self.state = ReplicaState::Ready;
             self.is_filling = false;

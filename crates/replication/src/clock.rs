@@ -1,4 +1,4 @@
-//! Corrects a wall clock that is far from the median of all members' clocks.
+//! Corrects a wall clock that is far from the median of the members' clocks. It affects only dates.
 //!
 //! Clocks are compared as offsets in nanoseconds from the local monotonic clock. A peer's offset is
 //! known only within the round trip that measured it, and counts as the value in that range that is
@@ -52,8 +52,8 @@ impl OwnClock {
         self.now
     }
 
-    pub fn get_corrected_time(&self, peers: &PeerClocks) -> Timestamp {
-        peers.correct_wall_time(self.wall_time, self.now)
+    pub fn get_wall_time(&self) -> Timestamp {
+        self.wall_time
     }
 
     /// `received` is the latest sample from the link on which the report is sent.
@@ -123,11 +123,10 @@ impl Default for PeerClocks {
 }
 
 impl PeerClocks {
-    /// `samples` has the last sample of every peer, reachable or not. A peer without one agrees with
-    /// the own clock, so a minority of the members can never move it.
-    pub(crate) fn new(own: &OwnClock, samples: impl Iterator<Item = Option<ClockSample>>) -> Self {
+    /// `samples` has the last sample of every peer that this process has heard from.
+    pub(crate) fn new(own: &OwnClock, samples: impl Iterator<Item = ClockSample>) -> Self {
         let mut votes: Vec<Vote> = samples
-            .map(|sample| sample.map_or(Vote::NEUTRAL, |sample| Vote::from_sample(sample, own)))
+            .map(|sample| Vote::from_sample(sample, own))
             .chain([Vote { steady_duration: own.now - own.steady_since, ..Vote::NEUTRAL }])
             .collect();
         votes.sort_by_key(|vote| own.get_offset().clamp(vote.min_offset, vote.max_offset));
@@ -162,7 +161,7 @@ fn compute_offset(wall_time: Timestamp, now: Duration) -> i128 {
 }
 
 /// Of two middle clocks, selects that of the half with the longest steady clock, because clocks
-/// go wrong at a start or in a jump. Otherwise it selects the earlier, which purges nothing early.
+/// go wrong at a start or in a jump. Otherwise it selects the earlier.
 fn select_median_index(sorted_votes: &[Vote]) -> usize {
     let (earlier, later) = sorted_votes.split_at(sorted_votes.len() / 2);
     let find_longest =
@@ -180,7 +179,7 @@ mod tests {
     const NOW: Duration = Duration::from_secs(60);
 
     /// Each clock is its wall time and its steady duration, in seconds.
-    fn correct_seconds(own: (u64, u64), peers: &[Option<(u64, u64)>], delay: Duration) -> u64 {
+    fn correct_seconds(own: (u64, u64), peers: &[(u64, u64)], delay: Duration) -> u64 {
         let build_sample = |(wall_seconds, steady_seconds): (u64, u64)| ClockSample {
             report: ClockReport {
                 wall_time: Timestamp(wall_seconds * SECOND),
@@ -197,18 +196,16 @@ mod tests {
             steady_since,
             started_at: steady_since,
         };
-        let clocks = PeerClocks::new(&own, peers.iter().map(|peer| peer.map(build_sample)));
-        own.get_corrected_time(&clocks).0 / SECOND
+        let clocks = PeerClocks::new(&own, peers.iter().copied().map(build_sample));
+        clocks.correct_wall_time(own.wall_time, NOW).0 / SECOND
     }
 
     #[test]
     fn a_minority_follows_the_median_and_does_not_move_the_others() {
         let right = (100, 1);
         for wrong in [(5, 60), (900, 60)] {
-            assert_eq!(correct_seconds(wrong, &[Some(right); 2], Duration::ZERO), 100);
-            assert_eq!(correct_seconds(right, &[Some(right), Some(wrong)], Duration::ZERO), 100);
-            let peers = [Some(wrong), Some(wrong), None, None];
-            assert_eq!(correct_seconds(right, &peers, Duration::ZERO), 100);
+            assert_eq!(correct_seconds(wrong, &[right; 2], Duration::ZERO), 100);
+            assert_eq!(correct_seconds(right, &[right, wrong], Duration::ZERO), 100);
         }
     }
 
@@ -216,7 +213,7 @@ mod tests {
     fn two_halves_agree_on_the_longest_steady_clock_or_else_on_the_earlier() {
         for (winner, loser) in [((100, 60), (5, 9)), ((100, 60), (900, 9)), ((100, 9), (900, 9))] {
             for (own, other) in [(winner, loser), (loser, winner)] {
-                let peers = [own, other, other].map(Some);
+                let peers = [own, other, other];
                 assert_eq!(correct_seconds(own, &peers, Duration::ZERO), 100);
             }
         }
@@ -224,7 +221,7 @@ mod tests {
 
     #[test]
     fn delayed_heartbeats_do_not_set_a_clock_back() {
-        let (peers, delay) = ([Some((98, 60)); 2], Duration::from_secs(3));
+        let (peers, delay) = ([(98, 60); 2], Duration::from_secs(3));
         assert_eq!(correct_seconds((100, 60), &peers, delay), 100);
         assert_eq!(correct_seconds((900, 60), &peers, delay), 101);
     }

@@ -17,6 +17,7 @@ mod sender;
 mod source;
 mod staleness;
 mod stall;
+mod version_clock;
 mod view;
 
 pub use clock::{ClockReport, PeerClocks};
@@ -32,4 +33,5 @@ pub use recent::FrameSpan;
 pub use removal::{DrainTarget, RemovalError};
 pub use replicator::{Action, Replicator};
 pub use sender::{LogRead, TARGET_MESSAGE_BYTES};
+pub use version_clock::{ClockReading, ClockSynchronizer, TimeSource, VersionClock, VersionReport};
 pub use view::{ClusterView, PeerStatus, ReplicaState};

@@ -278,7 +278,8 @@ mod tests {
             let own = build_member("own", "a");
             let origin = Origin { incarnation: Incarnation(1), replica: own.name };
             let (settings, durable, now) = Default::default();
-            let mut replicator = Replicator::new(settings, origin, &[own], durable, now);
+            let mut replicator =
+                Replicator::new(settings, origin, &[own], durable, Default::default(), now);
             changes.iter().for_each(|change| replicator.apply_member_change(change));
             let names =
                 Vec::from_iter(replicator.iter_members().map(|member| member.name.as_str()));

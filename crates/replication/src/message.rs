@@ -7,10 +7,14 @@ use recallstore_model::limits::MAX_FRAME_BYTES;
 use recallstore_model::{Dependencies, Incarnation, Origin, ReplicaName, Sequence};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClockReport, ReplicaState};
+use crate::{ClockReport, ReplicaState, VersionReport};
 
 /// A message can hold the largest frame and the smaller ones that were read with it.
 pub const MAX_MESSAGE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+/// The first byte of an encoded `Message::Heartbeat`.
+const HEARTBEAT_TAG: u8 = 0;
+/// Stands for the fields that the heartbeat of an older peer lacks.
+const HEARTBEAT_PADDING: [u8; 32] = [0; 32];
 
 /// One period of contact with a peer. `id` is unique within the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,6 +39,7 @@ pub struct Stream {
     pub number: u64,
 }
 
+/// A new field goes last. Older peers then ignore it, and in their heartbeats it decodes as zeros.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     /// The sender's current incarnation.
@@ -67,6 +72,8 @@ pub struct Heartbeat {
     pub durable: Vec<(Origin, Sequence)>,
     /// Only in a link's first heartbeat: the origins that are known to have ended.
     pub finished: Vec<Incarnation>,
+    /// `None` from a peer of wire version 2, which has no version clock.
+    pub version_clock: Option<VersionReport>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -151,6 +158,9 @@ impl Message {
     }
 
     pub fn decode(bytes: Bytes) -> Result<Self, MessageError> {
+        if bytes.first() == Some(&HEARTBEAT_TAG) {
+            return Ok(postcard::from_bytes(&[&bytes[..], &HEARTBEAT_PADDING].concat())?);
+        }
         let (mut message, remainder) = postcard::take_from_bytes(&bytes)?;
         if let Self::Frames { payload, .. }
         | Self::RepairResponse { payload }

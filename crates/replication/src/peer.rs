@@ -7,7 +7,7 @@ use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVecto
 
 use crate::clock::ClockSample;
 use crate::sender::Outbound;
-use crate::{Channel, Durability, Link, Member, ReplicaState};
+use crate::{Channel, Durability, Link, Member, ReplicaState, VersionReport};
 
 pub(crate) struct Peer {
     pub member: Member,
@@ -38,6 +38,7 @@ pub(crate) struct Connection {
 pub(crate) struct Report {
     pub incarnation: Incarnation,
     pub state: ReplicaState,
+    pub version_clock: VersionReport,
     pub is_filling: bool,
     pub is_salvaging: bool,
     pub is_disk_full: bool,
@@ -83,6 +84,12 @@ impl Peer {
 
     pub fn report(&self) -> Option<&Report> {
         self.connection.as_ref()?.report.as_ref()
+    }
+
+    /// Returns the latest report of the peer's version clock, advanced by the time since its arrival.
+    pub fn estimate_version_clock(&self, now: Duration) -> Option<VersionReport> {
+        let (report, received_at) = (self.report()?.version_clock, self.clock?.received_at);
+        Some(VersionReport { time: report.time + now.saturating_sub(received_at), ..report })
     }
 
     pub fn link(&self) -> Option<Link> {

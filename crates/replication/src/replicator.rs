@@ -14,8 +14,8 @@ use crate::receiver::Inbound;
 use crate::recent::RecentFrames;
 use crate::staleness::Staleness;
 use crate::{
-    Channel, ClusterView, FrameSpan, Heartbeat, Link, LogRead, Member, Message, ProtocolSettings,
-    ReplicaState,
+    Channel, ClockSynchronizer, ClusterView, FrameSpan, Heartbeat, Link, LogRead, Member, Message,
+    ProtocolSettings, ReplicaState, VersionReport,
 };
 
 #[derive(Debug)]
@@ -77,6 +77,7 @@ pub struct Replicator {
     pub(crate) is_view_stale: bool,
     next_heartbeat_at: Duration,
     pub(crate) clock: OwnClock,
+    pub(crate) synchronizer: ClockSynchronizer,
 }
 
 impl Replicator {
@@ -86,6 +87,7 @@ impl Replicator {
         origin: Origin,
         members: &[Member],
         durable: VersionVector,
+        synchronizer: ClockSynchronizer,
         now: Duration,
     ) -> Self {
         let own = members.iter().find(|member| member.name == origin.replica);
@@ -118,6 +120,7 @@ impl Replicator {
             is_view_stale: true,
             next_heartbeat_at: now,
             clock: OwnClock::new(now),
+            synchronizer,
         }
     }
 
@@ -266,6 +269,10 @@ impl Replicator {
         self.is_view_stale |= self.active_origins.insert(origin);
     }
 
+    pub(crate) fn build_version_report(&self) -> VersionReport {
+        self.synchronizer.build_report(self.clock.get_monotonic_time(), self.clock.get_wall_time())
+    }
+
     pub(crate) fn send_heartbeats(&mut self) {
         for link in self.list_links() {
             self.send_heartbeat(link);
@@ -280,6 +287,7 @@ impl Replicator {
         let blocked_duration = self.get_blocked_duration(self.clock.get_monotonic_time());
         let Some(peer) = self.find_linked_peer(link) else { return };
         let clock = self.clock.build_report(peer.clock.filter(|_| peer.is_in_contact()));
+        let version_clock = Some(self.build_version_report());
         let streams_in_transit = peer.list_streams_in_transit();
         let fetched_origins = (self.inbound.keys())
             .filter(|origin| peer.is_same_region && self.is_fetching(**origin))
@@ -307,6 +315,7 @@ impl Replicator {
             removed: self.membership.removed.iter().copied().collect(),
             durable,
             finished,
+            version_clock,
         };
         self.send_control(link, Message::Heartbeat(heartbeat.into()));
     }
@@ -318,9 +327,13 @@ impl Replicator {
             return;
         };
         let &Heartbeat { incarnation, state, .. } = heartbeat;
+        let version_clock = (heartbeat.version_clock)
+            .unwrap_or_else(|| VersionReport::from_wall_time(heartbeat.clock.wall_time));
+        self.synchronizer.handle_report(version_clock, now);
         let report = Report {
             incarnation,
             state,
+            version_clock,
             is_filling: heartbeat.is_filling,
             is_salvaging: heartbeat.is_salvaging,
             is_disk_full: heartbeat.is_disk_full,

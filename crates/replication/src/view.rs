@@ -10,7 +10,7 @@ use recallstore_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::peer::Peer;
-use crate::{Action, Durability, Link, PeerClocks, Replicator};
+use crate::{Action, Durability, Link, PeerClocks, Replicator, TimeSource};
 
 /// A peer that lacks more of this replica's entries cannot confirm a new write in time.
 const MAX_SECOND_COPY_LAG: u64 = 100_000;
@@ -43,6 +43,8 @@ pub struct ClusterView {
     /// Every member has reported the earlier entries that it holds. Zero while one is unreachable.
     reported_before: Timestamp,
     pub clocks: PeerClocks,
+    /// See `VersionReport::is_behind`.
+    pub is_clock_behind: bool,
 }
 
 impl ClusterView {
@@ -227,12 +229,15 @@ impl Replicator {
         active_origins.retain(|&origin| !self.settle_origin(origin));
         self.active_origins = active_origins;
         let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
-        let clocks = PeerClocks::new(&self.clock, self.peers.iter().map(|peer| peer.clock));
-        let physical_time = self.clock.get_corrected_time(&clocks);
+        let clocks = PeerClocks::new(&self.clock, self.peers.iter().filter_map(|peer| peer.clock));
         let reported_before = match self.find_agreed_digest() {
-            Some(_) => physical_time.0.saturating_sub(MAX_ANNOUNCEMENT_DELAY.as_nanos() as u64),
-            None => 0,
+            Some(_) => self.build_version_report().time - MAX_ANNOUNCEMENT_DELAY,
+            None => Timestamp(0),
         };
+        let get_source = |peer: &Peer| Some(peer.report()?.version_clock.source);
+        if self.peers.iter().all(|peer| get_source(peer) == Some(TimeSource::RunningClock)) {
+            self.synchronizer.confirm_time();
+        }
         let view = ClusterView {
             state: self.get_announced_state(),
             is_leaving: self.is_leaving(),
@@ -242,8 +247,9 @@ impl Replicator {
             active_origins: self.active_origins.iter().copied().collect(),
             held_by_all: self.pruning.held_by_all.clone(),
             token_origin_count: self.settings.token_origin_count,
-            reported_before: Timestamp(reported_before),
+            reported_before,
             clocks,
+            is_clock_behind: self.synchronizer.is_behind(),
         };
         self.actions.push_back(Action::PublishView(Arc::new(view)));
         self.is_view_stale = false;

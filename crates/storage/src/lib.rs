@@ -18,8 +18,8 @@ pub use disk::{
 pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
     LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageContents, SalvageExtent,
-    SalvageFile, SegmentRewriter, StoredForm, StoredPage, open_log, read_synced_sequences,
-    truncate_log,
+    SalvageFile, SegmentRewriter, StateFile, StoredForm, StoredPage, open_log,
+    read_synced_sequences, truncate_log,
 };
 pub use memory_meter::{
     MemoryAllowance, MemoryUsage, charge_memory, meter_memory, reduce_memory_charge,

@@ -82,7 +82,7 @@ impl Parameters {
         Self {
             seed,
             region_sizes,
-            settings: draw_compaction_settings(draw_settings(rng), seed),
+            settings: draw_compaction_settings(draw_clock_settings(draw_settings(rng), seed), seed),
             exit_delay: rng.draw_millis(1, 500),
             dimension: rng.draw_item(&[2, 5, 16, 33]),
             tick_interval: TICK_INTERVAL * rng.u32(1..=4).max(replica_count as u32 / 2),
@@ -169,4 +169,12 @@ fn draw_settings(rng: &mut Rng) -> Settings {
 fn draw_compaction_settings(settings: Settings, seed: u64) -> Settings {
     let rng = &mut Rng::with_seed(seed ^ u64::from_be_bytes(*b"compacts")).fork();
     Settings { compaction_plan_bytes: rng.draw_item(&[64, 512, 1 << 20]), ..settings }
+}
+
+fn draw_clock_settings(settings: Settings, seed: u64) -> Settings {
+    let rng = &mut Rng::with_seed(seed ^ u64::from_be_bytes(*b"clocking")).fork();
+    Settings {
+        clock_save_interval: Duration::from_millis(rng.draw_item(&[250, 2000, 6000])),
+        ..settings
+    }
 }

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use recallstore_model::{Incarnation, Origin, VersionVector};
 use recallstore_replica::{Link, Member, Replica, ReplicaConfig, StorageError};
 
-use crate::checkers::ApplyDelays;
+use crate::checkers::{ApplyDelays, Arrivals, ClockHistory};
 use crate::disk::{DiskState, ProcessDisk};
 use crate::host::{Output, SimulatedHost};
 use crate::model::EntryId;
@@ -48,6 +48,9 @@ pub struct Node {
     pub watermarks_at_exit: BTreeMap<Incarnation, VersionVector>,
     /// The entries that any process on this node has published.
     pub ever_held: VersionVector,
+    pub arrivals: Arrivals,
+    /// The sum of the uptimes of the processes that have ended.
+    earlier_running_time: Duration,
 }
 
 impl Node {
@@ -68,12 +71,15 @@ impl Node {
             logged_at_exit: VersionVector::default(),
             watermarks_at_exit: BTreeMap::new(),
             ever_held: VersionVector::default(),
+            arrivals: Arrivals::default(),
+            earlier_running_time: Duration::ZERO,
         }
     }
 }
 
 pub struct Process {
     pub incarnation: Incarnation,
+    started_at: Duration,
     pub replica: Arc<Replica>,
     pub host: Arc<SimulatedHost>,
     pub threads: Threads,
@@ -88,8 +94,7 @@ pub struct Process {
     pub watermark: VersionVector,
     pub watermark_at_start: VersionVector,
     pub watermarks: Timeline<VersionVector>,
-    /// The nanoseconds by which the replica's corrected time was ahead of the true time.
-    pub clock_offsets: Timeline<i64>,
+    pub clocks: ClockHistory,
     /// The watermark at the last commit during which the replica served.
     pub watermark_while_serving: VersionVector,
     /// For each node, the watermark when this process first listed it as a member.
@@ -142,6 +147,7 @@ impl Simulation {
                 let watermark = replica.get_status().watermark;
                 self.nodes[node].process = Some(Process {
                     incarnation,
+                    started_at: self.now,
                     replica: Arc::new(replica),
                     host,
                     threads: Threads::default(),
@@ -155,7 +161,7 @@ impl Simulation {
                     watermark_at_start: watermark.clone(),
                     watermark,
                     watermarks: Timeline::default(),
-                    clock_offsets: Timeline::default(),
+                    clocks: ClockHistory::default(),
                     watermark_while_serving: VersionVector::default(),
                     watermarks_at_addition: BTreeMap::new(),
                     catching_up_since: Some(self.now),
@@ -172,6 +178,7 @@ impl Simulation {
 
     pub fn crash_process(&mut self, node: usize, crash: Crash) {
         tracing::debug!(node, "process: ended by {crash:?}");
+        self.nodes[node].earlier_running_time = self.get_running_time(node);
         if let Some(process) = self.nodes[node].process.take() {
             self.nodes[node].logged_at_exit = process.logged.clone();
             self.nodes[node]
@@ -225,6 +232,13 @@ impl Simulation {
     /// Whether the node has a process that is not paused.
     pub(crate) fn is_responsive(&self, node: usize) -> bool {
         self.nodes[node].process.as_ref().is_some_and(|process| process.pause.is_none())
+    }
+
+    /// Returns the sum of the uptimes of all processes of `node`.
+    pub(crate) fn get_running_time(&self, node: usize) -> Duration {
+        let Node { process, earlier_running_time, .. } = &self.nodes[node];
+        let started_at = process.as_ref().map_or(self.now, |process| process.started_at);
+        *earlier_running_time + (self.now - started_at)
     }
 
     pub(crate) fn get_process(&self, node: usize) -> &Process {

@@ -54,7 +54,7 @@ async fn key_of_the_caller_is_never_replaced() {
 
 #[tokio::test]
 async fn key_is_later_than_every_part_of_the_token() {
-    let (replica, token_time) = (MockReplica::start(None), SERVER_TIME + 499_000_000);
+    let (replica, token_time) = (MockReplica::start(None), 3 * SERVER_TIME);
     let parts = [token_time, 1].map(|time| {
         let mut token = Token::default();
         token.timestamp = Timestamp(time);

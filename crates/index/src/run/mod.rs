@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 pub(crate) use builder::RunBuilder;
 use directory::RunDirectory;
-use recallstore_model::{LogPosition, Timestamp};
+use recallstore_model::{LogPosition, VersionVector};
 use recallstore_storage::{
     BlockHandle, LogReader, ReadMode, Run, RunFile, RunWriter, StorageResult,
 };
@@ -68,7 +68,7 @@ impl Run for IndexRun {
         inputs: &[Arc<Self>],
         writer: RunWriter,
         _log: &LogReader,
-        _retention_start: Timestamp,
+        _aged: &VersionVector,
     ) -> StorageResult<Self> {
         merge::merge_runs(inputs, writer)
     }

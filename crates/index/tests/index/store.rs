@@ -98,7 +98,7 @@ impl Store {
         if ranges.windows(2).all(|pair| pair[0].end == pair[1].start) {
             let writer = self.create_writer(ranges[0].start, ranges[ranges.len() - 1].end);
             let merged =
-                IndexRun::merge_runs(inputs, writer, &LogReader::default(), Default::default())?;
+                IndexRun::merge_runs(inputs, writer, &LogReader::default(), &Default::default())?;
             self.runs.splice(indexes, [Arc::new(merged)]);
         }
         Ok(())

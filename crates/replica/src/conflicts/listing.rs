@@ -61,7 +61,7 @@ impl Replica {
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
         let after = cursor.map(|cursor| cursor.0);
         self.execute_read(token, |attempt| {
-            let aged_watermark = &self.advance_aged_state().watermark;
+            let aged_watermark = &attempt.snapshot.aged.watermark;
             Ok(read_page(
                 attempt.snapshot,
                 assistant,

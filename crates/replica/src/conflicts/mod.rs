@@ -39,15 +39,14 @@ impl ConflictRows {
 #[derive(Default)]
 pub(crate) struct RemovalBounds {
     retention_start: Timestamp,
-    physical_time: Timestamp,
     superseders: Dependencies,
 }
 
 impl RemovalBounds {
     pub fn new(replica: &Replica, snapshot: &Snapshot) -> Self {
         Self {
-            retention_start: replica.compute_retention_start(),
-            physical_time: replica.get_physical_time(),
+            retention_start: replica.read_version_clock()
+                - replica.config.settings.history_retention,
             superseders: snapshot.collect_skip_dependencies(snapshot.log.range()),
         }
     }
@@ -93,14 +92,8 @@ impl MemoryHistory {
             |row: &Row| bounds.superseders.contains(row.version.incarnation, row.version.sequence);
         let last_superseder = rows.iter().rposition(is_superseder);
         let complete_start = rows.iter().rposition(is_expired).min(last_superseder);
-        let has_all_successors = |index: usize| {
-            // The age of a future-dated write is unknown, since this replica's clock may be behind.
-            if rows[index].timestamp().is_far_ahead_of(bounds.physical_time) {
-                Some(index) >= last_superseder
-            } else {
-                !is_expired(&rows[index]) || Some(index) >= complete_start
-            }
-        };
+        let has_all_successors =
+            |index: usize| !is_expired(&rows[index]) || Some(index) >= complete_start;
         // Only a put ends a delete. If an update seems to, compaction has removed that put, so
         // the delete is expired whatever this replica's clock shows.
         let lacks_put = |lost: usize, winner: usize| {

@@ -1,46 +1,51 @@
 //! Decides how far compaction may shrink each entry of one memory.
 
+use std::sync::Arc;
+
 use recallstore_model::{
     Dependencies, HasLineage, Heads, Incarnation, OperationKind, OwnedEntry, Sequence, Sibling,
     SiblingRole, Timestamp, VersionVector, assign_roles, is_erased,
 };
 use recallstore_storage::{Row, StoredForm};
 
+use crate::time::AgedState;
+
 /// When an entry counts as superseded safely enough.
 pub(super) struct GarbagePolicy {
-    /// Content may go once an entry in this vector superseded it before `content_cutoff`.
+    /// Content may go once an entry in this vector has superseded it, and both entries are in
+    /// `content_expired`.
     pub held_by_contacts: VersionVector,
-    pub content_cutoff: Timestamp,
-    /// Later timestamps also count as before `content_cutoff`. They come from a wrong clock and
-    /// tell no age, so a purge must not wait for them.
-    pub future_start: Timestamp,
-    /// The header may go once an entry in both vectors superseded it before `header_cutoff`.
-    pub held_by_all: VersionVector,
-    pub header_cutoff: Timestamp,
+    pub content_expired: VersionVector,
+    /// The header may go once it has aged too, and all members have long held its superseder.
+    pub aged: Arc<AgedState>,
 }
 
 impl GarbagePolicy {
     /// Returns the smallest form that `superseder` allows for the entries that it replaced.
     pub fn get_allowed_form(&self, superseder: &Row) -> StoredForm {
-        let is_in = |held: &VersionVector| {
-            held.contains(superseder.version.incarnation, superseder.version.sequence)
-        };
         match self.get_aged_form(superseder) {
-            _ if !is_in(&self.held_by_contacts) => StoredForm::Whole,
-            StoredForm::Skip if !is_in(&self.held_by_all) => StoredForm::Bare,
+            _ if !contains_row(&self.held_by_contacts, superseder) => StoredForm::Whole,
+            StoredForm::Skip if !contains_row(&self.aged.held_by_all, superseder) => {
+                StoredForm::Bare
+            }
             form => form,
         }
     }
 
     /// Returns the smallest form that the age of `row` allows for its own entry.
     pub fn get_aged_form(&self, row: &Row) -> StoredForm {
-        match row.timestamp() {
-            timestamp if timestamp <= self.header_cutoff => StoredForm::Skip,
-            timestamp if timestamp <= self.content_cutoff => StoredForm::Bare,
-            timestamp if timestamp > self.future_start => StoredForm::Bare,
-            _ => StoredForm::Whole,
+        if self.aged.contains(row.version) {
+            StoredForm::Skip
+        } else if contains_row(&self.content_expired, row) {
+            StoredForm::Bare
+        } else {
+            StoredForm::Whole
         }
     }
+}
+
+fn contains_row(vector: &VersionVector, row: &Row) -> bool {
+    vector.contains(row.version.incarnation, row.version.sequence)
 }
 
 /// Why an entry may shrink.

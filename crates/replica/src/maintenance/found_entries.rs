@@ -69,7 +69,7 @@ fn copy_next_span(
         frames.push(builder.finish_frame(Stamp {
             cluster_id: config.cluster_id,
             first_sequence: Sequence(frames.len() as u64).next(),
-            timestamp: replica.get_physical_time(),
+            timestamp: replica.read_version_clock(),
         }));
         let span = FrameSpan::new(Entries::concat(&frames)).expect("the sequences are consecutive");
         replica.enqueue_foreign_span(None, span);

@@ -149,10 +149,8 @@ impl LostEntry<'_> {
             |row: &Row| row.has_content() && self.searched.get(&row.position) == Some(&None);
         // A removed entry leaves no row, so an older version would pass for the previous one.
         let superseders = self.snapshot.collect_skip_dependencies(self.snapshot.log.range());
-        let may_have_removed_predecessor = |row: &Row| {
-            superseders.contains(row.version.incarnation, row.version.sequence)
-                && row.timestamp() <= self.replica.compute_retention_start()
-        };
+        let may_have_removed_predecessor =
+            |row: &Row| superseders.contains(row.version.incarnation, row.version.sequence);
         if rows.iter().any(|row| is_lost(row) && may_have_removed_predecessor(row)) {
             return Ok(None);
         }

@@ -126,7 +126,8 @@ impl Replica {
         let log = self.snapshot.load().log.clone();
         let writer = RunWriter::create(&self.volume, directory, log.get_coverage(range))?
             .with_cache_policy(cache_policy);
-        let output = R::merge_runs(inputs, writer, &log, self.compute_retention_start())?;
+        let aged = self.snapshot.load().aged.clone();
+        let output = R::merge_runs(inputs, writer, &log, &aged.watermark)?;
         for input in inputs {
             remove_run_file(&self.volume, directory, input.file().range());
         }

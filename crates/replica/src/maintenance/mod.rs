@@ -1,6 +1,5 @@
 //! Background work on stored data. None of it changes an answer, and all of it can be repeated.
 
-mod aged_state;
 mod compaction;
 mod copy_search;
 mod damage;

@@ -77,7 +77,7 @@ impl RepairOrigin {
             tracing::error!(id = %loss.id, "entries are lost: no member has an intact copy");
             push_loss_record(&mut builder, &LossRecord::Declared(loss));
         }
-        let mut timestamp = replica.get_physical_time();
+        let mut timestamp = replica.read_version_clock();
         if let Some(successor) = successor {
             builder.push_entry_with_history(successor.draft, &successor.history);
             timestamp = successor.timestamp;

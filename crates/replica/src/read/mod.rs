@@ -55,6 +55,7 @@ impl Replica {
         token: &Token,
         read: impl Fn(ReadAttempt<'_>) -> Result<T, Failure>,
     ) -> RequestResult<ReadResponse<T>> {
+        self.advance_version_clock(token.timestamp);
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
@@ -96,17 +97,7 @@ pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), Stor
 /// An update also waits for what its session read, since it must inherit that generation.
 pub(crate) fn check_token_for_update(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
     check_token(snapshot, token)?;
-    check_reads(snapshot, token.reads())
-}
-
-/// Requires everything that the session has written or seen.
-pub(crate) fn check_whole_token(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
-    check_token_for_update(snapshot, token)?;
-    check_reads(snapshot, token.observations())
-}
-
-fn check_reads(snapshot: &Snapshot, reads: &[ReadPosition]) -> Result<(), StoreError> {
-    let missing = reads.iter().find(|read| {
+    let missing = token.reads().iter().find(|read| {
         !snapshot.watermark.contains(read.incarnation, read.sequence)
             && snapshot.cluster.is_replicating(read)
     });

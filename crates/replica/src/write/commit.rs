@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, VersionVector,
+    Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, Timestamp, VersionVector,
 };
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, StorageError, StorageResult};
@@ -27,6 +27,7 @@ use crate::{Replica, Worker, WriteCallback, WriteRequest};
 struct AppliedGroup {
     end: LogPosition,
     watermark: VersionVector,
+    max_timestamp: Timestamp,
     missing: Dependencies,
     new_keys: KeyTable,
 }
@@ -41,6 +42,13 @@ impl Replica {
             return self.update_core(|core, now| {
                 core.pending.insert_writes([pending], &core.replicator, now)
             });
+        }
+        if let Some(timestamp) = write.get_key_timestamp()
+            && timestamp > self.read_version_clock()
+        {
+            tracing::debug!("waiting for the time of a key");
+            return self
+                .update_core(|core, _| core.early_writes.insert_write(timestamp, write, callback));
         }
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         self.update_core(|core, now| {
@@ -208,7 +216,9 @@ impl Replica {
         writes: Vec<LocalWrite>,
         snapshot: &Snapshot,
     ) -> (Option<DerivedSpan>, Vec<PendingWrite>) {
-        let (cluster_id, mut physical_time) = (self.config.cluster_id, self.get_physical_time());
+        let (cluster_id, retention) =
+            (self.config.cluster_id, self.config.settings.history_retention);
+        let (mut clock_time, date_offset) = (self.read_version_clock(), self.measure_date_offset());
         let mut first_sequence = snapshot.watermark.get(self.config.origin.incarnation).next();
         let (mut frames, mut pending) = (Vec::new(), Vec::with_capacity(writes.len()));
         let mut group_timestamps = BTreeMap::new();
@@ -228,17 +238,14 @@ impl Replica {
                 let timestamp = unflushed.max(group_timestamps.get(key).copied());
                 draft.timing.record_held_version(timestamp.unwrap_or_default());
             }
-            physical_time = physical_time.next();
-            let timestamp = match draft.timing.choose_timestamp(physical_time) {
-                Ok(timestamp) => timestamp,
-                Err(error) => {
-                    callback(Err(error));
-                    continue;
-                }
-            };
-            if timestamp.is_far_ahead_of(physical_time) {
-                draft.builder.set_default_date(physical_time.into());
+            if let Err(error) = draft.timing.check_key(retention, clock_time) {
+                callback(Err(error));
+                continue;
             }
+            // A held version can equal the clock's reading, and each write takes longer than this.
+            clock_time = clock_time + Duration::from_nanos(1);
+            let timestamp = draft.timing.key_timestamp().unwrap_or(clock_time);
+            draft.builder.set_default_date(date_offset.convert_timestamp(timestamp));
             let frame = draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
             for (entry, key) in frame.iter().zip(draft.written_keys) {
                 let latest = group_timestamps.entry(key).or_insert(timestamp);
@@ -274,7 +281,9 @@ impl Replica {
 
     /// Makes a synced and applied group visible, together with the watermark.
     fn publish_group(&self, group: AppliedGroup, previous: &Snapshot, writer: &LogWriter) {
-        let AppliedGroup { end, watermark, missing, new_keys } = group;
+        let AppliedGroup { end, watermark, max_timestamp, missing, new_keys } = group;
+        // First, so that no snapshot holds a timestamp that is ahead of the clock.
+        self.advance_version_clock(max_timestamp);
         let is_tail_full =
             end - previous.layout.growing_tail_start() >= self.config.settings.tail_bytes;
         self.publish_snapshot(|next| {
@@ -303,6 +312,7 @@ fn apply_group(
     let mut watermark = previous.watermark.clone();
     let mut missing = previous.missing_dependencies.clone();
     let mut new_keys = KeyTable::default();
+    let mut max_timestamp = Timestamp(0);
     for (span, derived) in spans.iter().zip(batches) {
         let expected = watermark.get(span.origin().incarnation).next();
         assert_eq!(span.first(), expected, "frames of {} are out of order", span.origin());
@@ -311,11 +321,12 @@ fn apply_group(
         watermark.advance_to(span.origin(), span.last());
         for entry in span.frames().iter() {
             new_keys.apply_entry(entry);
+            max_timestamp = max_timestamp.max(entry.timestamp());
             missing.extend(entry.iter_dependencies());
         }
     }
     missing.remove_satisfied(&watermark);
-    AppliedGroup { end: position, watermark, missing, new_keys }
+    AppliedGroup { end: position, watermark, max_timestamp, missing, new_keys }
 }
 
 fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), StoreError> {

@@ -7,6 +7,7 @@
 
 mod backlog;
 mod commit;
+mod early;
 mod pending;
 mod plan;
 mod prepare;
@@ -17,6 +18,7 @@ mod validate;
 
 pub(crate) use backlog::IndexBacklog;
 pub(crate) use commit::check_second_copy;
+pub(crate) use early::EarlyWrites;
 pub(crate) use pending::PendingWrites;
 pub use prepare::PreparedWrite;
 pub(crate) use queue::CommitQueue;

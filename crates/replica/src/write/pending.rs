@@ -48,7 +48,7 @@ impl PendingWrite {
         }
         cluster.prune_token(&mut token);
         let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
-        // The deletes that follow an erase are part of it.
+        // In format 2, deletes can follow an erase as a part of it.
         let operations = frame.iter().take(if erase.is_some() { 1 } else { usize::MAX });
         let receipts = operations.filter(|entry| entry.id() != NO_MATCH_ID).map(|entry| Receipt {
             id: entry.id().to_owned(),

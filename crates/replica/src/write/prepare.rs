@@ -8,8 +8,7 @@ use std::sync::atomic::Ordering;
 
 use recallstore_index::AssistantView;
 use recallstore_model::{
-    Entries, ErrorCode, LogPosition, RequestIdentity, RequestKey, StoreError,
-    choose_request_timestamp,
+    Entries, ErrorCode, LogPosition, RequestIdentity, RequestKey, StoreError, Timestamp,
 };
 use recallstore_storage::ReadMode;
 
@@ -17,7 +16,7 @@ use super::plan::{FilterMatches, FrameDraft, PlanContext, Planner, find_attempt}
 use super::timing::WriteTiming;
 use super::validate::{compute_fingerprint, validate_request};
 use crate::error::Failure;
-use crate::read::{build_context, check_token_for_update, check_whole_token};
+use crate::read::{build_context, check_token_for_update};
 use crate::snapshot::Snapshot;
 use crate::{Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
 
@@ -53,6 +52,14 @@ impl PreparedWrite {
     /// Whether the log already holds an attempt of this request.
     pub fn is_replay(&self) -> bool {
         matches!(self.plan, Plan::Replay(_))
+    }
+
+    /// Returns the timestamp that the commit must use, if the idempotency key fixes one.
+    pub(super) fn get_key_timestamp(&self) -> Option<Timestamp> {
+        match &self.plan {
+            Plan::Commit(draft) => draft.timing.key_timestamp(),
+            Plan::Replay(_) => None,
+        }
     }
 
     /// Returns the number of bytes that the commit will append to the log.
@@ -92,7 +99,8 @@ impl Replica {
         // An import is idempotent by itself.
         let key = (request.options.idempotency_key.as_deref())
             .filter(|_| !matches!(request.action, WriteAction::Import(_)));
-        let timing = WriteTiming::new(key, &request.options, self.get_physical_time())?;
+        self.advance_version_clock(request.options.token.timestamp);
+        let timing = WriteTiming::new(key, &request.options, self.read_version_clock())?;
         let admission = self.stalls.check_not_stalled(self.host.get_monotonic_time());
         let identity = key.map(|key| RequestIdentity {
             key: RequestKey::new(&request.assistant, key),
@@ -145,8 +153,6 @@ impl Replica {
             request,
             identity,
             request_seed: &self.build_request_seed(identity),
-            physical_time: self.get_physical_time(),
-            retention_start: self.compute_retention_start(),
             mode,
         };
         let attempt = find_attempt(context, timing.key_timestamp().is_some());
@@ -159,7 +165,7 @@ impl Replica {
             return Ok(Plan::Replay(frame));
         }
         admission?;
-        check_session(context, timing)?;
+        check_session(snapshot, request)?;
         if let (WriteAction::DeleteMatching(filter), None) = (&request.action, &scans.matches) {
             scans.matches = Some(FilterMatches::find(self, request, filter)?.into());
         }
@@ -170,9 +176,9 @@ impl Replica {
         }
         let mut draft =
             build_draft(context, timing, scans).map_err(|failure| self.convert_failure(failure))?;
-        // After the plan, so that a refusal suggests a time that follows all held versions.
-        draft.timing.check_key_age(self.config.settings.history_retention)?;
-        draft.timing.choose_timestamp(context.physical_time)?;
+        draft
+            .timing
+            .check_key(self.config.settings.history_retention, self.read_version_clock())?;
         draft.builder.push_dependencies(&snapshot.cluster.select_omitted_writes(token));
         Ok(Plan::Commit(Box::new(draft)))
     }
@@ -197,18 +203,13 @@ impl Replica {
     }
 }
 
-/// Refuses a write that could lose to something which its session has seen and this replica lacks.
-fn check_session(context: PlanContext<'_>, timing: WriteTiming) -> Result<(), StoreError> {
-    let PlanContext { snapshot, request, physical_time, .. } = context;
-    let token = &request.options.token;
-    let timestamp =
-        timing.key_timestamp().unwrap_or(choose_request_timestamp(physical_time, token.timestamp));
+/// Refuses an update whose session has seen more than this replica holds. Other writes supersede
+/// all of that by their timestamp alone.
+fn check_session(snapshot: &Snapshot, request: &WriteRequest) -> Result<(), StoreError> {
     let is_update = |operation: &Operation| matches!(operation, Operation::Update { .. });
     match &request.action {
-        // Only the history of its own memories can then date the write after the session's.
-        _ if timestamp <= token.timestamp => check_whole_token(snapshot, token),
         WriteAction::Batch(operations) if operations.iter().any(is_update) => {
-            check_token_for_update(snapshot, token)
+            check_token_for_update(snapshot, &request.options.token)
         }
         _ => Ok(()),
     }
@@ -224,7 +225,7 @@ fn build_draft(
     match &context.request.action {
         WriteAction::Batch(operations) => planner.plan_batch(operations)?,
         WriteAction::Import(memories) => planner.plan_import(memories)?,
-        WriteAction::Erase => planner.plan_erase(scans.view.as_ref().expect(SCANNED))?,
+        WriteAction::Erase => planner.plan_erase(scans.view.as_ref().expect(SCANNED)),
         WriteAction::DeleteMatching(_) => {
             let (matches, view) = scans.matches.as_mut().zip(scans.view.as_ref()).expect(SCANNED);
             planner.plan_filter_delete(matches, view)?;

@@ -115,6 +115,7 @@ impl Harness {
             contacts: PEERS.map(|peer| get_origin(peer).replica).to_vec(),
             durable: self.replica.get_status().watermark.iter().collect(),
             finished: vec![get_origin(3).incarnation],
+            version_clock: None,
         }
     }
 

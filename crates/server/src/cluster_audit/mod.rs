@@ -64,7 +64,7 @@ impl ClusterAuditor {
         }
         let summary = AuditSummary {
             state: AuditState::Running,
-            started_at: self.replica.get_time().into(),
+            started_at: self.replica.get_date(),
             progress: 0.0,
             assistant_count: 0,
             memory_count: 0,

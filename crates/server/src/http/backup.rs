@@ -131,7 +131,7 @@ impl Api {
                 restored_at: config.restored_at,
                 dimension: config.dimension,
                 origin: config.origin,
-                created_at: self.replica.get_time().into(),
+                created_at: self.replica.get_date(),
                 watermark: watermark.iter().collect(),
                 active_key_ids: active_key_ids.iter().map(ToString::to_string).collect(),
             },

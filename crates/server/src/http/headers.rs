@@ -3,7 +3,7 @@
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use recallstore_api::headers as names;
-use recallstore_model::{EntityTag, Token};
+use recallstore_model::{EntityTag, TimestampedKey, Token};
 use recallstore_replica::{Durability, Precondition, WriteOptions};
 
 use super::route::{build_value_error, parse_flag};
@@ -47,11 +47,22 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
     };
     Ok(WriteOptions {
         token: parse_token(headers, api)?,
-        idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(|key| key.as_bytes().to_vec()),
+        idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(parse_idempotency_key),
         is_first_attempt: (headers.get(names::FIRST_ATTEMPT))
             .map_or(Ok(false), |value| parse_flag("Recall-First-Attempt", &decode_value(value)))?,
         durability,
     })
+}
+
+/// The header's draft standard requires quotes, which are no part of a timestamped key. An opaque key
+/// keeps them, because its stored attempts are found by its hash.
+fn parse_idempotency_key(value: &HeaderValue) -> Vec<u8> {
+    let key = value.as_bytes();
+    match key {
+        [b'"', unquoted @ .., b'"'] if TimestampedKey::parse(unquoted) != Ok(None) => unquoted,
+        _ => key,
+    }
+    .to_vec()
 }
 
 /// Refuses a condition that the route cannot honor, because ignoring it would overwrite data.

@@ -139,8 +139,8 @@ impl Api {
         if response.status() == http::StatusCode::METHOD_NOT_ALLOWED {
             response.headers_mut().insert(http::header::ALLOW, route::list_allowed_methods(path));
         }
-        if is_versioned {
-            response.headers_mut().insert(headers::TIME, self.replica.get_time().0.into());
+        if is_versioned && let Some(time) = self.replica.get_time() {
+            response.headers_mut().insert(headers::TIME, time.0.into());
         }
         body.discard_remainder();
         observation.finish(error_code, &mut response);

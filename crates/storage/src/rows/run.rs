@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
-use recallstore_model::{Heads, Timestamp};
+use recallstore_model::{Heads, VersionVector};
 
 use super::bloom::{BloomBlock, BloomFilter};
 use super::page::{decode_page, encode_page};
@@ -20,7 +20,7 @@ use crate::{
 const PAGE_ROW_COUNT: usize = 51;
 /// A scan doubles its read size up to this many pages.
 const MAX_SCAN_PAGE_COUNT: usize = 64;
-/// Twice the hour that is promised, because the age is measured with other replicas' clocks.
+/// An aged request with an intact frame stays this long: twice the least lifetime of a timestamped key.
 const REQUEST_RETENTION: Duration = Duration::from_secs(2 * 3600);
 
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -175,20 +175,17 @@ impl Run for RowRun {
         inputs: &[Arc<Self>],
         writer: RunWriter,
         log: &LogReader,
-        retention_start: Timestamp,
+        aged: &VersionVector,
     ) -> StorageResult<Self> {
         let mut summary = LogSummary::default();
         inputs.iter().for_each(|input| summary.append_summary(&input.summary));
-        let expiry = summary.max_timestamp().0.saturating_sub(REQUEST_RETENTION.as_nanos() as u64);
-        // Both the entries and the local clock must agree, because either can be ahead.
-        let expiry = expiry.min(retention_start.0);
+        let expiry = summary.max_timestamp() - REQUEST_RETENTION;
         let mut previous_key = None;
         let rows = Self::scan_union_from(inputs, RowKey::MIN).filter_ok(|row| {
             if row.is_request() {
                 // A frame that has lost an entry gives no receipt.
-                row.timestamp().0 >= expiry
-                    && (row.timestamp() > retention_start
-                        || log.get_stored_form(row) < StoredForm::Skip)
+                !aged.contains(row.version.incarnation, row.version.sequence)
+                    || row.timestamp() >= expiry && log.get_stored_form(row) < StoredForm::Skip
             } else {
                 // A key's greatest version is seldom removed, and each check misses the CPU cache.
                 previous_key.replace(row.key) != Some(row.key)

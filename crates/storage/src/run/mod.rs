@@ -10,7 +10,7 @@ mod writer;
 use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{Incarnation, LogLocation, LogPosition, Timestamp};
+use recallstore_model::{Incarnation, LogLocation, LogPosition, VersionVector};
 
 pub use file::{BlockHandle, RunFile};
 pub use set::{RunSet, remove_run_file};
@@ -86,12 +86,12 @@ pub trait Run: Sized + Send + Sync {
     fn file(&self) -> &RunFile;
 
     /// Writes the union of `inputs`, which cover adjacent ranges in log order, in bounded memory.
-    /// It may omit what compaction has removed from `log`, but no request after `retention_start`.
+    /// It may omit what compaction has removed from `log`, and the requests in `aged`.
     fn merge_runs(
         inputs: &[std::sync::Arc<Self>],
         writer: RunWriter,
         log: &LogReader,
-        retention_start: Timestamp,
+        aged: &VersionVector,
     ) -> StorageResult<Self>;
 
     /// Returns the block at `index` in file order, or `None` past the last. The scrub uses it.

@@ -1,6 +1,6 @@
 //! C2: a write supersedes what its replica held, and what its session wrote or read.
 //!
-//! A retry with a timestamped key may stay below a held version that is within the clock bound.
+//! A retry with a timestamped key may stay below a held version that its token does not cover.
 
 use recallstore_model::{Entry, OperationKind, Sequence, Timestamp};
 
@@ -10,8 +10,12 @@ use crate::faults::list_recoverable_frames;
 use crate::model::{EntryId, Record, holds_entry};
 
 pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
-    if changes[0].record.get_operation() == OperationKind::Erase {
-        return check_erase(commit, changes);
+    let first = &changes[0].record;
+    let mut tokens = commit.attempts.iter().map(|attempt| &attempt.request.options.token);
+    let follows_token = tokens.any(|token| token.timestamp < first.request_timestamp);
+    require!("C2", follows_token, "{first:?} is not later than its token");
+    if first.get_operation() == OperationKind::Erase {
+        return check_erase(commit, first);
     }
     let (model, assistant) = (&commit.simulation.model, &commit.write.input.assistant);
     for Change { record, .. } in changes {
@@ -47,20 +51,15 @@ fn supersedes_record(record: &Record, other: &Record) -> bool {
     }
 }
 
-/// An erase and the deletes of its frame remove what was live when the request arrived.
-fn check_erase(commit: &Commit<'_>, changes: &[Change]) {
+/// An erase removes what was live when the request arrived.
+fn check_erase(commit: &Commit<'_>, erase: &Record) {
     let (model, assistant) = (&commit.simulation.model, &commit.write.input.assistant);
-    let erase = &changes[0].record;
     let find_surviving_creation = |record: &Record| -> Option<Timestamp> {
         let memory =
             model.resolve_with(record, |other| holds_entry(commit.held, other.entry.as_entry()));
-        let is_deleted = changes.iter().any(|Change { record: delete, .. }| {
-            delete.entry.as_entry().id() == record.entry.as_entry().id()
-                && delete.generation > record.generation
-        });
         let is_current = memory.is_live() && memory.winner.generation == record.generation;
         Some(memory.creation_source.creation)
-            .filter(|creation| is_current && !is_deleted && *creation >= erase.revision)
+            .filter(|creation| is_current && *creation >= erase.revision)
     };
     for live in model.list_live(|name| name == assistant, &commit.attempts[0].watermark_at_arrival)
     {

@@ -12,7 +12,7 @@ use recallstore_replica::{EmbeddingInput, Operation, Precondition, WriteAction};
 use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::clients::{Answer, WriteInput};
-use crate::model::fields::{Fields, KEY_FIELDS, METADATA, TEXT, get_key_name};
+use crate::model::fields::{Fields, KEY_FIELDS, METADATA, TEXT, UPDATED_AT, get_key_name};
 use crate::model::{EntryId, Memory, Record};
 
 /// The state that each ETag named when it first appeared.
@@ -56,6 +56,14 @@ impl EntityTags {
         let (generation, fields) = (record.generation, record.fields.clone());
         let known = self.0.entry(tag.0).or_insert(TaggedState { generation, fields, source_ids });
         require!("C4", known.matches_record(record), "{record:?} has the ETag of {known:?}");
+    }
+
+    /// Returns the time of the latest write that the states with `tags` include.
+    pub fn find_latest_timestamp(&self, tags: &[EntityTag]) -> Option<Timestamp> {
+        let states = self.iter_states(tags);
+        states
+            .map(|state| state.fields.get_rank(UPDATED_AT).1.timestamp.max(state.generation))
+            .max()
     }
 
     fn iter_states(&self, tags: &[EntityTag]) -> impl Iterator<Item = &TaggedState> {
@@ -115,7 +123,9 @@ pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
         let is_match =
             base.as_ref().is_some_and(|base| states.any(|state| state.matches_record(base)));
         require!("C4", is_match, "an update with If-Match {tags:?} replaced {base:?}");
-        let is_late = record.request_timestamp < record.revision;
+        let named_timestamp =
+            commit.simulation.observations.entity_tags.find_latest_timestamp(tags);
+        let is_late = Some(record.request_timestamp) <= named_timestamp;
         require!("C2", !is_late, "{record:?} precedes the version that its If-Match names");
     }
     let has_client_embedding =

@@ -4,11 +4,10 @@
 //! not seen what lies outside its causal past. Between these two, a report is optional.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use recallstore_model::{Conflict, Dependencies, Entries, OperationKind, Timestamp, VersionVector};
 
-use super::commit::{Commit, ExecutionWindow, add_duration};
+use super::commit::{Commit, ExecutionWindow};
 use crate::model::fields::{FIELD_COUNT, TEXT_ALONE, UPDATED_AT};
 use crate::model::{EntryId, Record, get_entry_id, holds_entry};
 use crate::{Simulation, WriteIndex};
@@ -19,7 +18,6 @@ pub struct Provenances(BTreeMap<EntryId, Provenance>);
 
 pub struct Provenance {
     write_index: usize,
-    written_at: Duration,
     watermark_at_arrival: VersionVector,
     causal_past: Dependencies,
 }
@@ -37,7 +35,6 @@ impl Provenances {
         }
         Provenance {
             write_index: write.0,
-            written_at: commit.simulation.now,
             watermark_at_arrival: commit.attempts[0].watermark_at_arrival.clone(),
             causal_past,
         }
@@ -45,10 +42,6 @@ impl Provenances {
 
     pub fn insert_provenance(&mut self, frame: &Entries, provenance: Provenance) {
         self.0.insert(get_entry_id(frame.iter().next().expect("a frame has an entry")), provenance);
-    }
-
-    pub fn get_write_time(&self, record: &Record) -> Duration {
-        self.find_provenance(record.get_id()).map_or(Duration::ZERO, |frame| frame.written_at)
     }
 
     /// Returns that of the origin's last frame that starts at or before `id`.
@@ -224,19 +217,12 @@ pub fn check_conflicts(
         return;
     }
     let retention = simulation.parameters.settings.history_retention;
-    let is_retained = |index: usize| {
-        add_duration(records[index].0.entry.as_entry().timestamp(), retention) > window.max_time
-    };
+    let is_retained =
+        |index: usize| records[index].0.entry.as_entry().timestamp() + retention > window.max_time;
     let last_expired = (0..records.len()).rfind(|index| !is_retained(*index));
     let is_required = |index: usize| is_retained(index) || Some(index) == last_expired;
     for lost in (0..records.len()).filter(|index| is_required(*index) && !reported.contains(index))
     {
-        // A future-dated write has no age, so its report ends when compaction can have passed it.
-        let is_future_dated =
-            records[lost].0.entry.as_entry().timestamp().is_far_ahead_of(window.min_time);
-        if is_future_dated && simulation.observations.compacted.has_any_dependency() {
-            continue;
-        }
         let overriders = history.list_overriders(lost);
         // Only the first winner is reported, so an expired one can end the report of an expired write.
         let may_have_expired_winner = records[lost].0.request_timestamp < records[lost].0.revision

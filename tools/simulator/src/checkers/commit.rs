@@ -2,52 +2,46 @@
 
 use std::time::Duration;
 
-use recallstore_model::{Entries, MAX_CLOCK_ERROR, OperationKind, Timestamp, VersionVector};
+use recallstore_model::{Entries, OperationKind, Timestamp, VersionVector};
 use recallstore_replica::{MemoryChanges, WriteAction};
 
-use super::{c3_delete_wins, c6_time, w3_atomic_batches};
+use super::{c3_delete_wins, c6_clocks, w3_atomic_batches};
 use crate::Simulation;
 use crate::clients::{Attempt, Write};
 use crate::host::compute_wall_time;
 use crate::model::{Memory, Record, get_last_entry};
 
-/// Covers the steps of a microsecond between the writes of one commit group.
-pub const STEP_TOLERANCE: Duration = Duration::from_micros(200);
-
-pub fn add_duration(timestamp: Timestamp, duration: Duration) -> Timestamp {
-    Timestamp(timestamp.0.saturating_add(duration.as_nanos() as u64))
-}
+/// Covers the steps of a nanosecond between the writes of one commit group.
+pub const STEP_TOLERANCE: Duration = Duration::from_micros(1);
 
 /// The states that a replica has had since a request arrived.
 pub struct ExecutionWindow<'a> {
     pub watermarks: Vec<&'a VersionVector>,
-    /// The bounds of the replica's physical time.
+    /// The bounds of the replica's version time.
     pub min_time: Timestamp,
     pub max_time: Timestamp,
+    /// See `ClockHistory::date_offsets`.
+    pub date_offsets: Vec<i64>,
 }
 
 impl<'a> ExecutionWindow<'a> {
     pub fn new(simulation: &'a Simulation, node: usize, arrived_at: Duration) -> Self {
         let process = simulation.get_process(node);
-        let offsets = (process.clock_offsets.iter_since(arrived_at).copied())
-            .chain([c6_time::measure_offset(simulation, node)]);
-        let max_time = compute_wall_time(simulation.now, offsets.clone().fold(i64::MIN, i64::max));
+        let offset = c6_clocks::measure_version_offset(simulation, node).unwrap_or_default();
+        let first_offset = process.clocks.version_offsets.iter_since(arrived_at).next();
         Self {
             watermarks: process.watermarks.iter_since(arrived_at).collect(),
-            min_time: compute_wall_time(arrived_at, offsets.fold(i64::MAX, i64::min)),
-            max_time: add_duration(max_time, STEP_TOLERANCE),
+            min_time: compute_wall_time(arrived_at, *first_offset.unwrap_or(&offset)),
+            max_time: compute_wall_time(simulation.now, offset) + STEP_TOLERANCE,
+            date_offsets: process.clocks.date_offsets.iter_since(arrived_at).copied().collect(),
         }
-    }
-
-    /// Whether `timestamp` was beyond the clock bound during the whole window.
-    pub fn is_future_dated(&self, timestamp: Timestamp) -> bool {
-        timestamp > add_duration(self.max_time, MAX_CLOCK_ERROR)
     }
 }
 
 /// A frame that its origin has just appended, before it enters the model.
 pub struct Commit<'a> {
     pub simulation: &'a Simulation,
+    pub node: usize,
     pub write: &'a Write,
     pub frame: &'a Entries,
     /// The entries before the frame in the replica's log.
@@ -81,14 +75,13 @@ impl<'a> Commit<'a> {
         attempts.sort_by_key(|attempt| attempt.arrived_at);
         let window = ExecutionWindow::new(simulation, node, attempts[0].arrived_at);
         let held = &simulation.get_process(node).logged;
-        Self { simulation, write, frame, held, attempts, window }
+        Self { simulation, node, write, frame, held, attempts, window }
     }
 
     /// Whether a version with `timestamp` can have followed an earlier attempt of this write.
     pub fn may_precede(&self, timestamp: Timestamp) -> bool {
         self.write.key_timestamp.is_some_and(|key_timestamp| key_timestamp <= timestamp)
             && !self.is_first_attempt()
-            && !self.window.is_future_dated(timestamp)
     }
 
     pub fn is_first_attempt(&self) -> bool {

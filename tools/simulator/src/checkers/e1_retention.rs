@@ -1,14 +1,11 @@
 //! E1: compaction removes only what is dead, replicated and old enough.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use recallstore_model::{Entry, MAX_CLOCK_ERROR, OperationKind, Skip, VersionVector};
+use recallstore_model::{Entry, OperationKind, Skip, VersionVector};
 
-use super::commit::add_duration;
+use super::ages::{has_age, has_arrived_before_retention, is_aged};
 use crate::Simulation;
-use crate::host::compute_wall_time;
 use crate::model::{EntryId, Model, Record, get_entry_id, holds_entry, list_entry_ids};
 
 /// What any replica has compacted. Other checkers accept such an entry in its smaller form.
@@ -29,11 +26,6 @@ impl CompactedEntries {
     pub fn lacks_earlier_dependency(&self, node: usize, held: &VersionVector) -> bool {
         (self.awaited_members.iter())
             .any(|(id, awaited)| !awaited.contains(&node) && !held.contains(id.0, id.1))
-    }
-
-    /// Whether any entry was removed, or names a dependency.
-    pub fn has_any_dependency(&self) -> bool {
-        !self.removed.is_empty() || !self.awaited_members.is_empty()
     }
 
     pub fn is_removed(&self, entry: Entry<'_>) -> bool {
@@ -144,13 +136,17 @@ pub fn allows_removal(
 
 fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
     let (record, held) = (get_record(simulation, id), &simulation.get_process(node).logged);
-    let retention = simulation.parameters.settings.history_retention;
-    let max_offset = *get_offset_bounds(simulation, node).end();
-    is_older(simulation, record, retention, max_offset)
+    let was_long_held_by_all = |record: &Record| {
+        (0..simulation.nodes.len()).all(|other| {
+            has_arrived_before_retention(simulation, other, record.get_id())
+                || may_ignore_member(simulation, node, other, record)
+        })
+    };
+    is_aged(simulation, node, id)
         && allows_removal(&simulation.model, record, |other| {
             holds_entry(held, other.entry.as_entry())
-                && is_older(simulation, other, retention, max_offset)
-                && is_held_by_all(simulation, node, other.get_id())
+                && is_aged(simulation, node, other.get_id())
+                && was_long_held_by_all(other)
         })
 }
 
@@ -179,17 +175,9 @@ fn may_remove_content(simulation: &Simulation, node: usize, id: EntryId) -> bool
     let (record, process) = (get_record(simulation, id), simulation.get_process(node));
     let settings = &simulation.parameters.settings;
     let retention = settings.history_retention.min(settings.erasure_deadline / 3);
-    let offsets = get_offset_bounds(simulation, node);
-    // A future-dated entry tells no age, so a purge does not wait for it.
-    let is_future_dated = |record: &Record| {
-        let written_at = simulation.observations.provenances.get_write_time(record);
-        let time = compute_wall_time(written_at, *offsets.start());
-        record.entry.as_entry().timestamp() > add_duration(time, MAX_CLOCK_ERROR)
-    };
     let is_due = |record: &Record| {
         process.compaction_request.is_some()
-            || is_older(simulation, record, retention, *offsets.end())
-            || is_future_dated(record)
+            || has_age(simulation, node, record.get_id(), retention)
     };
     let may_supersede = |other: &Record| {
         holds_entry(&process.logged, other.entry.as_entry())
@@ -212,15 +200,4 @@ fn count_holders(simulation: &Simulation, record: &Record) -> usize {
         .iter()
         .filter(|node| holds_entry(&node.ever_held, record.entry.as_entry()))
         .count()
-}
-
-/// Returns the range of the clock offsets that the process of `node` has had.
-fn get_offset_bounds(simulation: &Simulation, node: usize) -> RangeInclusive<i64> {
-    let offsets = simulation.get_process(node).clock_offsets.iter_since(Duration::ZERO).copied();
-    offsets.clone().fold(i64::MAX, i64::min)..=offsets.fold(i64::MIN, i64::max)
-}
-
-fn is_older(simulation: &Simulation, record: &Record, age: Duration, clock_offset: i64) -> bool {
-    add_duration(record.entry.as_entry().timestamp(), age)
-        <= compute_wall_time(simulation.now, clock_offset)
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use memchr::memmem;
 use recallstore_model::{EmbeddingKind, Entry, KEY_ASSISTANT, VersionVector};
 
-use super::commit::add_duration;
 use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::{Record, get_entry_id, holds_entry};
@@ -32,14 +31,13 @@ pub fn check_finished_request(simulation: &mut Simulation, node: usize) {
 }
 
 /// In a converged cluster, waits until the periodic passes have purged what is dead now. Only some
-/// seeds pay for this, but all those do in which the dates of entries lie beyond the wait.
+/// seeds pay for this, but all those do in which the version clock is far ahead of the true time.
 pub fn check_erasure_deadline(simulation: &mut Simulation) {
     let deadline = simulation.parameters.settings.erasure_deadline;
     let first_node = simulation.list_nodes().as_slice()[0];
     let max_wait = deadline + Duration::from_secs(MAX_PASS_SECONDS as u64);
-    let wait_end = add_duration(simulation.get_replica(first_node).get_time(), max_wait);
-    let has_future_dates = simulation.model.iter_records().any(|record| record.revision > wait_end);
-    if deadline > MAX_AWAITED_DEADLINE || !(has_future_dates || simulation.rng.draw_percent(10)) {
+    let is_clock_ahead = simulation.observations.version_offsets.max > max_wait.as_nanos() as i64;
+    if deadline > MAX_AWAITED_DEADLINE || !(is_clock_ahead || simulation.rng.draw_percent(10)) {
         return;
     }
     let watermark = simulation.get_process(first_node).watermark.clone();
@@ -52,7 +50,9 @@ pub fn check_erasure_deadline(simulation: &mut Simulation) {
             simulation.run_for(Duration::from_secs(1));
         }
     }
-    tracing::debug!("check: the erasure deadline, with future dates: {has_future_dates}");
+    tracing::debug!(
+        "check: the erasure deadline, with a version clock that is ahead: {is_clock_ahead}"
+    );
 }
 
 /// Describes some content in the files of `node` that is dead at `watermark`.

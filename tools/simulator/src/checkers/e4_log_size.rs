@@ -10,20 +10,22 @@ use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::{Record, get_entry_id, holds_entry};
 
-/// Exceeds the clock bound, by which a timestamp can be ahead of the fastest clock.
-const CLOCK_MARGIN: Duration = Duration::from_secs(600);
-const HEARTBEAT_DELAY: Duration = Duration::from_secs(1);
+/// Covers a round of heartbeats and the next age checkpoint.
+const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
+/// A longer retention passes during a pause of all processes, which costs no events.
+const MAX_AWAITED_RETENTION: Duration = Duration::from_secs(5);
 
 impl Simulation {
     /// Lets the history of a converged cluster expire, compacts every replica, and checks them again.
     pub fn check_full_compaction(&mut self) {
-        let jump = self.parameters.settings.history_retention + CLOCK_MARGIN;
-        // The retention also counts from when a replica saw that all members hold an entry.
-        for _ in 0..2 {
-            let offset = self.max_clock_offset_nanoseconds + jump.as_nanos() as i64;
-            self.list_nodes().for_each(|node| self.set_clock_offset(node, offset));
-            self.run_for(HEARTBEAT_DELAY);
+        let retention = self.parameters.settings.history_retention;
+        self.run_for(CHECKPOINT_DELAY);
+        if retention > MAX_AWAITED_RETENTION {
+            self.list_nodes().for_each(|node| self.pause_process(node, retention));
         }
+        self.run_for(retention);
+        self.wait_for_convergence();
+        self.run_for(CHECKPOINT_DELAY);
         self.compact_nodes(self.list_nodes());
         for node in self.list_nodes() {
             r1_sequences::check_stored_log(self, node);

@@ -7,11 +7,13 @@ macro_rules! require {
     };
 }
 
+mod ages;
 mod c1_conflict_order;
 mod c2_supersession;
 mod c3_delete_wins;
 mod c4_merged_updates;
 mod c5_conflict_reports;
+mod c6_clocks;
 mod c6_time;
 mod commit;
 mod e1_retention;
@@ -53,7 +55,8 @@ use recallstore_model::{
 };
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState, WriteAction};
 
-pub use c6_time::check_clock;
+pub use ages::Arrivals;
+pub use c6_clocks::{ClockHistory, check_clock};
 use commit::{Commit, ExecutionWindow};
 pub use e2_erasure::check_erasure_deadline;
 pub use r5_staleness::ApplyDelays;
@@ -76,6 +79,7 @@ pub struct Observations {
     provenances: c5_conflict_reports::Provenances,
     digests_by_watermark: BTreeMap<Vec<(Origin, Sequence)>, String>,
     max_frame_bytes: u64,
+    version_offsets: c6_clocks::VersionOffsets,
     /// Every entry of the model.
     written: VersionVector,
     compacted: e1_retention::CompactedEntries,
@@ -135,9 +139,10 @@ pub fn observe_start(simulation: &mut Simulation, node: usize) {
     r2_no_orphans::check_recovered_entries(simulation, node);
     let watermark = watermark.clone();
     simulation.nodes[node].ever_held.extend(watermark.iter());
+    ages::record_arrivals(simulation, node);
+    c6_clocks::record_held_timestamps(simulation, node, &VersionVector::default(), &watermark);
     let now = simulation.now;
     simulation.get_process_mut(node).watermarks.record_value(now, watermark);
-    check_clock(simulation, node);
 }
 
 pub fn observe_tick(simulation: &mut Simulation, node: usize) {
@@ -246,6 +251,9 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     w3_atomic_batches::check_watermark(simulation, &status.watermark);
     w5_backpressure::check_memory_bounds(simulation, node, &status);
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
+    ages::record_arrivals(simulation, node);
+    let previous = simulation.get_process(node).watermark.clone();
+    c6_clocks::record_held_timestamps(simulation, node, &previous, &status.watermark);
     let now = simulation.now;
     let process = simulation.get_process_mut(node);
     process.watermarks.record_value(now, status.watermark.clone());
@@ -277,7 +285,8 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
         Ok(response) => response,
         Err(error) => {
             w2_refusals::check_frames(write);
-            t1_idempotency::check_failure(simulation, write, attempt, error);
+            t1_idempotency::check_failure(simulation, node, write, attempt, error);
+            c6_time::check_refusal(simulation, &attempt.request, &window, error);
             c4_merged_updates::check_failed_precondition(simulation, &write.input, &window, error);
             return check_refusal_cause(simulation, node, error);
         }
@@ -290,7 +299,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
             w6_imports::check_outcomes(simulation, (assistant, memories), &window, response)
         }
         (_, Some(context)) if !response.is_replay => {
-            w3_atomic_batches::check_filter_matches(model, (write, attempt), &window, response);
+            w3_atomic_batches::check_filter_matches(model, (write, attempt), response);
             (window.watermarks.iter().filter(|later| holds_all(later, &context.watermark)))
                 .map(|watermark| model.list_memories(|name| name == assistant, watermark))
                 .collect()
@@ -370,6 +379,7 @@ impl Simulation {
             s3_read_your_writes::check_tokens_are_served(self, node);
         }
         r3_convergence::check_answers(self);
+        c6_clocks::check_agreement(self);
         m3_exclusion::check_removed_nodes(self);
     }
 }

@@ -1,41 +1,42 @@
 //! T1: a replica that holds an attempt answers a repeat with its receipt or with `unknown`.
 
 use recallstore_model::limits::NO_MATCH_ID;
-use recallstore_model::{Entries, ErrorCode, OperationKind, Sequence, StoreError, VersionVector};
+use recallstore_model::{Entries, ErrorCode, Sequence, StoreError, VersionVector};
 use recallstore_replica::{WriteAction, WriteResponse};
 
+use super::ages::is_aged;
 use super::c6_time::get_key_lifetime;
-use super::commit::{Commit, add_duration};
+use super::commit::Commit;
 use crate::Simulation;
 use crate::clients::{Attempt, Write};
 use crate::host::compute_wall_time;
-use crate::model::{get_last_entry, holds_entry};
+use crate::model::{get_entry_id, get_last_entry, holds_entry};
 
-/// Returns an attempt in `held` that has lost no entry under E1, and is within the lifetime of keys
-/// on every clock. An import has no key.
+/// Returns an attempt in `held` that has lost no entry under E1, and has not aged on `node` or is
+/// within the lifetime of keys on every clock. An import has no key.
 fn find_unexpired_attempt<'a>(
     simulation: &Simulation,
+    node: usize,
     write: &'a Write,
     held: &VersionVector,
 ) -> Option<&'a Entries> {
-    let time = compute_wall_time(simulation.now, simulation.max_clock_offset_nanoseconds);
+    let time = compute_wall_time(simulation.now, simulation.observations.version_offsets.max);
     write.frames.iter().filter(|frame| holds_entry(held, get_last_entry(frame))).find(|frame| {
         frame.iter().all(|entry| {
             // A replica cannot tell whether a lost entry was part of the frame that follows it.
             let previous = (entry.incarnation(), Sequence(entry.sequence().0 - 1));
-            let retention = simulation.parameters.settings.history_retention;
-            let may_repeat =
-                write.key_timestamp.is_some() || add_duration(entry.timestamp(), retention) <= time;
+            let is_aged = is_aged(simulation, node, get_entry_id(entry));
+            let may_repeat = write.key_timestamp.is_some() || is_aged;
             entry.request().is_some()
                 && !(may_repeat && simulation.observations.losses.abandoned.contains(&previous))
                 && !simulation.observations.compacted.is_removed(entry)
-                && add_duration(entry.timestamp(), get_key_lifetime(simulation)) > time
+                && (!is_aged || entry.timestamp() + get_key_lifetime(simulation) > time)
         })
     })
 }
 
-pub fn check_commit(Commit { simulation, write, frame, held, .. }: &Commit<'_>) {
-    let stored = find_unexpired_attempt(simulation, write, held);
+pub fn check_commit(Commit { simulation, node, write, frame, held, .. }: &Commit<'_>) {
+    let stored = find_unexpired_attempt(simulation, *node, write, held);
     require!("T1", stored.is_none(), "{frame:?} repeats {stored:?}, which its replica held");
     if write.frames.iter().any(|earlier| holds_entry(held, get_last_entry(earlier))) {
         tracing::debug!("check: an attempt follows a compacted one");
@@ -47,12 +48,10 @@ pub fn check_commit(Commit { simulation, write, frame, held, .. }: &Commit<'_>) 
 
 pub fn check_receipts(write: &Write, response: &WriteResponse) {
     let receipts = &response.receipts;
-    let is_erase = matches!(write.input.action, WriteAction::Erase);
     let matches_frame = |frame: &Entries| {
         let actual = (receipts.iter())
             .map(|receipt| (receipt.origin, receipt.sequence, &*receipt.id, receipt.entity_tag));
         let expected = (frame.iter())
-            .filter(|entry| !is_erase || entry.operation() == OperationKind::Erase)
             .filter(|entry| entry.id() != NO_MATCH_ID)
             .map(|entry| (entry.origin(), entry.sequence(), entry.id(), entry.entity_tag()));
         actual.eq(expected)
@@ -73,11 +72,14 @@ pub fn check_receipts(write: &Write, response: &WriteResponse) {
 
 pub fn check_failure(
     simulation: &Simulation,
+    node: usize,
     write: &Write,
     attempt: &Attempt,
     error: &StoreError,
 ) {
-    if let Some(stored) = find_unexpired_attempt(simulation, write, &attempt.watermark_at_arrival) {
+    if let Some(stored) =
+        find_unexpired_attempt(simulation, node, write, &attempt.watermark_at_arrival)
+    {
         let is_allowed = !error.code.is_refusal() || error.code == ErrorCode::CatchingUp;
         require!("T1", is_allowed, "a replica that held {stored:?} refused its repeat: {error}");
     }

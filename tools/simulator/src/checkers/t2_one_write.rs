@@ -2,23 +2,20 @@
 //!
 //! The model gives the fields of an update the time of its key, and W3 compares its entry with that.
 
-use recallstore_model::OperationKind;
-use recallstore_replica::WriteAction;
+use recallstore_model::{OperationKind, Timestamp};
 
 use super::commit::{Change, Commit};
 
 pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
     let (Commit { write, .. }, entry) = (commit, change.record.entry.as_entry());
     let Some(key_timestamp) = write.key_timestamp else { return };
-    let max_timestamp = match (entry.operation(), &write.input.action, &change.base) {
+    let max_timestamp = match (entry.operation(), &change.base) {
         // The entry of a late update also carries the later state that it read.
-        (OperationKind::Update, _, Some(base))
+        (OperationKind::Update, Some(base))
             if base.entry.as_entry().timestamp() >= key_timestamp =>
         {
-            base.entry.as_entry().timestamp().next()
+            Timestamp(base.entry.as_entry().timestamp().0 + 1)
         }
-        // C6 checks the deletes of future-dated memories.
-        (OperationKind::Delete, WriteAction::Erase, _) => return,
         _ => key_timestamp,
     };
     require!(

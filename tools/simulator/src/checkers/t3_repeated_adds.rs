@@ -5,26 +5,27 @@
 use recallstore_model::{Entries, OperationKind, VersionVector};
 use recallstore_replica::{Operation, WriteAction, WriteResponse};
 
-use super::commit::{Change, Commit, add_duration};
+use super::ages::is_aged;
+use super::commit::{Change, Commit};
 use crate::clients::Attempt;
 use crate::model::Model;
 
 /// An add gets another id only if its opaque key has expired and the earlier ids' memories are gone.
 pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
-    let (Commit { simulation, write, window, .. }, entry) =
+    let (Commit { simulation, node, write, window, .. }, entry) =
         (commit, change.record.entry.as_entry());
     let (WriteAction::Batch(_), OperationKind::Add) = (&write.input.action, entry.operation())
     else {
         return;
     };
-    let (model, retention) = (&simulation.model, simulation.parameters.settings.history_retention);
+    let model = &simulation.model;
     let adds =
         write.frames.iter().map(Entries::iter).filter_map(|mut frame| frame.nth(batch_index));
     for earlier in adds.take_while(|earlier| earlier.id() != entry.id()) {
         let has_expired = |watermark: &&VersionVector| {
             model.find_live(entry.assistant(), earlier.id(), watermark).is_none()
                 && (model.iter_versions(entry.assistant(), earlier.id(), watermark))
-                    .any(|record| add_duration(record.creation, retention) <= window.max_time)
+                    .any(|record| is_aged(simulation, *node, record.get_id()))
         };
         require!(
             "T3",

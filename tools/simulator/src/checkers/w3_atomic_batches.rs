@@ -3,7 +3,7 @@
 use recallstore_model::{Entry, OperationKind, VersionVector};
 use recallstore_replica::{MemoryChanges, Operation, WriteAction, WriteResponse};
 
-use super::commit::{Change, ExecutionWindow};
+use super::commit::Change;
 use crate::Simulation;
 use crate::clients::{Attempt, Write, WriteInput};
 use crate::model::{Memory, Model};
@@ -23,10 +23,8 @@ pub fn check_watermark(simulation: &Simulation, watermark: &VersionVector) {
 /// Returns the values that `input` has for the entry at `index` of its frame.
 pub fn find_changes(input: &WriteInput, index: usize, entry: Entry<'_>) -> MemoryChanges {
     let (kind, id, changes) = match &input.action {
-        WriteAction::Erase if index == 0 => (OperationKind::Erase, None, MemoryChanges::default()),
-        WriteAction::Erase | WriteAction::DeleteMatching(_) => {
-            (OperationKind::Delete, None, MemoryChanges::default())
-        }
+        WriteAction::Erase => (OperationKind::Erase, None, MemoryChanges::default()),
+        WriteAction::DeleteMatching(_) => (OperationKind::Delete, None, MemoryChanges::default()),
         WriteAction::Import(memories) => {
             let (id, memory) =
                 memories.iter().find(|(id, _)| id == entry.id()).unwrap_or(&memories[0]);
@@ -83,7 +81,6 @@ pub fn check_content(Change { record, changes, base, is_base_merged, .. }: &Chan
 pub fn check_filter_matches(
     model: &Model,
     (write, attempt): (&Write, &Attempt),
-    window: &ExecutionWindow<'_>,
     response: &WriteResponse,
 ) {
     let (Some(condition), Some(context)) = (write.input.condition, &response.read_context) else {
@@ -95,7 +92,6 @@ pub fn check_filter_matches(
     let is_later_write = |memory: &Memory<'_>| {
         write.key_timestamp.is_some_and(|timestamp| timestamp <= memory.creation_source.creation)
             && !attempt.request.options.is_first_attempt
-            && !window.is_future_dated(memory.winner.entry.as_entry().timestamp())
     };
     let expected = matches.iter().filter_map(|memory| {
         let id = memory.winner.entry.as_entry().id();

@@ -55,8 +55,7 @@ impl Simulation {
         if style == RetryStyle::HostileTime {
             return self.rng.draw_percent(30);
         }
-        // Without the header, a replica could take the session's own versions for later writes.
-        !is_in_doubt && suggested.is_none() || timestamp <= token_timestamp
+        !is_in_doubt && suggested.is_none()
     }
 
     fn set_key(&mut self, index: WriteIndex, key: String, timestamp: Option<Timestamp>) {
@@ -71,8 +70,8 @@ impl Simulation {
             Some(TimeSample { server_time, received_at }) => {
                 Timestamp(server_time.0 + (self.now - received_at).as_nanos() as u64)
             }
-            None if self.is_responsive(node) => self.get_replica(node).get_time(),
-            None => compute_wall_time(self.now, 0),
+            None => (self.is_responsive(node).then(|| self.get_replica(node).get_time()).flatten())
+                .unwrap_or(compute_wall_time(self.now, 0)),
         }
     }
 

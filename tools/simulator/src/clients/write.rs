@@ -76,7 +76,7 @@ pub struct Attempt {
     pub arrived_at: Duration,
     /// The watermark of the replica when the attempt arrived.
     pub watermark_at_arrival: VersionVector,
-    /// Whether the write's own session sent it, with a time from the documented rule or with none.
+    /// Whether the write's own session sent it, with its token and with any key.
     pub follows_session: bool,
     pub result: Option<Result<WriteResponse, StoreError>>,
     node: usize,
@@ -110,11 +110,9 @@ impl Simulation {
     /// Gives the next attempt its headers. A session without a time sample asks `node` for one.
     pub fn create_attempt(&mut self, index: WriteIndex, node: usize) -> AttemptIndex {
         let is_first_attempt = self.prepare_key(index, node);
-        let write = &self.clients.writes[index.0];
-        let (token, is_hostile) =
-            (write.session.token.clone(), write.input.style == RetryStyle::HostileTime);
+        let token = self.clients.writes[index.0].session.token.clone();
         let attempt = self.push_attempt(index, node, token, is_first_attempt);
-        self.get_attempt(attempt).follows_session = is_first_attempt || !is_hostile;
+        self.get_attempt(attempt).follows_session = true;
         attempt
     }
 
@@ -223,8 +221,10 @@ impl Simulation {
             (self.get_replica(node).get_time(), self.rng.draw_micros(50, 20_000));
         self.schedule_fault_step(delay, move |this| {
             let session = this.clients.writes[index.write].session_index;
-            this.clients.sessions[session].time_sample =
-                Some(TimeSample { server_time, received_at: this.now });
+            if let Some(server_time) = server_time {
+                this.clients.sessions[session].time_sample =
+                    Some(TimeSample { server_time, received_at: this.now });
+            }
             this.receive_reply(index);
             let is_restamped =
                 this.get_attempt(index).find_error().is_some_and(|error| error.timestamp.is_some());

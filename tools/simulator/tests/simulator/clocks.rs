@@ -1,6 +1,6 @@
 //! C6: a region with wrong clocks drags nobody along, and its entries are not privileged.
 
-use recallstore_model::ErrorCode::{InvalidTimestamp, NotFound};
+use recallstore_model::ErrorCode::NotFound;
 use recallstore_simulator::{Parameters, Simulation};
 
 use crate::compaction::delete_memory;
@@ -27,7 +27,7 @@ fn start_after_wrong_clocks(offset_nanoseconds: i64) -> Simulation {
 fn entries_from_wrong_clocks_are_overwritten_deleted_erased_and_purged_on_time() {
     for offset_nanoseconds in [DAY_NANOSECONDS, -DAY_NANOSECONDS] {
         let mut cluster = start_after_wrong_clocks(offset_nanoseconds);
-        let [right, corrected] = [0, 3].map(|node| cluster.get_replica(node).get_time().0);
+        let [right, corrected] = [0, 3].map(|node| cluster.get_replica(node).get_time().unwrap().0);
         assert!(u128::from(right.abs_diff(corrected)) < SECOND.as_nanos() / 4);
 
         cluster.put_memory(0, IDS[0], "tea").unwrap();
@@ -67,15 +67,17 @@ fn a_later_partition_still_orders_an_erase_and_puts_by_real_time() {
 
 /// The retry was acknowledged below the session's own put, which it took for a later write.
 #[test]
-fn a_retry_whose_time_is_below_its_token_does_not_lose_to_its_own_session() {
+fn a_retry_with_a_time_from_a_slow_clock_does_not_lose_to_its_own_session() {
     let mut cluster = Simulation::start_cluster(&[2, 2]);
     cluster.check_recovery();
     cluster.restart_region_with_clocks(2, -60_000_000_000, UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
     let session = cluster.create_session();
     let first_put = cluster.begin_put_in_session(session, "drink", "tea");
     cluster.complete_write(first_put, 0).unwrap();
 
     let second_put = cluster.begin_put_in_session(session, "drink", "coffee");
     let _lost = cluster.create_attempt(second_put, 2);
-    assert_eq!(send_attempt(&mut cluster, second_put, 0).err(), Some(InvalidTimestamp));
+    send_attempt(&mut cluster, second_put, 0).unwrap();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
 }

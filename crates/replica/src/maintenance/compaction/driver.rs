@@ -33,13 +33,11 @@ impl Replica {
 
     /// Does one step of compaction, and returns whether to call again at once.
     pub(crate) fn compact_log(&self) -> StorageResult<bool> {
-        // The clock of a replica that is not ready has not been compared with its peers.
         // Salvage files may hold dead content, and may still put it back into the log.
         if !self.may_compact() || self.maintenance.has_salvage_files() {
             return Ok(false);
         }
         let compactor = &mut *self.maintenance.compaction.compactor.lock();
-        self.advance_aged_state();
         self.start_due_pass(compactor);
         let (snapshot, now) = (self.snapshot.load_full(), self.host.get_monotonic_time());
         let action =
@@ -77,7 +75,7 @@ impl Replica {
         }
         let report = &self.maintenance.compaction.report;
         let is_requested = std::mem::take(&mut report.lock().is_purge_requested);
-        if is_requested || compactor.schedule.is_purge_due(self.get_physical_time()) {
+        if is_requested || compactor.schedule.is_purge_due(self.read_version_clock()) {
             return self.prepare_purge(compactor, is_requested);
         }
         if self.is_replaying() {

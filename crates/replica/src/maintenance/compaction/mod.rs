@@ -16,7 +16,6 @@ mod selection;
 use parking_lot::Mutex;
 use recallstore_storage::{StorageResult, Volume};
 
-use super::aged_state::StateCheckpoints;
 use crate::{Progress, ReplicaConfig};
 use compactor::Compactor;
 
@@ -24,7 +23,6 @@ pub(super) struct Compaction {
     /// Used by the worker alone, also during I/O.
     compactor: Mutex<Compactor>,
     report: Mutex<CompactionReport>,
-    checkpoints: Mutex<StateCheckpoints>,
 }
 
 /// The state that other threads read or change without waiting for the worker's I/O.
@@ -42,7 +40,6 @@ impl Compaction {
         Ok(Self {
             compactor: Mutex::new(Compactor::open(volume, config)?),
             report: Mutex::default(),
-            checkpoints: Mutex::default(),
         })
     }
 }

@@ -17,8 +17,6 @@ const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);
 const SCANNED_BYTES_PER_SECOND: u64 = 16 << 20;
 /// Bounds the rate of small segments and runs if the retention is short.
 const MIN_SEAL_INTERVAL: Duration = Duration::from_secs(3);
-/// Leaves time for a purge to finish, or to be repeated after a crash.
-pub(super) const PURGES_PER_DEADLINE: u32 = 3;
 /// The speed of a normal pass while the log does not grow.
 const MIN_REWRITE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 /// A shorter pause is not worth waiting for the worker's next wake-up.
@@ -60,7 +58,7 @@ impl Schedule {
     }
 
     pub fn is_purge_due(&self, time: Timestamp) -> bool {
-        let interval = self.settings.erasure_deadline / PURGES_PER_DEADLINE;
+        let interval = self.settings.compute_purge_interval();
         let age = Duration::from_nanos(time.0.abs_diff(self.last_purge_time.0));
         age >= interval.mul_f64(self.purge_jitter)
     }

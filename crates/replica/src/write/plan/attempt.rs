@@ -13,7 +13,7 @@ pub(in crate::write) fn find_attempt(
     context: PlanContext<'_>,
     is_timestamped: bool,
 ) -> Result<Option<Entries>, Failure> {
-    let PlanContext { snapshot, request, retention_start, mode, .. } = context;
+    let PlanContext { snapshot, request, mode, .. } = context;
     let Some(identity) = context.identity else { return Ok(None) };
     let key = RowKey::for_request(&request.assistant, identity.key);
     let mut rows = snapshot.rows().list_rows(key, mode)?.into_iter();
@@ -24,7 +24,7 @@ pub(in crate::write) fn find_attempt(
             break frame;
         }
         // The attempt has expired, unless a repair removed a damaged dead entry early.
-        if row.timestamp() > retention_start && !is_timestamped {
+        if !snapshot.aged.contains(row.version) && !is_timestamped {
             let message =
                 "an attempt with this Idempotency-Key was committed, but its receipt is lost";
             return Err(StoreError::new(ErrorCode::ReplicationTimeout, message).into());

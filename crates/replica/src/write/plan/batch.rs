@@ -70,7 +70,7 @@ impl<'a> Planner<'a> {
                 None => Cow::Owned(self.choose_add_id(index)?),
             };
             let stored = operation.id.map(|id| &targets[id].memory);
-            let record = (self.apply_operation(operation, index, stored, records.remove(&*id)))
+            let record = (self.apply_operation(operation, index, records.remove(&*id)))
                 .map_err(|error| add_operation_index(error, index, operations.len()))?;
             self.push_record(operation.kind, &id, stored, &record);
             let subject = "the size in bytes of the memories that the batch stores";
@@ -105,10 +105,7 @@ impl<'a> Planner<'a> {
             self.draft.built_in_keys.extend(is_built_in.then_some(memory.key));
             let may_lose_embedding = is_built_in
                 && memory.heads.iter().any(Row::may_have_client_embedding)
-                && !self
-                    .draft
-                    .timing
-                    .is_later_write(memory.get_timestamp(), self.context.physical_time);
+                && !self.draft.timing.is_later_write(memory.get_timestamp());
             if (is_update || may_lose_embedding) && sources.is_empty() {
                 *sources = memory.read_sources(self.context.snapshot, self.context.mode)?;
             }
@@ -121,7 +118,7 @@ impl<'a> Planner<'a> {
     /// Once an opaque key has expired and its memory is gone, the request is a new write. It gets
     /// the next id of a fixed series, because the old id's tombstone would hide it.
     fn choose_add_id(&mut self, batch_index: usize) -> StorageResult<String> {
-        let PlanContext { snapshot, identity, retention_start, mode, .. } = self.context;
+        let PlanContext { snapshot, identity, mode, .. } = self.context;
         let mut id = generate_id(self.context.request_seed, batch_index);
         if identity.is_none() || self.draft.timing.is_first_attempt() {
             return Ok(id);
@@ -131,7 +128,7 @@ impl<'a> Planner<'a> {
             if memory.heads.is_empty() {
                 return Ok(id);
             }
-            let is_expired = |row: &Row| row.creation <= retention_start;
+            let is_expired = |row: &Row| snapshot.aged.contains(row.version);
             if self.draft.timing.key_timestamp().is_some()
                 || memory.is_live()
                 || snapshot.rows().select_rows(memory.key, is_expired, 1, mode)?.is_empty()
@@ -149,7 +146,6 @@ impl<'a> Planner<'a> {
         &mut self,
         operation: OperationFields<'r>,
         batch_index: usize,
-        stored: Option<&StoredMemory>,
         previous: Option<Record<'r>>,
     ) -> Result<Record<'r>, StoreError> {
         let dimension = self.context.config.dimension;
@@ -165,9 +161,10 @@ impl<'a> Planner<'a> {
             return Ok(Record { fields, ancestor: None, entity_tag: None });
         };
         let base = check_precondition(precondition, operation.id.unwrap_or_default(), previous)?;
-        if let (Precondition::Matches(_), Some(stored)) = (precondition, stored) {
+        if let (Precondition::Matches(_), Some(ancestor)) = (precondition, base.ancestor) {
             // The client has seen this state, so it cannot be a later write.
-            self.draft.timing.record_preceding_version(stored.get_timestamp());
+            let latest = base.fields.revisions.get_latest_revision().timestamp;
+            self.draft.timing.record_preceding_version(latest.max(ancestor.generation));
         }
         let fields =
             if base.ancestor.is_some_and(|ancestor| revision.timestamp <= ancestor.generation) {

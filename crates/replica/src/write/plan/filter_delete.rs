@@ -53,13 +53,11 @@ impl Planner<'_> {
     ) -> StorageResult<()> {
         // Any version or tombstone of the assistant can be the reason why an id did not match.
         self.draft.outcome.relied_on.extend(view.iter_versions().map(|version| version.entry_id()));
-        let physical_time = self.context.physical_time;
         for memory in &matches.memories {
             let key = RowKey::for_memory(self.assistant, &memory.id);
-            if self.draft.timing.is_later_write(memory.timestamp, physical_time) {
+            if self.draft.timing.is_later_write(memory.timestamp) {
                 // A memory that existed before the request may have matched before its update too.
-                matches.has_more |=
-                    !self.draft.timing.is_later_write(memory.creation, physical_time);
+                matches.has_more |= !self.draft.timing.is_later_write(memory.creation);
             } else if self.has_changed(&memory.id, key, matches.log_end)? {
                 // It may no longer match, so it is left for the client's next call.
                 matches.has_more = true;

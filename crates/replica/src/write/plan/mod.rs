@@ -11,7 +11,7 @@ pub(super) use attempt::find_attempt;
 pub(super) use filter_delete::FilterMatches;
 use recallstore_model::{
     Content, Dependencies, EmbeddingKind, EntryDraft, EntryHistory, FrameBuilder, ImportOutcome,
-    Incarnation, OperationKind, RequestIdentity, Sequence, Timestamp, Version,
+    Incarnation, OperationKind, RequestIdentity, Sequence, Version,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
@@ -56,8 +56,6 @@ pub(super) struct PlanContext<'a> {
     pub identity: Option<RequestIdentity>,
     /// Equal for all attempts of the request, so that they get the same ids and writer ids.
     pub request_seed: &'a [u8],
-    pub physical_time: Timestamp,
-    pub retention_start: Timestamp,
     pub mode: ReadMode,
 }
 

@@ -1,0 +1,89 @@
+//! Persists the clocks and the age checkpoints, so that a restart resets neither.
+//!
+//! Losing either file is safe: an older reading is followed by a longer downtime, and without
+//! checkpoints all entries age again.
+
+use std::time::Duration;
+
+use recallstore_model::Timestamp;
+use recallstore_replication::ClockReading;
+use recallstore_storage::{Marker, StateFile, StorageResult, Volume};
+
+use super::ages::{AgeCheckpoints, AgedState};
+use crate::Settings;
+use crate::snapshot::Snapshot;
+
+/// The version time, the wall time and the running time. A marker can be written on a full disk.
+const CLOCK_MARKER: Marker<3> = Marker { suffix: ".clock" };
+/// The running time at which it was written, and the checkpoints.
+const AGES_FILE: StateFile = StateFile { name: "ages" };
+
+pub(crate) struct TimeRecorder {
+    /// The running time of the earlier processes.
+    earlier_running_time: Duration,
+    opened_at: Duration,
+    checkpoints: AgeCheckpoints,
+    has_unsaved_checkpoints: bool,
+    next_save_at: Duration,
+}
+
+impl TimeRecorder {
+    /// Also returns the last reading of the clocks, if the disk has one.
+    pub fn open(volume: &Volume, now: Duration) -> StorageResult<(Self, Option<ClockReading>)> {
+        let [version_time, wall_time, running_time] = CLOCK_MARKER.read_values(volume)?;
+        let reading = (version_time > 0).then_some(ClockReading {
+            version_time: Timestamp(version_time),
+            wall_time: Timestamp(wall_time),
+        });
+        let (saved_at, checkpoints) = AGES_FILE.read_value(volume).unwrap_or_default();
+        let recorder = Self {
+            earlier_running_time: Duration::from_nanos(running_time).max(saved_at),
+            opened_at: now,
+            checkpoints,
+            has_unsaved_checkpoints: false,
+            next_save_at: now,
+        };
+        Ok((recorder, reading))
+    }
+
+    pub fn to_aged_state(&self) -> AgedState {
+        self.checkpoints.to_aged_state()
+    }
+
+    pub(super) fn record_snapshot(
+        &mut self,
+        snapshot: &Snapshot,
+        settings: &Settings,
+        now: Duration,
+    ) {
+        let (held_by_all, time) = (&snapshot.cluster.held_by_all, self.get_running_time(now));
+        self.has_unsaved_checkpoints |=
+            self.checkpoints.record_state(&snapshot.watermark, held_by_all, time, settings);
+    }
+
+    /// Writes the files, unless it has done so within `interval`.
+    pub(super) fn save_state(
+        &mut self,
+        volume: &Volume,
+        ClockReading { version_time, wall_time }: ClockReading,
+        interval: Duration,
+        now: Duration,
+    ) -> StorageResult<()> {
+        if now < self.next_save_at {
+            return Ok(());
+        }
+        self.next_save_at = now + interval;
+        let running_time = self.get_running_time(now);
+        CLOCK_MARKER
+            .write_values(volume, [version_time.0, wall_time.0, running_time.as_nanos() as u64])?;
+        if self.has_unsaved_checkpoints {
+            AGES_FILE.write_value(volume, &(running_time, &self.checkpoints))?;
+            self.has_unsaved_checkpoints = false;
+        }
+        Ok(())
+    }
+
+    fn get_running_time(&self, now: Duration) -> Duration {
+        self.earlier_running_time + (now - self.opened_at)
+    }
+}

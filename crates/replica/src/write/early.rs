@@ -1,0 +1,39 @@
+//! Writes whose timestamped key is still ahead of the version clock.
+//!
+//! They wait outside the commit queue, so that they delay no other write.
+
+use std::collections::VecDeque;
+
+use recallstore_model::Timestamp;
+
+use super::PreparedWrite;
+use crate::WriteCallback;
+
+#[derive(Default)]
+pub(crate) struct EarlyWrites {
+    /// In ascending order of their timestamps.
+    writes: VecDeque<(Timestamp, PreparedWrite, WriteCallback)>,
+}
+
+impl EarlyWrites {
+    pub(super) fn insert_write(
+        &mut self,
+        timestamp: Timestamp,
+        write: PreparedWrite,
+        callback: WriteCallback,
+    ) {
+        self.writes.insert(self.count_due_writes(timestamp), (timestamp, write, callback));
+    }
+
+    pub fn take_due_writes(
+        &mut self,
+        clock_time: Timestamp,
+    ) -> Vec<(PreparedWrite, WriteCallback)> {
+        let due = self.writes.drain(..self.count_due_writes(clock_time));
+        due.map(|(_, write, callback)| (write, callback)).collect()
+    }
+
+    fn count_due_writes(&self, clock_time: Timestamp) -> usize {
+        self.writes.partition_point(|(timestamp, ..)| *timestamp <= clock_time)
+    }
+}
