@@ -127,8 +127,8 @@ impl File for ThrottledFile {
         self.inner.read_exact_at(buffer, offset, mode)
     }
 
-    fn reserve_space(&self, end: u64) -> io::Result<()> {
-        self.inner.reserve_space(end)
+    fn reserve_space(&self, offset: u64, byte_count: u64) -> io::Result<()> {
+        self.inner.reserve_space(offset, byte_count)
     }
 
     fn sync_data(&self) -> io::Result<()> {

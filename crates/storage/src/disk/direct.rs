@@ -9,10 +9,11 @@ use std::sync::mpsc;
 use std::thread;
 
 use bytes::Bytes;
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 
 /// Below this size, waiting for the device once more costs more than the page cache does.
 const MIN_DIRECT_BYTES: usize = 256 << 10;
+const MIN_SECTOR_BYTES: usize = 512;
 const WRITE_BYTES: usize = 2 << 20;
 /// Requests' small reads queue behind one read of this size for each scanning thread.
 const MAX_READ_BYTES: usize = 512 << 10;
@@ -24,11 +25,22 @@ pub(super) fn reopen_direct(cached: &fs::File) -> Option<fs::File> {
     Some(rustix::fs::open(path, flags, Mode::empty()).ok()?.into())
 }
 
+/// Fills `buffer` from only the sectors that it overlaps. Returns `None` after any failure.
+pub(super) fn read_sectors_at(cached: &fs::File, buffer: &mut [u8], offset: u64) -> Option<()> {
+    let direct = reopen_direct(cached)?;
+    // Linux before 6.1 reports no alignment. A device with larger sectors then refuses the read.
+    let status = rustix::fs::statx(&direct, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
+    let alignment = status.map_or(0, |status| status.stx_dio_offset_align as usize);
+    let file = DirectFile { cached, direct, alignment: alignment.max(MIN_SECTOR_BYTES) };
+    buffer.copy_from_slice(&file.read_bytes_at(offset, buffer.len())?);
+    Some(())
+}
+
 /// A second descriptor of a file, with `O_DIRECT`.
 pub(super) struct DirectFile<'a> {
     cached: &'a fs::File,
     direct: fs::File,
-    /// The page size, so that no page is written through both descriptors.
+    /// For writes it is the page size, so that no page is written through both descriptors.
     alignment: usize,
 }
 

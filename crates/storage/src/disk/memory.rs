@@ -88,7 +88,7 @@ impl File for MemoryFile {
         parts.iter().try_for_each(|part| io::Write::write_all(&mut cursor, part))
     }
 
-    fn reserve_space(&self, _end: u64) -> io::Result<()> {
+    fn reserve_space(&self, _offset: u64, _byte_count: u64) -> io::Result<()> {
         Ok(())
     }
 

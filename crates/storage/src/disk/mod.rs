@@ -94,11 +94,12 @@ pub trait Disk: Send + Sync {
 pub trait File: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     fn set_length(&self, length: u64) -> io::Result<()>;
+    /// A blocking read fails for an unreadable sector only if `buffer` overlaps that sector.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64, mode: ReadMode) -> io::Result<()>;
     fn write_all_at(&self, parts: &[&[u8]], offset: u64) -> io::Result<()>;
-    /// Allocates space without changing the length, so that writes below `end` cannot fail
-    /// with `StorageFull`.
-    fn reserve_space(&self, end: u64) -> io::Result<()>;
+    /// Allocates space without changing the length, so that writes to the range cannot fail with
+    /// `StorageFull`. XFS needs `byte_count` free bytes even if a part is allocated already.
+    fn reserve_space(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 
     /// Starts reading a range in the background, so that several reads overlap.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[cfg(target_os = "linux")]
-use super::direct::DirectFile;
+use super::direct::{DirectFile, read_sectors_at};
 #[cfg(target_os = "linux")]
 use super::non_blocking::NonBlockingReader;
 use super::read_counters::count_device_read;
@@ -113,6 +113,18 @@ struct SystemFile {
 }
 
 impl SystemFile {
+    fn read_blocking_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        let result = self.file.read_exact_at(buffer, offset);
+        // The page cache reads whole folios, so the unreadable sector may be outside of `buffer`.
+        #[cfg(target_os = "linux")]
+        if result.as_ref().is_err_and(|error| error.raw_os_error().is_some())
+            && read_sectors_at(&self.file, buffer, offset).is_some()
+        {
+            return Ok(());
+        }
+        result
+    }
+
     #[cfg(target_os = "linux")]
     fn advise_range(&self, offset: u64, byte_count: u64, advice: rustix::fs::Advice) {
         // Advice affects only speed, so its failure is not an error.
@@ -133,7 +145,7 @@ impl File for SystemFile {
         match mode {
             #[cfg(target_os = "linux")]
             ReadMode::NonBlocking => self.non_blocking.read_exact_at(buffer, offset),
-            _ => count_device_read(self.directory, || self.file.read_exact_at(buffer, offset)),
+            _ => count_device_read(self.directory, || self.read_blocking_at(buffer, offset)),
         }
     }
 
@@ -167,9 +179,11 @@ impl File for SystemFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn reserve_space(&self, end: u64) -> io::Result<()> {
+    fn reserve_space(&self, offset: u64, byte_count: u64) -> io::Result<()> {
         let flags = rustix::fs::FallocateFlags::KEEP_SIZE;
-        match rustix::io::retry_on_intr(|| rustix::fs::fallocate(&self.file, flags, 0, end)) {
+        match rustix::io::retry_on_intr(|| {
+            rustix::fs::fallocate(&self.file, flags, offset, byte_count)
+        }) {
             Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
             result => Ok(result?),
         }
@@ -177,7 +191,7 @@ impl File for SystemFile {
 
     /// Without `fallocate`, only the free-space check at admission protects the log.
     #[cfg(not(target_os = "linux"))]
-    fn reserve_space(&self, _end: u64) -> io::Result<()> {
+    fn reserve_space(&self, _offset: u64, _byte_count: u64) -> io::Result<()> {
         Ok(())
     }
 

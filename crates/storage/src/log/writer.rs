@@ -61,7 +61,7 @@ impl LogWriter {
         if required_length > *reserved_length {
             let step_end = required_length + self.segment_bytes / RESERVATIONS_PER_SEGMENT;
             let length = step_end.min(self.segment_bytes).max(required_length);
-            segment.file.reserve_space(length)?;
+            segment.file.reserve_space(*reserved_length, length - *reserved_length)?;
             *reserved_length = length;
         }
         Ok(())

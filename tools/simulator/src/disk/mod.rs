@@ -285,8 +285,11 @@ impl File for OpenFile {
         check_space(end, max_length)
     }
 
-    fn reserve_space(&self, end: u64) -> io::Result<()> {
+    fn reserve_space(&self, offset: u64, byte_count: u64) -> io::Result<()> {
         let mut state = self.disk.begin_step(Step::Write)?;
+        let end = offset + byte_count;
+        // XFS needs free space for the whole range, also for the part that is allocated.
+        check_space(byte_count as usize, state.count_free_bytes())?;
         check_space(end as usize, state.get_max_length(self.inode))?;
         let inode = &mut state.image.inodes[self.inode];
         inode.reserved_bytes = inode.reserved_bytes.max(end as usize);
