@@ -19,7 +19,7 @@ pub(crate) struct PemIdentity {
 impl CertificateAuthority {
     /// Returns the certificate and the key of a new authority.
     pub fn generate_identity() -> Result<PemIdentity> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = build_authority_parameters(&key).self_signed(&key)?.pem();
         Ok(PemIdentity { certificate, private_key: key.serialize_pem() })
     }
@@ -40,10 +40,15 @@ impl CertificateAuthority {
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         // OpenSSL's strict verification requires it.
         parameters.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate = parameters.signed_by(&key, &self.0)?.pem();
         Ok(PemIdentity { certificate, private_key: key.serialize_pem() })
     }
+}
+
+/// rcgen's default, P-384, makes a handshake several times as expensive.
+fn generate_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// Every TLS client sees the authority's name, so it must not reveal the cluster id. With the id,

@@ -46,17 +46,25 @@ impl ConnectionTable {
     }
 
     /// Evicts the least recently active connections of the tenant that has the most. It takes
-    /// those with a request in progress only if that tenant has no idle one.
+    /// those with a request in progress only if that tenant has no idle one. It spares those with a
+    /// large response, such as an export, whose number the memory budget keeps far below the limit.
     fn evict_connections(&self) {
         let connections = self.connections.lock();
-        let mut by_tenant: HashMap<u16, Vec<&ConnectionState>> = HashMap::new();
+        let mut by_tenant: HashMap<(bool, u16), Vec<&ConnectionState>> = HashMap::new();
         for (_, state) in connections.iter() {
             if state.is_evicted.load(Relaxed) {
                 return;
             }
-            by_tenant.entry(state.scope_bucket.load(Relaxed)).or_default().push(state);
+            let is_evictable = state.transfer_count.load(Relaxed) == 0;
+            by_tenant
+                .entry((is_evictable, state.scope_bucket.load(Relaxed)))
+                .or_default()
+                .push(state);
         }
-        let Some(states) = by_tenant.into_values().max_by_key(Vec::len) else { return };
+        let groups = by_tenant.into_iter();
+        let largest =
+            groups.max_by_key(|((is_evictable, _), states)| (*is_evictable, states.len()));
+        let Some((_, states)) = largest else { return };
         let eviction_count = states.len().div_ceil(EVICTION_DIVISOR);
         let (busy, idle): (Vec<_>, Vec<_>) =
             states.into_iter().partition(|state| state.has_open_request());
@@ -114,6 +122,7 @@ pub(crate) struct ConnectionState {
     scope_bucket: AtomicU16,
     was_used: AtomicBool,
     open_request_count: AtomicU32,
+    transfer_count: AtomicU32,
     opened_at: Instant,
     /// The time of the last activity, relative to `opened_at`.
     last_active_microseconds: AtomicU64,
@@ -127,6 +136,7 @@ impl ConnectionState {
             scope_bucket: Tenant::ANONYMOUS.scope_bucket().into(),
             was_used: false.into(),
             open_request_count: 0.into(),
+            transfer_count: 0.into(),
             opened_at: Instant::now(),
             last_active_microseconds: 0.into(),
             is_evicted: false.into(),
@@ -143,6 +153,12 @@ impl ConnectionState {
         self.open_request_count.fetch_add(1, Relaxed);
         self.record_activity();
         OpenRequest(self.clone())
+    }
+
+    /// The connection is sending a large response until the result is dropped.
+    pub fn start_transfer(self: &Arc<Self>) -> OpenTransfer {
+        self.transfer_count.fetch_add(1, Relaxed);
+        OpenTransfer(self.clone())
     }
 
     pub fn record_activity(&self) {
@@ -185,5 +201,14 @@ impl Drop for OpenRequest {
     fn drop(&mut self) {
         self.0.record_activity();
         self.0.open_request_count.fetch_sub(1, Relaxed);
+    }
+}
+
+pub(crate) struct OpenTransfer(Arc<ConnectionState>);
+
+impl Drop for OpenTransfer {
+    fn drop(&mut self) {
+        self.0.record_activity();
+        self.0.transfer_count.fetch_sub(1, Relaxed);
     }
 }

@@ -26,8 +26,11 @@ const DEMAND_DECAY: f64 = 0.9;
 const TASKS_PER_SOCKET_POLL: u32 = 16;
 /// Tasks that other threads wake have finished their work, so they get every second turn.
 const TASKS_PER_REMOTE_TASK: u32 = 2;
+/// A loop passes further HTTP/2 streams to other loops while this many wait for their first poll.
+const MAX_QUEUED_STREAM_COUNT: u32 = 16;
 
 thread_local! {
+    static QUEUED_STREAM_COUNT: Cell<u32> = const { Cell::new(0) };
     static LOOP_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
@@ -70,6 +73,24 @@ impl EventLoops {
     /// Runs `task` on an active loop, and moves it whenever the number of those changes.
     pub fn spawn_task(&'static self, task: impl Future<Output = ()> + Send + 'static) {
         self.resume_task(self.task_count.fetch_add(1, Ordering::Relaxed), Box::pin(task));
+    }
+
+    /// Runs the task of an HTTP/2 stream on the calling loop, unless that has a queue. On another
+    /// loop, each request would cost two wake-ups of a thread.
+    pub fn spawn_stream(&'static self, task: impl Future<Output = ()> + Send + 'static) {
+        let queued_count = QUEUED_STREAM_COUNT.get();
+        if queued_count >= MAX_QUEUED_STREAM_COUNT {
+            return self.spawn_task(task);
+        }
+        QUEUED_STREAM_COUNT.set(queued_count + 1);
+        let (mut task, mut waker, spawned_at) = (Box::pin(task), None, Instant::now());
+        tokio::spawn(poll_fn(move |context| {
+            let waker = waker.get_or_insert_with(|| {
+                QUEUED_STREAM_COUNT.set(QUEUED_STREAM_COUNT.get() - 1);
+                TimedWaker::new(context.waker(), spawned_at)
+            });
+            waker.poll_task(|context| task.as_mut().poll(context))
+        }));
     }
 
     fn resume_task(&'static self, task_number: usize, mut task: Task) {

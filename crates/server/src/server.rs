@@ -57,6 +57,12 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
         .thread_name("peer")
         .enable_all()
         .build()?;
+    // A TLS handshake costs as much as several requests, which must not wait for it.
+    let handshake_runtime = Builder::new_multi_thread()
+        .worker_threads(resources.core_count.div_ceil(4))
+        .thread_name("handshake")
+        .enable_time()
+        .build()?;
     let max_connections = resources.compute_connection_limit();
     let client_listener = Listener::bind(client_address, max_connections, client_runtime)?;
     let peer_listener =
@@ -76,11 +82,12 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     peer_runtime.spawn(transport.maintain_links(peer_listener));
 
     let serve_until_signal = async {
+        let handshakes = url.uses_tls.then(|| handshake_runtime.handle());
         let shutdown = watch::Sender::new(());
         tokio::select! {
             biased;
             result = wait_for_signal() => result?,
-            () = serve_clients(api, loops, client_listener, url.uses_tls, &shutdown) => {}
+            () = serve_clients(api, loops, client_listener, handshakes, &shutdown) => {}
         }
         tracing::info!("replica {} is stopping", config.name);
         shutdown.send_replace(());
@@ -95,6 +102,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
     });
 
     peer_runtime.shutdown_background();
+    handshake_runtime.shutdown_background();
     result
 }
 

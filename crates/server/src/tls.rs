@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use recallstore_model::{DateTime, ReplicaName};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
@@ -233,6 +234,8 @@ impl PemFile {
 fn build_provider() -> CryptoProvider {
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, as the docs state")]
     let mut provider = ring::default_provider();
+    // The provider prefers P-384, which makes a handshake several times as expensive.
+    provider.kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     // AES-128 has 10 rounds against AES-256's 14, and every replicated byte is encrypted.
     let preferred = CipherSuite::TLS13_AES_128_GCM_SHA256;
     provider.cipher_suites.sort_by_key(|suite| suite.suite() != preferred);

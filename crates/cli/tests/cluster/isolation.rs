@@ -223,6 +223,25 @@ fn excess_connections_evict_only_those_of_the_tenant_with_the_most() {
 }
 
 #[test]
+fn idle_connections_are_evicted_instead_of_an_export() {
+    reserve_file_descriptors();
+    let cluster = start_small_pair();
+    let tenant = TenantClient::new(&cluster["r1-1"], "a");
+    tenant.put_large_memories(LARGE_MEMORY_COUNT);
+    let export = tenant.start_request("POST /v1/export", &json!({"assistant_prefix": "a"}));
+    export.peek(&mut [0]).unwrap();
+
+    let idle = Vec::from_iter((0..EXCESS_CONNECTION_COUNT).map(|_| {
+        let stream = tenant.send_head("GET /healthz", 0);
+        assert_eq!(read_response(&stream), (200, true));
+        stream
+    }));
+    assert!(!is_pending(&idle[0]));
+    // A chunked body ends with a chunk of length 0.
+    assert!(BufReader::new(export).lines().any(|line| line.unwrap() == "0"));
+}
+
+#[test]
 fn idle_connections_to_the_peer_port_do_not_exclude_a_peer() {
     reserve_file_descriptors();
     let cluster = start_pair();
@@ -262,7 +281,7 @@ fn unread_http2_streams_without_a_key_are_refused_beyond_their_share() {
         requests.extend((2 * stream_index + 1).to_be_bytes());
         requests.extend(HEALTH_HEADER_BLOCK);
     }
-    let connections = [(); 4].map(|()| {
+    let connections = [(); 12].map(|()| {
         let mut stream = open_connection(cluster["r1-1"].address, &requests);
         let (mut answered_count, mut refused_count) = (0, 0);
         while answered_count + refused_count < STREAM_COUNT {
@@ -275,7 +294,7 @@ fn unread_http2_streams_without_a_key_are_refused_beyond_their_share() {
         }
         (stream, answered_count)
     });
-    // Half of the 544 streams that the budget allows, and the first stream of each connection.
-    assert_eq!(connections.each_ref().map(|(_, count)| *count), [100, 100, 75, 1]);
+    // Half of the 2,176 streams that the budget allows, and the first stream of each connection.
+    assert_eq!(connections.each_ref().map(|(_, count)| *count)[9..], [100, 99, 1]);
     cluster["r1-1"].build_put("m", "note").with_http2().send().expect_ok();
 }

@@ -11,14 +11,16 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
+use recallstore_model::{ErrorCode, StoreError};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Api;
 use super::response_body::{CHUNK_BYTES, ResponseBody};
 use crate::Tuning;
-use crate::connection_table::ConnectionState;
+use crate::connection_table::{ConnectionSlot, ConnectionState};
 use crate::event_loops::{EventLoops, MovableStream};
 use crate::listener::Listener;
 use crate::queue_delay::record_arrival;
@@ -29,7 +31,7 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const BUFFER_BYTES: usize = 32 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 128;
 /// The bytes of bodies that an HTTP/2 client may send before their requests have taken them.
-const RECEIVE_WINDOW_BYTES: u32 = 256 << 10;
+const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// Exceeds the idle timeouts of common clients and load balancers, so that they close first. A
 /// write that races with a close by the server has an unknown outcome.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -44,28 +46,28 @@ pub(super) fn get_timeout(tuning: &Tuning) -> Duration {
 }
 
 /// After a value is sent on `shutdown`, each connection answers its requests in progress and
-/// then drops its receiver.
+/// then drops its receiver. `handshakes` runs the TLS handshakes, and is `None` without TLS.
 pub(crate) async fn serve_clients(
     api: &'static Api,
     loops: &'static EventLoops,
     listener: Listener,
-    uses_tls: bool,
+    handshakes: Option<&Handle>,
     shutdown: &watch::Sender<()>,
 ) {
     loop {
         let (stream, _, slot) = listener.accept_connection().await;
         limit_unsent_bytes(&stream);
-        let acceptor = uses_tls.then(|| api.tls.borrow().client_acceptor.clone());
-        let shutdown = shutdown.subscribe();
-        loops.spawn_task(async move {
-            let stream = MovableStream::new(stream);
-            let Some(acceptor) = acceptor else {
-                return serve_connection(api, loops, stream, slot.state(), shutdown).await;
-            };
+        let (stream, shutdown) = (MovableStream::new(stream), shutdown.subscribe());
+        let Some(handshakes) = handshakes else {
+            loops.spawn_task(serve_connection(api, loops, stream, slot, shutdown));
+            continue;
+        };
+        let acceptor = api.tls.borrow().client_acceptor.clone();
+        handshakes.spawn(async move {
             let handshake = timeout(TLS_HANDSHAKE_TIMEOUT, acceptor.accept(stream));
             if let Some(Ok(Ok(mut stream))) = slot.run_until_evicted(handshake).await {
                 stream.get_mut().1.set_buffer_limit(Some(BUFFER_BYTES));
-                serve_connection(api, loops, stream, slot.state(), shutdown).await;
+                loops.spawn_task(serve_connection(api, loops, stream, slot, shutdown));
             }
         });
     }
@@ -86,12 +88,13 @@ async fn serve_connection(
     api: &'static Api,
     loops: &'static EventLoops,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    state: &Arc<ConnectionState>,
+    slot: ConnectionSlot,
     mut shutdown: watch::Receiver<()>,
 ) {
+    let state = slot.state();
     let spawner = StreamSpawner { loops, is_next_refused: Arc::default() };
     let service = service_fn(|request: Request<Incoming>| {
-        let caller = api.authenticate_caller(request.headers());
+        let mut caller = api.authenticate_caller(request.headers());
         let tenant = caller
             .as_ref()
             .map_or(Tenant::ANONYMOUS, |caller| Tenant::from_key_scope(caller.scope()));
@@ -100,7 +103,14 @@ async fn serve_connection(
         let stream_permit = if request.version() == Version::HTTP_2 && state.was_used() {
             let permit = api.pools.http2_streams.try_acquire(tenant, 1);
             spawner.is_next_refused.store(permit.is_none(), Ordering::Relaxed);
-            permit.map(Some).ok_or(h2::Reason::REFUSED_STREAM)
+            if permit.is_none() && caller.is_ok() {
+                // Proxies report a reset as 500, which would leave a write's outcome unknown.
+                let message = "the key has too many concurrent HTTP/2 requests";
+                caller = Err(StoreError::new(ErrorCode::Overloaded, message));
+                Ok(None)
+            } else {
+                permit.map(Some).ok_or(h2::Reason::REFUSED_STREAM)
+            }
         } else {
             Ok(None)
         };
@@ -116,6 +126,9 @@ async fn serve_connection(
     let mut builder = Builder::new(spawner.clone());
     builder.http1().max_buf_size(BUFFER_BYTES);
     (builder.http2().max_concurrent_streams(MAX_CONCURRENT_STREAMS))
+        // A client may cancel all of its streams during a stall, and must keep its connection.
+        .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
+        .max_header_list_size(BUFFER_BYTES as u32)
         .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
         .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
         .max_send_buf_size(CHUNK_BYTES);
@@ -158,7 +171,7 @@ async fn wait_for_eviction_deadline(state: &ConnectionState) {
     }
 }
 
-/// Spreads the streams of an HTTP/2 connection over the active event loops.
+/// Starts the tasks of an HTTP/2 connection's streams.
 #[derive(Clone)]
 struct StreamSpawner {
     loops: &'static EventLoops,
@@ -169,10 +182,10 @@ struct StreamSpawner {
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamSpawner {
     fn execute(&self, task: F) {
         if self.is_next_refused.swap(false, Ordering::Relaxed) {
-            // The first poll resets the stream. Queued tasks would be memory without a permit.
+            // The first poll refuses the stream. Queued tasks would be memory without a permit.
             task.now_or_never();
         } else {
-            self.loops.spawn_task(task);
+            self.loops.spawn_stream(task);
         }
     }
 }

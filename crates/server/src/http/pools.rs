@@ -11,6 +11,8 @@ use crate::fair_semaphore::{FairLimits, FairSemaphore, Shares};
 use crate::resources::Resources;
 
 const REQUEST_QUEUE_LENGTH: usize = 1024;
+/// A stream has no TLS state and no buffers, so it needs a quarter of a connection's memory.
+const STREAMS_PER_CONNECTION_SLOT: usize = 4;
 
 pub(super) struct Pools {
     pub memory: MemoryBudget,
@@ -77,7 +79,7 @@ impl Pools {
             large_writes: FairSemaphore::new(write_limits),
             http2_streams: FairSemaphore::new(FairLimits {
                 resource_name: "an HTTP/2 stream",
-                capacity: resources.compute_connection_limit(),
+                capacity: STREAMS_PER_CONNECTION_SLOT * resources.compute_connection_limit(),
                 shares: Shares::HALF,
                 queue_length: 0,
                 timeout: None,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::request_memory::{MIN_TRANSFER_BYTES, Reservation, STALL_INTERVAL};
 use super::response::Content;
-use crate::connection_table::ConnectionState;
+use crate::connection_table::{ConnectionState, OpenTransfer};
 use crate::fair_semaphore::FairPermit;
 
 /// A large response is copied to its connection in pieces of this size. A slice would keep the
@@ -52,7 +52,8 @@ impl ResponseBody {
         let source = match memory.take_if(|memory| memory.is_large()) {
             None => Source::Small(content),
             Some(memory) => {
-                let transfer = Arc::new(Mutex::new(Some(Transfer::new(content, memory))));
+                let transfer = Transfer::new(content, memory, connection.start_transfer());
+                let transfer = Arc::new(Mutex::new(Some(transfer)));
                 tokio::spawn(watch_transfer(Arc::downgrade(&transfer), connection.clone()));
                 Source::Large(transfer)
             }
@@ -113,17 +114,19 @@ struct Transfer {
     /// What is left of the last frame of `content`.
     unsent: Bytes,
     memory: Reservation,
+    _registration: OpenTransfer,
     /// The bytes that the connection has taken in the current `STALL_INTERVAL`.
     recent_bytes: usize,
     is_waiting_for_content: bool,
 }
 
 impl Transfer {
-    fn new(content: Content, memory: Reservation) -> Self {
+    fn new(content: Content, memory: Reservation, registration: OpenTransfer) -> Self {
         Self {
             content,
             unsent: Bytes::new(),
             memory,
+            _registration: registration,
             recent_bytes: 0,
             is_waiting_for_content: false,
         }
