@@ -12,3 +12,8 @@ pub const DURABILITY: &str = "recall-durability";
 pub const REQUEST_ID: &str = "x-request-id";
 /// Response: the replica's time, from which clients derive the time in their keys.
 pub const TIME: &str = "recall-time";
+/// Request: `true` if the client prefers another replica, which is slow or overloaded. An overloaded
+/// replica refuses these requests first.
+pub const DISPLACED: &str = "recall-displaced";
+/// Response: the percentage of its assistants that the replica asks for while it warms its cache.
+pub const WARMUP: &str = "recall-warmup";

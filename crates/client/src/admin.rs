@@ -121,8 +121,10 @@ impl ReplicaClient {
     }
 
     async fn fetch_body(&self, request: Request) -> Result<Bytes, Failure> {
-        let pool = &self.cluster.endpoints[self.endpoint_index].pool;
-        let connection = pool.acquire_connection().await?;
-        self.cluster.send_attempt(self.endpoint_index, connection, &request, None).await
+        // Audits and backup pages are long, and no administrative request affects the routing.
+        let request = request.mark_long_if(true);
+        let endpoint = &self.cluster.endpoints[self.endpoint_index];
+        let connection = endpoint.acquire_connection(request.class).await?;
+        self.cluster.send_attempt(self.endpoint_index, connection, &request, None, false).await
     }
 }

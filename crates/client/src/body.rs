@@ -1,17 +1,15 @@
 //! The body of a successful response, either complete or still on its connection.
 
 use bytes::Bytes;
-use hyper::body::Incoming;
 
 use crate::Failure;
 use crate::client::Cluster;
-use crate::connection::Connection;
+use crate::connection::ResponseBody;
 
 /// A body of which nothing has been read.
 pub(crate) struct OpenBody {
     pub endpoint_index: usize,
-    pub connection: Connection,
-    pub frames: Incoming,
+    pub frames: ResponseBody,
 }
 
 /// What an attempt returns. A failure before it has done so leads to a failover.
@@ -24,7 +22,7 @@ pub(crate) trait FromBody: Sized + Send + 'static {
 
 impl FromBody for Bytes {
     async fn from_body(cluster: &Cluster, body: OpenBody) -> Result<Self, Failure> {
-        cluster.endpoints[body.endpoint_index].pool.read_body(body.connection, body.frames).await
+        cluster.endpoints[body.endpoint_index].pool.read_body(body.frames).await
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, StatusCode};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::Mutex;
 use recallstore_api::{ErrorResponse, StatusResponse, headers};
 use recallstore_model::Timestamp;
 use serde::de::DeserializeOwned;
@@ -15,11 +15,10 @@ use tokio::time::Instant;
 
 use crate::attempts::Attempt;
 use crate::body::{FromBody, OpenBody};
-use crate::budget::AttemptBudget;
-use crate::concurrency::ConcurrencyLimit;
-use crate::connection::{Connection, ConnectionPool, build_tls_connector};
+use crate::budget::AttemptBudgets;
+use crate::connection::{Connection, ConnectionPool, TlsConnectors};
 use crate::dispatch::dispatch_request;
-use crate::health::{Health, RequestClass};
+use crate::endpoint::{Endpoint, parse_integer_header};
 use crate::request::Request;
 use crate::routing::{FailoverOrder, compute_failover_order};
 use crate::{Error, Failure, ReplicaClient, Session, SessionToken};
@@ -37,14 +36,16 @@ pub struct ClientOptions {
     pub max_round_count: u32,
     /// How far an answer may exceed a replica's usual latency before the next one is tried too.
     pub hedge_delay: Duration,
-    /// Hedges allowed in a burst; 0 disables them. It should cover the requests that one replica
-    /// gets during `hedge_delay`. The sustained limit is one hedge per 20 requests.
+    /// Hedges allowed in a burst, in addition to one per 20 recent requests. 0 disables hedging.
     pub hedge_burst_count: u32,
     /// Calls in a burst that may back off and retry when no replica has capacity. Beyond that and
     /// one per 20 requests, they are refused. A job with bounded concurrency may use `u32::MAX`.
     pub overload_retry_count: u32,
-    /// How long a failed or slow replica is avoided at first.
+    /// How long a failed or silent replica is avoided at first.
     pub avoidance_period: Duration,
+    /// Whether requests share HTTP/2 connections where the server supports that. Otherwise each
+    /// request in flight needs an HTTP/1.1 connection.
+    pub is_http2_enabled: bool,
 }
 
 impl Default for ClientOptions {
@@ -57,6 +58,7 @@ impl Default for ClientOptions {
             hedge_burst_count: 500,
             overload_retry_count: 500,
             avoidance_period: Duration::from_millis(200),
+            is_http2_enabled: true,
         }
     }
 }
@@ -78,8 +80,8 @@ impl Client {
         Self::from_regions(urls.into_iter().map(|url| [url]), api_key, options)
     }
 
-    /// `regions` holds the URLs of each region, nearest first. Assistants are spread over the
-    /// replicas of the first region, and fail over within it before they leave it.
+    /// `regions` holds the URLs of each region, starting with the nearest. Assistants are spread over
+    /// its replicas, and fail over within it before they spread over the other regions.
     pub fn from_regions(
         regions: impl IntoIterator<Item: IntoIterator<Item: AsRef<str>>>,
         api_key: &str,
@@ -93,17 +95,13 @@ impl Client {
                  but one is {longest:?}"
             )));
         }
-        let tls_connector =
-            options.ca_certificates_pem.as_deref().map(build_tls_connector).transpose()?;
+        let tls = options.ca_certificates_pem.as_deref().map(TlsConnectors::new).transpose()?;
         let (mut endpoints, mut region_ranges) = (Vec::new(), Vec::new());
         for urls in regions {
             let start = endpoints.len();
             for url in urls {
-                endpoints.push(Endpoint {
-                    pool: ConnectionPool::new(url.as_ref(), tls_connector.as_ref())?,
-                    concurrency_limits: Default::default(),
-                    health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &options))),
-                });
+                let pool = ConnectionPool::new(url.as_ref(), tls.as_ref())?;
+                endpoints.push(Arc::new(Endpoint::new(pool, &options)));
             }
             region_ranges.push(start..endpoints.len());
         }
@@ -117,8 +115,7 @@ impl Client {
             endpoints,
             region_ranges,
             authorization,
-            hedge_budget: AttemptBudget::new(options.hedge_burst_count),
-            retry_budget: AttemptBudget::new(options.overload_retry_count),
+            budgets: AttemptBudgets::new(&options, Instant::now()),
             options,
             time_sample: Mutex::new(None),
             time_fetch_lock: tokio::sync::Mutex::new(()),
@@ -169,33 +166,10 @@ impl fmt::Debug for Client {
     }
 }
 
-pub(crate) struct Endpoint {
-    pub pool: ConnectionPool,
-    /// Indexed by `RequestClass as usize`.
-    pub concurrency_limits: [ConcurrencyLimit; RequestClass::ALL.len()],
-    health: [Mutex<Health>; RequestClass::ALL.len()],
-}
-
-impl Endpoint {
-    pub fn lock_health(&self, class: RequestClass) -> MutexGuard<'_, Health> {
-        self.health[class as usize].lock()
-    }
-
-    /// Reads reveal a paused replica sooner than writes do, because their hedge delay is shorter.
-    pub fn record_silence(&self, class: RequestClass, now: Instant) {
-        self.lock_health(class).record_failure(now);
-        let mut write_health = self.lock_health(RequestClass::Write);
-        if class == RequestClass::Read && !write_health.is_responsive(now) {
-            write_health.record_failure(now);
-        }
-    }
-}
-
 pub(crate) struct Cluster {
-    pub endpoints: Vec<Endpoint>,
+    pub endpoints: Vec<Arc<Endpoint>>,
     pub options: ClientOptions,
-    pub hedge_budget: AttemptBudget,
-    pub retry_budget: AttemptBudget,
+    pub budgets: AttemptBudgets,
     /// Held while the server's time is fetched, so that concurrent writes share one request.
     pub time_fetch_lock: tokio::sync::Mutex<()>,
     /// The indexes in `endpoints` of each region.
@@ -206,6 +180,12 @@ pub(crate) struct Cluster {
 }
 
 impl Cluster {
+    /// Returns the indexes of all endpoints in the region of `endpoint_index`.
+    pub fn find_region(&self, endpoint_index: usize) -> Range<usize> {
+        let region = self.region_ranges.iter().find(|range| range.contains(&endpoint_index));
+        region.expect("every endpoint has a region").clone()
+    }
+
     pub fn estimate_server_time(&self) -> Timestamp {
         let (server_time, received_at) =
             self.time_sample.lock().expect("refresh_server_time has succeeded");
@@ -220,21 +200,25 @@ impl Cluster {
     pub async fn send_attempt<B: FromBody>(
         &self,
         endpoint_index: usize,
-        mut connection: Connection,
+        connection: Connection,
         request: &Request,
         attempt: Option<Attempt>,
+        is_displaced: bool,
     ) -> Result<B, Failure> {
-        let pool = &self.endpoints[endpoint_index].pool;
-        let http_request = request.to_http_request(&self.authorization, attempt);
-        let (head, frames) = pool.send_request(&mut connection, http_request).await?.into_parts();
-        let time_header = head.headers.get(headers::TIME);
-        if let Some(time) = time_header.and_then(|value| value.to_str().ok()?.parse().ok()) {
+        let endpoint = &self.endpoints[endpoint_index];
+        let mut http_request = request.to_http_request(&self.authorization, attempt);
+        if is_displaced {
+            http_request.headers_mut().insert(headers::DISPLACED, HeaderValue::from_static("true"));
+        }
+        let response = endpoint.send_request(connection, request.class, http_request).await?;
+        let (head, frames) = response.into_parts();
+        if let Some(time) = parse_integer_header(&head.headers, headers::TIME) {
             *self.time_sample.lock() = Some((Timestamp(time), Instant::now()));
         }
         if head.status.is_success() {
-            return B::from_body(self, OpenBody { endpoint_index, connection, frames }).await;
+            return B::from_body(self, OpenBody { endpoint_index, frames }).await;
         }
-        let body = pool.read_body(connection, frames).await?;
+        let body = endpoint.pool.read_body(frames).await?;
         let ErrorResponse { error, read } = parse_body(head.status, &body)?;
         if let Some((session_token, read)) = request.session_token.as_ref().zip(read) {
             session_token.merge_response(request.token.as_ref(), &read.token);

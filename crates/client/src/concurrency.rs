@@ -29,14 +29,24 @@ impl ConcurrencyLimit {
     /// It finds cold caches, so it must not replace this replica's own requests.
     pub fn try_acquire(&self, is_displaced: bool) -> Option<Permit<'_>> {
         let mut state = self.0.lock();
-        if state.expires_at.take_if(|time| Instant::now() >= *time).is_some() {
-            state.limit = None;
-        }
-        let required_limit = (state.in_flight_count + 1) * if is_displaced { 2 } else { 1 };
-        state.limit.is_none_or(|limit| limit >= required_limit.into()).then(|| {
+        state.has_capacity(is_displaced).then(|| {
             state.in_flight_count += 1;
             Permit(self)
         })
+    }
+
+    pub fn accepts_displaced_request(&self) -> bool {
+        self.0.lock().has_capacity(true)
+    }
+}
+
+impl LimitState {
+    fn has_capacity(&mut self, is_displaced: bool) -> bool {
+        if self.expires_at.take_if(|time| Instant::now() >= *time).is_some() {
+            self.limit = None;
+        }
+        let required_limit = (self.in_flight_count + 1) * if is_displaced { 2 } else { 1 };
+        self.limit.is_none_or(|limit| limit >= required_limit.into())
     }
 }
 

@@ -11,19 +11,17 @@ use smallvec::SmallVec;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::body::FromBody;
-use crate::client::{Cluster, Endpoint};
-use crate::health::RequestClass;
+use crate::budget::AttemptReason;
+use crate::client::Cluster;
+use crate::endpoint::Endpoint;
+use crate::health::{ATTEMPT_TIMEOUT, HedgeDecision};
 use crate::request::Request;
 use crate::routing::FailoverOrder;
 use crate::token::decode_timestamp;
 use crate::{Client, Error, Failure};
 
-/// An attempt this old counts as lost, so the next one needs no budget. It exceeds the server's
-/// default acknowledgement timeout.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
-/// If a replica answers other requests, a late one is probably expensive and would be late on
-/// every replica. It is hedged only after this multiple of the hedge delay.
-const RESPONSIVE_DELAY_FACTOR: u32 = 5;
+/// How often a request that has no budget for a hedge checks its replica again.
+const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// Bounds the drift of the estimate, and the effect of a sample from a replica with a wrong clock.
@@ -34,9 +32,9 @@ pub(crate) async fn dispatch_request<B: FromBody>(
     client: &Client,
     request: &Request,
 ) -> Result<B, Error> {
-    let deadline = Instant::now() + client.cluster.options.timeout;
-    client.cluster.hedge_budget.record_request();
-    client.cluster.retry_budget.record_request();
+    let now = Instant::now();
+    let deadline = now + client.cluster.options.timeout;
+    client.cluster.budgets.record_request(now);
     if request.attempts.is_some() && needs_server_time(&client.cluster) {
         Box::pin(refresh_server_time(client, deadline)).await?;
     }
@@ -65,37 +63,73 @@ pub(crate) async fn refresh_server_time(client: &Client, deadline: Instant) -> R
     Err(Error::Unavailable(Failure::InvalidResponse { status: 200, cause }))
 }
 
+/// Sends one attempt within the endpoint's concurrency limit, and records its result there.
 async fn run_attempt<B: FromBody>(
     cluster: &Cluster,
     endpoint_index: usize,
     request: &Request,
     is_displaced: bool,
 ) -> Result<B, Failure> {
-    let endpoint = &cluster.endpoints[endpoint_index];
-    let permit = endpoint.concurrency_limits[request.class as usize]
-        .try_acquire(is_displaced)
-        .ok_or_else(|| {
+    let (endpoint, class) = (&cluster.endpoints[endpoint_index], request.class);
+    let permit =
+        endpoint.get_concurrency_limit(class).try_acquire(is_displaced).ok_or_else(|| {
             let message =
                 format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
             Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
         })?;
-    // Connecting comes first: it must not put a write in doubt or outdate its timestamp.
-    let connection = endpoint.pool.acquire_connection().await?;
-    let attempt = request.attempts.as_ref().map(|attempts| {
-        attempts
-            .lock()
-            .start_attempt(cluster.estimate_server_time(), decode_timestamp(request.token.as_ref()))
-    });
-    let result = cluster.send_attempt(endpoint_index, connection, request, attempt).await;
-    match result.as_ref().map_err(Failure::error_code) {
-        Ok(_) => permit.record_answer(),
-        Err(Some(ErrorCode::Overloaded)) => permit.record_refusal(),
-        Err(_) => {}
-    }
-    if let (Some(attempts), Err(failure)) = (&request.attempts, &result) {
-        attempts.lock().record_failure(failure);
+    endpoint.lock_health(class).record_attempt(Instant::now());
+    let result = connect_and_send(cluster, endpoint_index, request, is_displaced).await;
+    match &result {
+        Ok(_) => {
+            endpoint.lock_health(class).record_answer();
+            permit.record_answer();
+        }
+        Err(failure) => {
+            endpoint.record_failure(class, failure, Instant::now());
+            if failure.error_code() == Some(ErrorCode::Overloaded) {
+                permit.record_refusal();
+            }
+        }
     }
     result
+}
+
+async fn connect_and_send<B: FromBody>(
+    cluster: &Cluster,
+    endpoint_index: usize,
+    request: &Request,
+    is_displaced: bool,
+) -> Result<B, Failure> {
+    let (endpoint, mut can_reconnect) = (&cluster.endpoints[endpoint_index], true);
+    loop {
+        // Connecting comes first: it must not put a write in doubt or outdate its timestamp.
+        let connection = endpoint.acquire_connection(request.class).await?;
+        let attempt = request.attempts.as_ref().map(|attempts| {
+            let token_timestamp = decode_timestamp(request.token.as_ref());
+            attempts.lock().start_attempt(cluster.estimate_server_time(), token_timestamp)
+        });
+        let sent_at = Instant::now();
+        let result =
+            cluster.send_attempt(endpoint_index, connection, request, attempt, is_displaced).await;
+        match (&result, &request.attempts) {
+            (Ok(_), _) => endpoint.lock_health(request.class).record_latency(sent_at.elapsed()),
+            (Err(failure), Some(attempts)) => attempts.lock().record_failure(failure),
+            (Err(_), None) => {}
+        }
+        // Proxies close a connection after a number of requests, which is no failure of the replica.
+        if !matches!(result, Err(Failure::Connect { .. })) || !std::mem::take(&mut can_reconnect) {
+            return result;
+        }
+    }
+}
+
+/// How suitable an endpoint is for a request, from best to worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Availability {
+    Ready,
+    /// The replica is warming its cache with other assistants.
+    Warming,
+    Avoided,
 }
 
 struct PendingAttempt<'a, B> {
@@ -114,6 +148,8 @@ struct Dispatch<'a, B> {
     failed_indexes: Vec<usize>,
     /// Whether one of those was overloaded or had an index backlog.
     has_met_overload: bool,
+    /// True after a `behind_token` for which no budget was left.
+    is_last_round: bool,
     finished_round_count: u32,
     /// `None` if only the end of a pending attempt can lead to another one.
     next_attempt_at: Option<Instant>,
@@ -138,6 +174,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             pending: SmallVec::new(),
             failed_indexes: Vec::new(),
             has_met_overload: false,
+            is_last_round: false,
             finished_round_count: 0,
             next_attempt_at: None,
             is_retry_due: true,
@@ -163,13 +200,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             };
             let now = Instant::now();
             match completion {
-                Some((attempt, Ok(body))) => {
-                    let endpoint = self.get_endpoint(attempt.endpoint_index);
-                    endpoint
-                        .lock_health(self.request.class)
-                        .record_answer(now - attempt.started_at, now);
-                    return Ok(body);
-                }
+                Some((_, Ok(body))) => return Ok(body),
                 Some((attempt, Err(failure))) => self.handle_failure(&attempt, failure, now),
                 None if now >= deadline => break,
                 None => self.handle_timer(now),
@@ -202,87 +233,143 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         })
     }
 
+    fn get_availability(&self, endpoint: &Endpoint, now: Instant) -> Availability {
+        if !endpoint.lock_health(self.request.class).is_available(now) {
+            Availability::Avoided
+        } else if endpoint.accepts_assistant(self.request.assistant_hash, now) {
+            Availability::Ready
+        } else {
+            Availability::Warming
+        }
+    }
+
+    /// Returns the first of the most suitable candidates, or `None` at the end of a round.
+    fn select_endpoint(&self, now: Instant) -> Option<(usize, Availability)> {
+        let mut selected = None;
+        for index in self.iter_candidates() {
+            let endpoint = self.get_endpoint(index);
+            let limit = endpoint.get_concurrency_limit(self.request.class);
+            if self.has_met_overload && self.is_retry_due && !limit.accepts_displaced_request() {
+                continue;
+            }
+            let availability = self.get_availability(endpoint, now);
+            if availability == Availability::Ready {
+                return Some((index, availability));
+            }
+            if selected.is_none_or(|(_, best)| availability < best) {
+                selected = Some((index, availability));
+            }
+        }
+        // After a refusal, waiting for a replica that is probably down would only delay the caller.
+        let is_refused = self.has_met_overload || self.is_last_round;
+        selected.filter(|(_, availability)| *availability != Availability::Avoided || !is_refused)
+    }
+
     /// Starts the next attempt, or decides when to consider it again.
     fn handle_timer(&mut self, now: Instant) {
-        let Some(first_candidate) = self.iter_candidates().next() else {
-            self.next_attempt_at = self.start_round().map(|backoff| now + backoff);
-            return;
-        };
-        if !self.is_retry_due {
-            if let Some(delay) = self.postpone_hedge(now) {
-                self.next_attempt_at = Some(now + delay);
-                return;
+        self.next_attempt_at = if let Some(index) = self.required_index.take() {
+            Some(self.start_attempt(index, false, now))
+        } else {
+            match self.select_endpoint(now) {
+                Some((index, availability)) if !self.is_retry_due => {
+                    Some(self.consider_hedge(index, availability, now))
+                }
+                Some((index, _))
+                    if self.try_withdraw_after_overload(AttemptReason::OverloadFailover) =>
+                {
+                    Some(self.start_attempt(index, self.has_met_overload, now))
+                }
+                _ => self.finish_round(now),
             }
-            self.hedge_count += 1;
-        }
-        let (cluster, class) = (&self.client.cluster, self.request.class);
-        let is_admitted =
-            |index: &usize| cluster.endpoints[*index].lock_health(class).try_admit_request(now);
-        let endpoint_index = (self.required_index.take())
-            .or_else(|| self.iter_candidates().find(is_admitted))
-            .unwrap_or(first_candidate);
-        let endpoint = self.get_endpoint(endpoint_index);
-        let attempt = run_attempt(cluster, endpoint_index, self.request, self.has_met_overload);
+        };
+    }
+
+    /// Returns when to consider a hedge of the new attempt.
+    fn start_attempt(
+        &mut self,
+        endpoint_index: usize,
+        is_displaced: bool,
+        now: Instant,
+    ) -> Instant {
+        let attempt = run_attempt(&self.client.cluster, endpoint_index, self.request, is_displaced);
         let future = Box::pin(attempt);
         self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
         self.is_retry_due = false;
-        let health = endpoint.lock_health(class);
-        let delay = match self.hedge_count {
-            0 => health.compute_remaining_delay(now, now),
-            // The delay grows, so that a uniformly slow cluster gets few additional requests.
-            count => health.hedge_delay() * (1 << count.min(8)),
+        if self.hedge_count == 0 {
+            return now + self.client.cluster.options.hedge_delay;
+        }
+        // The delay grows, so that a uniformly slow cluster gets few additional requests.
+        let health = self.get_endpoint(endpoint_index).lock_health(self.request.class);
+        now + health.hedge_delay() * (1 << self.hedge_count.min(8))
+    }
+
+    /// Copies the request to `endpoint_index` if its newest attempt is late. Returns when to consider
+    /// that again.
+    fn consider_hedge(
+        &mut self,
+        endpoint_index: usize,
+        availability: Availability,
+        now: Instant,
+    ) -> Instant {
+        let attempt = self.pending.last().expect("a retry is due unless an attempt is pending");
+        let endpoint = self.get_endpoint(attempt.endpoint_index);
+        let decision =
+            endpoint.lock_health(self.request.class).decide_hedge(attempt.started_at, now);
+        let reason = match decision {
+            HedgeDecision::WaitUntil(time) => return time,
+            HedgeDecision::FailOver if availability != Availability::Avoided => {
+                return self.start_attempt(endpoint_index, false, now);
+            }
+            HedgeDecision::FailOver => AttemptReason::SilentReplica,
+            HedgeDecision::Hedge(reason) => reason,
         };
-        self.next_attempt_at = Some(now + delay);
+        let is_lost = now - attempt.started_at >= ATTEMPT_TIMEOUT;
+        if !is_lost && !self.client.cluster.budgets.try_withdraw_attempt(reason) {
+            return now + HEDGE_POLL_INTERVAL;
+        }
+        self.hedge_count += 1;
+        self.start_attempt(endpoint_index, !is_lost, now)
+    }
+
+    /// Returns when to consider the next attempt, or `None` if only the pending ones are left.
+    fn finish_round(&mut self, now: Instant) -> Option<Instant> {
+        if let Some(backoff) = self.start_round() {
+            return Some(now + backoff);
+        }
+        // The replica of a pending attempt may have stopped, and then the request must still move.
+        self.is_retry_due = self.pending.is_empty();
+        let can_hedge = !self.is_retry_due && self.iter_candidates().next().is_some();
+        can_hedge.then_some(now + HEDGE_POLL_INTERVAL)
     }
 
     /// Makes the failed endpoints eligible again, and returns the backoff before the first one.
     fn start_round(&mut self) -> Option<Duration> {
         let is_last = self.finished_round_count + 1 >= self.client.cluster.options.max_round_count;
-        if is_last || self.failed_indexes.is_empty() || !self.try_withdraw_round() {
+        if is_last
+            || self.is_last_round
+            || self.failed_indexes.is_empty()
+            || !self.try_withdraw_after_overload(AttemptReason::OverloadRetry)
+        {
             return None;
         }
         self.finished_round_count += 1;
         self.failed_indexes.clear();
+        self.has_met_overload = false;
         Some(self.draw_backoff())
     }
 
-    /// Further rounds would multiply an overload. A write in doubt needs no budget, so that its
-    /// outcome becomes known.
-    fn try_withdraw_round(&mut self) -> bool {
-        !std::mem::take(&mut self.has_met_overload)
-            || self.request.is_in_doubt()
-            || self.client.cluster.retry_budget.try_withdraw_attempt()
+    /// Further attempts would multiply an overload. A write in doubt needs no budget, so that its
+    /// outcome becomes known, unless a pending attempt can still show that.
+    fn try_withdraw_after_overload(&self, reason: AttemptReason) -> bool {
+        !self.has_met_overload
+            || self.pending.is_empty() && self.request.is_in_doubt()
+            || self.client.cluster.budgets.try_withdraw_attempt(reason)
     }
 
     fn draw_backoff(&mut self) -> Duration {
         let jittered = self.backoff.mul_f64(0.5 + fastrand::f64() / 2.0);
         self.backoff = (self.backoff * 2).min(MAX_BACKOFF);
         jittered
-    }
-
-    /// Returns how long to postpone a hedge, or `None` after taking it from the budget.
-    fn postpone_hedge(&self, now: Instant) -> Option<Duration> {
-        let attempt = self.pending.last()?;
-        let endpoint = self.get_endpoint(attempt.endpoint_index);
-        let health = endpoint.lock_health(self.request.class);
-        let remaining_delay = health.compute_remaining_delay(attempt.started_at, now);
-        if !remaining_delay.is_zero() {
-            return Some(remaining_delay);
-        }
-        let (age, delay) = (now - attempt.started_at, health.hedge_delay());
-        let is_responsive = health.is_responsive(now);
-        drop(health);
-        if is_responsive && age < delay * RESPONSIVE_DELAY_FACTOR {
-            return Some(delay / 2);
-        }
-        if age < ATTEMPT_TIMEOUT && !self.client.cluster.hedge_budget.try_withdraw_attempt() {
-            // An empty budget means general overload. Moving sessions would add cache misses.
-            return Some(age.min(ATTEMPT_TIMEOUT - age));
-        }
-        if !is_responsive {
-            endpoint.record_silence(self.request.class, now);
-        }
-        None
     }
 
     /// Schedules the next attempt, if one can succeed.
@@ -297,7 +384,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         if is_invalid_timestamp(&failure) && self.request.can_replace_key() {
             self.required_index = Some(attempt.endpoint_index);
         } else if is_retryable(&failure) {
-            self.handle_retryable_failure(attempt.endpoint_index, &failure, now);
+            self.exclude_endpoints(attempt.endpoint_index, &failure);
             // A replica's explanation is more useful than another's connection error.
             let get_rank = |failure: &Failure| failure.error_code().is_some();
             if self.failure.as_ref().map(get_rank) < Some(get_rank(&failure)) {
@@ -317,24 +404,20 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         (self.is_retry_due, self.next_attempt_at) = (true, self.can_retry.then_some(retry_at));
     }
 
-    /// Records what `failure` says about the endpoint.
-    fn handle_retryable_failure(&mut self, endpoint_index: usize, failure: &Failure, now: Instant) {
-        let endpoint = self.get_endpoint(endpoint_index);
+    /// Excludes the endpoints that would repeat `failure` from the current round.
+    fn exclude_endpoints(&mut self, endpoint_index: usize, failure: &Failure) {
+        let cluster = &self.client.cluster;
         match failure.error_code() {
             // The limit is meant for this key, so the round ends instead of moving its load.
-            Some(ErrorCode::RateLimited) => {
-                self.failed_indexes.extend(&self.failover_order);
+            Some(ErrorCode::RateLimited) => self.failed_indexes.extend(&self.failover_order),
+            // During a partition, many sessions wait in vain. They then try each region only once.
+            Some(ErrorCode::BehindToken)
+                if !cluster.budgets.try_withdraw_attempt(AttemptReason::TokenRetry) =>
+            {
+                self.failed_indexes.extend(cluster.find_region(endpoint_index));
+                self.is_last_round = !self.request.is_in_doubt();
             }
-            // These concern one session or one assistant.
-            Some(ErrorCode::BehindToken | ErrorCode::InvalidTimestamp | ErrorCode::Repairing) => {}
-            // The replica still serves most requests, and all of them would overload the next one.
-            Some(ErrorCode::Overloaded) => {}
-            Some(_) => endpoint.lock_health(self.request.class).record_failure(now),
-            None => {
-                for class in RequestClass::ALL {
-                    endpoint.lock_health(class).record_failure(now);
-                }
-            }
+            _ => {}
         }
         self.failed_indexes.push(endpoint_index);
         self.has_met_overload |=

@@ -70,7 +70,7 @@ impl LineReader {
     }
 
     async fn read_line(&mut self) -> Result<BytesMut, Failure> {
-        let OpenBody { endpoint_index, connection, frames } = &mut self.body;
+        let OpenBody { endpoint_index, frames } = &mut self.body;
         let pool = &self.cluster.endpoints[*endpoint_index].pool;
         let limit = self.cluster.options.timeout.min(STREAM_IDLE_TIMEOUT);
         let mut start = 0;
@@ -79,8 +79,12 @@ impl LineReader {
                 return Ok(self.buffer.split_to(start + offset + 1));
             }
             start = self.buffer.len();
-            let result = timeout(limit, pool.read_chunk(connection, frames)).await;
-            self.buffer.extend_from_slice(&result.map_err(|_| Failure::Timeout(limit))??);
+            let result = timeout(limit, pool.read_chunk(frames)).await;
+            let Some(chunk) = result.map_err(|_| Failure::Timeout(limit))?? else {
+                let cause = std::io::ErrorKind::UnexpectedEof.into();
+                return Err(Failure::ConnectionLost { url: pool.url.clone(), cause });
+            };
+            self.buffer.extend_from_slice(&chunk);
         }
     }
 }

@@ -8,6 +8,7 @@ mod client;
 mod concurrency;
 mod connection;
 mod dispatch;
+mod endpoint;
 mod error;
 mod export;
 mod health;

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
-use http_body_util::Full;
 use parking_lot::Mutex;
 use recallstore_api::headers;
 use recallstore_model::EntityTag;
@@ -148,7 +147,7 @@ impl Request {
         &self,
         authorization: &HeaderValue,
         attempt: Option<Attempt>,
-    ) -> http::Request<Full<Bytes>> {
+    ) -> http::Request<Bytes> {
         const JSON: HeaderValue = HeaderValue::from_static("application/json");
         const TRUE: HeaderValue = HeaderValue::from_static("true");
         let is_first = attempt.as_ref().is_some_and(|attempt| attempt.is_first);
@@ -165,7 +164,7 @@ impl Request {
         header_map
             .extend(optional_headers.into_iter().filter_map(|(name, value)| Some((name, value?))));
 
-        let mut request = http::Request::new(Full::new(self.body.clone()));
+        let mut request = http::Request::new(self.body.clone());
         *request.method_mut() = self.method.clone();
         *request.uri_mut() = self.uri.clone();
         *request.headers_mut() = header_map;

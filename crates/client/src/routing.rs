@@ -12,9 +12,15 @@ pub(crate) fn hash_assistant(assistant: &str) -> usize {
     crc32fast::hash(assistant.as_bytes()) as usize
 }
 
+/// Returns a number below 100. A replica that warms its cache takes assistants in this order.
+pub(crate) fn compute_percentile(assistant_hash: usize) -> u64 {
+    (assistant_hash as u64 * 100) >> 32
+}
+
 /// Starts at `preferred_index`, or else in the first of `regions`. A region is left last, because
 /// another one gets a session's writes later. The assistants of a failed replica spread evenly over
-/// its region, since one successor would get twice its load (journal/failover.md).
+/// its region, since one successor would get twice its load (journal/failover.md). For the same
+/// reason, those of a failed region spread over the other regions, unless it has only one replica.
 pub(crate) fn compute_failover_order(
     regions: &[Range<usize>],
     preferred_index: Option<usize>,
@@ -23,8 +29,17 @@ pub(crate) fn compute_failover_order(
     let find_preferred = |region: &Range<usize>| preferred_index.filter(|i| region.contains(i));
     let nearest = regions.iter().position(|region| find_preferred(region).is_some());
     let (last_regions, first_regions) = regions.split_at(nearest.unwrap_or(0));
+    let mut regions: SmallVec<[_; 16]> =
+        first_regions.iter().chain(last_regions).filter(|region| !region.is_empty()).collect();
+    if let [first, others @ ..] = &mut regions[..]
+        && first.len() > 1
+        && !others.is_empty()
+    {
+        // The low bits of the hash select the replica within a region.
+        others.rotate_left((assistant_hash >> 16) % others.len());
+    }
     let mut order = FailoverOrder::new();
-    for region in first_regions.iter().chain(last_regions).filter(|region| !region.is_empty()) {
+    for region in regions {
         let (start, count) = (region.start, region.len());
         let first = find_preferred(region).map_or(assistant_hash % count, |index| index - start);
         let steps = (0..count - 1).map(|rank| 1 + (assistant_hash / count + rank) % (count - 1));
@@ -52,6 +67,16 @@ mod tests {
             let expected_count = if preferred_index.is_some() { 40 } else { 10 };
             assert!(counts.values().all(|count| *count == expected_count), "{counts:?}");
         }
+    }
+
+    #[test]
+    fn assistants_of_a_failed_region_spread_over_all_other_replicas() {
+        let mut counts = [0; 12];
+        for number in 0..8000 {
+            let hash = hash_assistant(&format!("assistant-{number}"));
+            counts[compute_failover_order(&[0..4, 4..8, 8..12], None, hash)[4]] += 1;
+        }
+        assert!(counts[4..].iter().all(|count| (900..1100).contains(count)), "{counts:?}");
     }
 
     #[test]

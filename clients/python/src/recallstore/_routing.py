@@ -17,6 +17,14 @@ def iterate_group(group: list[Address], assistant_hash: int) -> Iterator[Address
         yield group[(first + 1 + (rotation + rank) % other_count) % len(group)]
 
 
+def order_groups(groups: list[list[Address]], assistant_hash: int) -> list[list[Address]]:
+    """Spreads the assistants of a failed region over the others, unless it has only one replica."""
+    if len(groups[0]) == 1 or len(groups) == 1:
+        return groups
+    start = 1 + (assistant_hash >> 16) % (len(groups) - 1)
+    return [groups[0], *groups[start:], *groups[1:start]]
+
+
 class Router:
     def __init__(self, address_groups: list[list[Address]]) -> None:
         self._address_groups = address_groups
@@ -31,7 +39,7 @@ class Router:
         # keeps one cache warm, and lets `If-Match` see their competing updates.
         assistant_hash = zlib.crc32(assistant.encode())
         nearest = None
-        for group in self._address_groups:
+        for group in order_groups(self._address_groups, assistant_hash):
             for address in iterate_group(group, assistant_hash):
                 if address in excluded:
                     continue

@@ -124,6 +124,48 @@ async fn overload_moves_only_the_refused_request_and_further_rounds_need_budget(
     assert_eq!(write_in_doubt.await.unwrap().unwrap(), "b");
 }
 
+#[tokio::test]
+async fn without_budget_a_request_behind_its_token_tries_each_region_once() {
+    let mut replicas = [(); 4].map(|()| MockReplica::start(None));
+    let regions = replicas.chunks(2).map(|region| region.iter().map(|each| &each.url));
+    let options = ClientOptions { overload_retry_count: 0, ..build_untimed_options() };
+    let client = Client::from_regions(regions, "key", options).unwrap();
+    let search = spawn_search(&client.with_preferred_replica(0).create_session());
+    replicas[0].receive_request().await.send_error(ErrorCode::BehindToken);
+    let [_, unused, third, fourth] = &mut replicas;
+    tokio::select! {
+        request = third.receive_request() => request.send_error(ErrorCode::BehindToken),
+        request = fourth.receive_request() => request.send_error(ErrorCode::BehindToken),
+    }
+    assert_eq!(search.await.unwrap().unwrap_err().refusal_code(), Some(ErrorCode::BehindToken));
+    assert_eq!(unused.count_requests(), 0);
+}
+
+#[tokio::test]
+async fn a_warming_replica_gets_the_share_of_assistants_that_it_asks_for() {
+    let ([mut warming, mut second], session) = start_replicas(build_untimed_options());
+    for (warmup_percent, expected_counts) in
+        [(Some(25), 35..75), (Some(75), 125..165), (None, 195..201)]
+    {
+        let mut count = 0;
+        for number in 0..200 {
+            let assistant = format!("assistant-{number}");
+            let write = session.delete_memory(&assistant, "id", Default::default());
+            let answer_request = async {
+                tokio::select! {
+                    mut request = warming.receive_request() => {
+                        (request.warmup_percent, count) = (warmup_percent, count + 1);
+                        request.send_success("a");
+                    }
+                    request = second.receive_request() => request.send_success("a"),
+                }
+            };
+            tokio::join!(write, answer_request).0.unwrap();
+        }
+        assert!(expected_counts.contains(&count), "{count} for {warmup_percent:?}");
+    }
+}
+
 /// The Python client's tests expect the same orders.
 #[tokio::test]
 async fn an_assistant_determines_the_order_within_each_region() {

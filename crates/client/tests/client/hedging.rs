@@ -9,30 +9,44 @@ fn build_hedging_options() -> ClientOptions {
 }
 
 #[tokio::test]
-async fn unanswered_request_is_hedged_and_the_replica_is_avoided() {
+async fn a_hedge_moves_only_its_own_request() {
     for spawn_request in [spawn_search, spawn_write] {
-        let ([mut paused, mut second], session) = start_replicas(build_hedging_options());
+        let ([mut stalled, mut second], session) = start_replicas(build_hedging_options());
         let request = spawn_request(&session);
-        let _unanswered = paused.receive_request().await;
-        second.receive_request().await.send_success("hedge");
+        let _unanswered = stalled.receive_request().await;
+        let hedge = second.receive_request().await;
+        assert!(hedge.get_header("recall-displaced").is_some());
+        hedge.send_success("hedge");
         assert_eq!(request.await.unwrap().unwrap(), "hedge");
 
         let _request = spawn_request(&session);
-        second.receive_request().await;
-        assert_eq!(paused.count_requests(), 0);
+        assert!(stalled.receive_request().await.get_header("recall-displaced").is_none());
     }
 }
 
 #[tokio::test]
-async fn writes_avoid_a_replica_that_left_a_read_unanswered() {
-    let ([mut paused, mut second], session) = start_replicas(build_hedging_options());
-    let search = spawn_search(&session);
-    let _unanswered = paused.receive_request().await;
-    second.receive_request().await.send_success("hedge");
-    search.await.unwrap().unwrap();
+async fn a_long_silence_moves_requests_without_budget_until_a_late_answer() {
+    let hedge_delay = Duration::from_millis(10);
+    let options = ClientOptions { hedge_delay, hedge_burst_count: 0, ..build_untimed_options() };
+    let ([mut paused, mut second], session) = start_replicas(options);
+    let first_search = spawn_search(&session);
+    let unanswered = paused.receive_request().await;
+    second.receive_request().await.send_success("moved");
+    first_search.await.unwrap().unwrap();
+    let mut run_search = async || {
+        let search = spawn_search(&session);
+        tokio::select! {
+            request = paused.receive_request() => request.send_success("returned"),
+            request = second.receive_request() => request.send_success("moved"),
+        }
+        search.await.unwrap().unwrap()
+    };
+    assert_eq!(run_search().await, "moved");
 
-    let _write = spawn_write(&session);
-    assert!(second.receive_request().await.is_first_attempt());
+    // No probe is ever due, so only the late answer can end the avoidance.
+    unanswered.send_success("late");
+    let wait_for_return = async { while run_search().await == "moved" {} };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_return).await.unwrap();
 }
 
 #[tokio::test]

@@ -5,4 +5,5 @@ mod hedging;
 mod keys;
 mod mock;
 mod sessions;
+mod stalls;
 mod transport;

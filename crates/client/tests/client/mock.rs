@@ -8,7 +8,7 @@ use bytes::Bytes;
 use http::Response;
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
-use hyper_util::rt::TokioIo;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use recallstore_client::api::{ErrorDetail, SearchRequest};
 use recallstore_client::{Client, ClientOptions, Error, ErrorCode, Session, WriteOptions};
 use recallstore_model::{StoreError, Timestamp, TimestampedKey};
@@ -26,10 +26,12 @@ pub const LONG_DURATION: Duration = Duration::from_secs(600);
 
 pub struct MockRequest {
     pub head: http::request::Parts,
+    /// The value of the `Recall-Warmup` header in the response.
+    pub warmup_percent: Option<u32>,
     responder: oneshot::Sender<Response<Full<Bytes>>>,
 }
 
-/// Dropping a request closes its connection without an answer.
+/// Dropping a request closes its connection or stream without an answer.
 impl MockRequest {
     pub fn get_header(&self, name: &str) -> Option<String> {
         self.head.headers.get(name).map(|value| value.to_str().unwrap().to_owned())
@@ -54,7 +56,10 @@ impl MockRequest {
     }
 
     pub fn send_response(self, status: u16, body: Value) {
-        let response = Response::builder().status(status).header("recall-time", SERVER_TIME);
+        let mut response = Response::builder().status(status).header("recall-time", SERVER_TIME);
+        if let Some(percent) = self.warmup_percent {
+            response = response.header("recall-warmup", percent);
+        }
         let _ = self.responder.send(response.body(body.to_string().into()).unwrap());
     }
 
@@ -81,12 +86,22 @@ pub struct MockReplica {
 
 impl MockReplica {
     pub fn start(tls: Option<TlsAcceptor>) -> Self {
+        Self::start_with_protocols(tls, true)
+    }
+
+    pub fn start_with_protocols(tls: Option<TlsAcceptor>, supports_http2: bool) -> Self {
         let (socket, url) = reserve_port();
         let url = if tls.is_some() { url.replace("http", "https") } else { url };
         let (sender, requests) = mpsc::unbounded_channel();
         let connection_count = Arc::new(AtomicUsize::new(0));
         let listener = socket.listen(128).unwrap();
-        tokio::spawn(accept_connections(listener, tls, sender, connection_count.clone()));
+        tokio::spawn(accept_connections(
+            listener,
+            tls,
+            supports_http2,
+            sender,
+            connection_count.clone(),
+        ));
         Self { url, connection_count, requests }
     }
 
@@ -112,37 +127,44 @@ pub fn reserve_port() -> (TcpSocket, String) {
 async fn accept_connections(
     listener: TcpListener,
     tls: Option<TlsAcceptor>,
+    supports_http2: bool,
     requests: mpsc::UnboundedSender<MockRequest>,
     connection_count: Arc<AtomicUsize>,
 ) {
     while let Ok((stream, _)) = listener.accept().await {
         connection_count.fetch_add(1, Ordering::Relaxed);
+        stream.set_nodelay(true).unwrap();
         if let Some(acceptor) = &tls {
             let Ok(stream) = acceptor.accept(stream).await else { continue };
-            tokio::spawn(serve_connection(stream, requests.clone()));
+            tokio::spawn(serve_connection(stream, supports_http2, requests.clone()));
         } else {
-            tokio::spawn(serve_connection(stream, requests.clone()));
+            tokio::spawn(serve_connection(stream, supports_http2, requests.clone()));
         }
     }
 }
 
 async fn serve_connection(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
+    stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
+    supports_http2: bool,
     requests: mpsc::UnboundedSender<MockRequest>,
 ) {
-    let service = hyper::service::service_fn(|request: http::Request<Incoming>| async {
-        let (head, body) = request.into_parts();
-        let _ = body.collect().await;
-        let (responder, response) = oneshot::channel();
-        let request = MockRequest { head, responder };
-        if request.head.uri == "/v1/status" {
-            request.send_response(200, json!({}));
-        } else {
-            let _ = requests.send(request);
+    let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
+        let requests = requests.clone();
+        async move {
+            let (head, body) = request.into_parts();
+            let _ = body.collect().await;
+            let (responder, response) = oneshot::channel();
+            let request = MockRequest { head, warmup_percent: None, responder };
+            if request.head.uri.path() == "/v1/status" {
+                request.send_response(200, json!({}));
+            } else {
+                let _ = requests.send(request);
+            }
+            response.await
         }
-        response.await
     });
-    let server = hyper::server::conn::http1::Builder::new();
+    let server = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
+    let server = if supports_http2 { server } else { server.http1_only() };
     let _ = server.serve_connection(TokioIo::new(stream), service).await;
 }
 

@@ -45,7 +45,7 @@ async fn reserved_characters_are_sent_in_the_query_and_an_absent_memory_is_none(
     let get = tokio::spawn(async move { session.get_memory("a/b é", "../?").await });
     let request = replica.receive_request().await;
     assert_eq!(
-        request.head.uri,
+        request.head.uri.path_and_query().unwrap().as_str(),
         "/v1/assistants/-/memories/-?assistant=a%2Fb%20%C3%A9&id=%2E%2E%2F%3F"
     );
     request.send_error(ErrorCode::NotFound);

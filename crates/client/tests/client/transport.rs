@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use http::Version;
 use recallstore_client::{Client, ClientOptions, Error, Failure};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use tokio_rustls::TlsAcceptor;
@@ -8,37 +9,76 @@ use tokio_rustls::TlsAcceptor;
 use crate::mock::*;
 
 /// Returns an acceptor and its self-signed certificate.
-fn create_acceptor() -> (TlsAcceptor, String) {
+fn create_acceptor(supports_http2: bool) -> (TlsAcceptor, String) {
     let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
     let key = PrivatePkcs8KeyDer::from(identity.signing_key.serialize_der());
     #[allow(deprecated, reason = "the same provider as the client's")]
     let provider = rustls::crypto::ring::default_provider();
     let builder = rustls::ServerConfig::builder_with_provider(provider.into());
     let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-    let config = builder.with_single_cert(vec![identity.cert.der().clone()], key.into()).unwrap();
+    let mut config =
+        builder.with_single_cert(vec![identity.cert.der().clone()], key.into()).unwrap();
+    config.alpn_protocols.extend(supports_http2.then(|| b"h2".to_vec()));
     (Arc::new(config).into(), identity.cert.pem())
 }
 
+/// Returns a replica and its client for HTTP/1.1 and HTTP/2, without and with TLS.
+fn start_each_protocol() -> impl Iterator<Item = (MockReplica, Client, Version)> {
+    let cases =
+        [Version::HTTP_11, Version::HTTP_2].map(|version| [(version, false), (version, true)]);
+    cases.into_iter().flatten().map(|(version, uses_tls)| {
+        let supports_http2 = version == Version::HTTP_2;
+        let (acceptor, certificate) = create_acceptor(supports_http2);
+        let replica =
+            MockReplica::start_with_protocols(uses_tls.then_some(acceptor), supports_http2);
+        let options = ClientOptions {
+            ca_certificates_pem: Some(certificate.into()),
+            ..build_untimed_options()
+        };
+        let client = Client::new([&replica.url], "key", options).unwrap();
+        (replica, client, version)
+    })
+}
+
 #[tokio::test]
-async fn sessions_reuse_one_connection() {
-    let mut replica = MockReplica::start(None);
-    let client = Client::new([&replica.url], "key", build_untimed_options()).unwrap();
-    // The long token makes the response span several reads.
-    for token in ["a".to_owned(), "b".repeat(1 << 20), "c".to_owned()] {
-        let write = spawn_write(&client.create_session());
-        replica.receive_request().await.send_success(&token);
-        assert_eq!(write.await.unwrap().unwrap(), token);
+async fn requests_use_the_protocol_of_the_server_and_reuse_their_connection() {
+    for (mut replica, client, version) in start_each_protocol() {
+        let mut connection_counts = Vec::new();
+        // The long token makes the response span several reads.
+        for token in ["a".to_owned(), "b".repeat(5 << 20), "c".to_owned()] {
+            let write = spawn_write(&client.create_session());
+            let request = replica.receive_request().await;
+            assert_eq!(request.head.version, version);
+            request.send_success(&token);
+            assert_eq!(write.await.unwrap().unwrap(), token);
+            connection_counts.push(replica.connection_count.load(Ordering::Relaxed));
+        }
+        assert_eq!(connection_counts[0], connection_counts[2]);
     }
-    assert_eq!(replica.connection_count.load(Ordering::Relaxed), 1);
+}
+
+#[tokio::test]
+async fn stalled_and_abandoned_requests_share_few_connections() {
+    for (mut replica, client, _) in start_each_protocol().filter(|case| case.2 == Version::HTTP_2) {
+        let mut requests = Vec::new();
+        for _ in 0..5 {
+            let searches = Vec::from_iter((0..50).map(|_| spawn_search(&client.create_session())));
+            for _ in &searches {
+                requests.push(replica.receive_request().await);
+            }
+            searches.iter().for_each(|search| search.abort());
+        }
+        assert_eq!(replica.connection_count.load(Ordering::Relaxed), 3);
+    }
 }
 
 #[tokio::test]
 async fn https_trusts_only_the_given_authority() {
-    let (acceptor, certificate) = create_acceptor();
+    let (acceptor, certificate) = create_acceptor(true);
     let mut replica = MockReplica::start(Some(acceptor));
     // As an editor on Windows saves it.
     let certificate = format!("\u{feff}{}", certificate.replace('\n', "\r\n"));
-    let [trusting, distrusting] = [certificate, create_acceptor().1].map(|pem| {
+    let [trusting, distrusting] = [certificate, create_acceptor(true).1].map(|pem| {
         let options = ClientOptions {
             ca_certificates_pem: Some(pem.into()),
             max_round_count: 1,

@@ -1,0 +1,164 @@
+//! One replica as the client sees it: its connections, its health and its capacity.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::{HeaderMap, Response};
+use parking_lot::{Mutex, MutexGuard};
+use recallstore_api::headers;
+use recallstore_model::ErrorCode;
+use tokio::runtime::Handle;
+use tokio::time::{Instant, timeout};
+
+use crate::concurrency::ConcurrencyLimit;
+use crate::connection::{Connection, ConnectionHandle, ConnectionPool, ResponseBody};
+use crate::health::{ATTEMPT_TIMEOUT, Health, RequestClass};
+use crate::routing::compute_percentile;
+use crate::{ClientOptions, Failure};
+
+/// A `Recall-Warmup` header applies for this long, because a client whose assistants are all outside
+/// its share gets no newer one.
+const WARMUP_SAMPLE_LIFETIME: Duration = Duration::from_secs(2);
+
+type ResponseResult = Result<Response<ResponseBody>, Failure>;
+type ResponseFuture = Pin<Box<dyn Future<Output = ResponseResult> + Send>>;
+
+pub(crate) struct Endpoint {
+    pub pool: Arc<ConnectionPool>,
+    is_http2_enabled: bool,
+    /// Both are indexed by `RequestClass as usize`.
+    concurrency_limits: [ConcurrencyLimit; RequestClass::ALL.len()],
+    health: [Mutex<Health>; RequestClass::ALL.len()],
+    /// The `Recall-Warmup` header of the last response, and its arrival.
+    warmup_sample: Mutex<Option<(u64, Instant)>>,
+}
+
+impl Endpoint {
+    pub fn new(pool: ConnectionPool, options: &ClientOptions) -> Self {
+        Self {
+            pool: pool.into(),
+            is_http2_enabled: options.is_http2_enabled,
+            concurrency_limits: Default::default(),
+            health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, options))),
+            warmup_sample: Mutex::default(),
+        }
+    }
+
+    pub fn lock_health(&self, class: RequestClass) -> MutexGuard<'_, Health> {
+        self.health[class as usize].lock()
+    }
+
+    pub fn get_concurrency_limit(&self, class: RequestClass) -> &ConcurrencyLimit {
+        &self.concurrency_limits[class as usize]
+    }
+
+    /// Returns false while the replica warms its cache with other assistants.
+    pub fn accepts_assistant(&self, assistant_hash: usize, now: Instant) -> bool {
+        self.warmup_sample.lock().is_none_or(|(percent, received_at)| {
+            compute_percentile(assistant_hash) < percent
+                || now - received_at >= WARMUP_SAMPLE_LIFETIME
+        })
+    }
+
+    /// A long request gets a connection of its own, where its bytes delay no other request.
+    pub async fn acquire_connection(&self, class: RequestClass) -> Result<Connection, Failure> {
+        self.pool.acquire_connection(self.is_http2_enabled && class != RequestClass::Long).await
+    }
+
+    /// Sends `request` and waits for the head of its response. Dropping the future cancels only a
+    /// long request. Any other continues, which keeps its connection and shows when a stall ends.
+    pub async fn send_request(
+        self: &Arc<Self>,
+        connection: Connection,
+        class: RequestClass,
+        request: http::Request<Bytes>,
+    ) -> ResponseResult {
+        let shared_connection = connection.get_shared_handle();
+        let mut guard = ResponseGuard { endpoint: self, class, shared_connection, future: None };
+        let future = Box::pin(self.pool.clone().send_request(connection, request));
+        let result = guard.future.insert(future).await;
+        guard.future = None;
+        result.inspect(|response| self.record_warmup(response.headers()))
+    }
+
+    /// Records what `failure` says about the replica.
+    pub fn record_failure(&self, class: RequestClass, failure: &Failure, now: Instant) {
+        match failure.error_code() {
+            Some(code) if is_replica_failure(code) => self.lock_health(class).record_failure(now),
+            Some(_) => self.lock_health(class).record_answer(),
+            None => self.health.iter().for_each(|health| health.lock().record_failure(now)),
+        }
+    }
+
+    fn record_warmup(&self, response_headers: &HeaderMap) {
+        let percent = parse_integer_header(response_headers, headers::WARMUP);
+        *self.warmup_sample.lock() = percent.map(|percent| (percent, Instant::now()));
+    }
+
+    async fn receive_late_response(
+        self: Arc<Self>,
+        class: RequestClass,
+        shared_connection: Option<ConnectionHandle>,
+        future: ResponseFuture,
+    ) {
+        let receive_response = async {
+            let response = future.await?;
+            self.record_warmup(response.headers());
+            if response.status().is_server_error() {
+                self.lock_health(class).record_failure(Instant::now());
+            } else if class == RequestClass::Read {
+                // Writes need no warm cache, so they leave a replica whose receipts are all late.
+                self.lock_health(class).record_answer();
+            }
+            self.pool.read_body(response.into_body()).await
+        };
+        if timeout(ATTEMPT_TIMEOUT, receive_response).await.is_err() {
+            // The network may have dropped the connection without a reset.
+            shared_connection.inspect(ConnectionHandle::retire_connection);
+        }
+    }
+}
+
+/// Whether the replica would also refuse other requests of the same class.
+fn is_replica_failure(code: ErrorCode) -> bool {
+    match code {
+        // These concern one key, one session or one assistant.
+        ErrorCode::RateLimited
+        | ErrorCode::BehindToken
+        | ErrorCode::InvalidTimestamp
+        | ErrorCode::Repairing => false,
+        // The replica still serves most requests, and all of them would overload the next one.
+        ErrorCode::Overloaded => false,
+        _ => code.is_retryable(),
+    }
+}
+
+pub(crate) fn parse_integer_header(headers: &HeaderMap, name: &str) -> Option<u64> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
+/// Hands the response of an abandoned attempt to a background task.
+struct ResponseGuard<'a> {
+    endpoint: &'a Arc<Endpoint>,
+    class: RequestClass,
+    shared_connection: Option<ConnectionHandle>,
+    future: Option<ResponseFuture>,
+}
+
+impl Drop for ResponseGuard<'_> {
+    fn drop(&mut self) {
+        if let Some(future) = self.future.take()
+            && self.class != RequestClass::Long
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let endpoint = self.endpoint.clone();
+            runtime.spawn(endpoint.receive_late_response(
+                self.class,
+                self.shared_connection.take(),
+                future,
+            ));
+        }
+    }
+}
