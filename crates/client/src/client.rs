@@ -9,7 +9,7 @@ use bytes::Bytes;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use recallstore_api::{ErrorResponse, StatusResponse, headers};
-use recallstore_model::Timestamp;
+use recallstore_model::{ErrorCode, StoreError, Timestamp};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -214,6 +214,11 @@ impl Cluster {
         let (head, frames) = response.into_parts();
         if let Some(time) = parse_integer_header(&head.headers, headers::TIME) {
             *self.time_sample.lock() = Some((Timestamp(time), Instant::now()));
+        } else if request.requires_time
+            && matches!(head.status, StatusCode::OK | StatusCode::FORBIDDEN)
+        {
+            let message = format!("{} is starting, and reports no time yet", endpoint.pool.url);
+            return Err(Failure::Response(StoreError::new(ErrorCode::CatchingUp, message).into()));
         }
         if head.status.is_success() {
             return B::from_body(self, OpenBody { endpoint_index, frames }).await;

@@ -53,14 +53,9 @@ pub(crate) async fn refresh_server_time(client: &Client, deadline: Instant) -> R
     if !needs_server_time(cluster) {
         return Ok(());
     }
-    let result = Dispatch::<Bytes>::new(client, &Request::for_status()).run_until(deadline).await;
+    let result = Dispatch::<Bytes>::new(client, &Request::for_time()).run_until(deadline).await;
     // A refusal carries the time too, so a key that may not read the status can still write.
-    if !needs_server_time(cluster) {
-        return Ok(());
-    }
-    result?;
-    let cause = "the Recall-Time header is missing".to_owned();
-    Err(Error::Unavailable(Failure::InvalidResponse { status: 200, cause }))
+    if needs_server_time(cluster) { result.map(drop) } else { Ok(()) }
 }
 
 /// Sends one attempt within the endpoint's concurrency limit, and records its result there.

@@ -50,6 +50,8 @@ pub(crate) struct Request {
     pub session_token: Option<crate::SessionToken>,
     /// `None` for a read.
     pub attempts: Option<Mutex<WriteAttempts>>,
+    /// Whether a response without `Recall-Time` counts as a failure.
+    pub requires_time: bool,
     durability: Option<HeaderValue>,
     if_match: Option<HeaderValue>,
 }
@@ -69,6 +71,7 @@ impl Request {
             token: None,
             session_token: None,
             attempts: None,
+            requires_time: false,
             durability: None,
             if_match: None,
         })
@@ -76,6 +79,10 @@ impl Request {
 
     pub fn for_status() -> Self {
         Self::new(Method::GET, "/v1/status".to_owned()).expect("the path is valid")
+    }
+
+    pub fn for_time() -> Self {
+        Self { requires_time: true, ..Self::for_status() }
     }
 
     pub fn with_body(mut self, body: &impl Serialize) -> Result<Self, Error> {

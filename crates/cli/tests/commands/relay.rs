@@ -20,6 +20,11 @@ pub fn run_through_relay(
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let (address, has_exited) = (listener.local_addr().unwrap(), AtomicBool::new(false));
     let relay_connection = |client: TcpStream| {
+        // Declining HTTP/2 makes the command send its headers as text.
+        let mut method = [0; 3];
+        if client.peek(&mut method).is_ok() && method == *b"PRI" {
+            return;
+        }
         let server = TcpStream::connect(cluster["r1-1"].address).unwrap();
         let requests = Mutex::new(String::new());
         std::thread::scope(|scope| {
