@@ -100,6 +100,12 @@ impl FairSemaphore {
         self.limits.capacity
     }
 
+    /// Adds units beyond the initial capacity. `FairPermit::remove_units` takes them away.
+    pub fn add_units(&'static self, unit_count: usize) {
+        self.free_count.fetch_add(unit_count, SeqCst);
+        self.grant_permits();
+    }
+
     pub fn try_acquire(&'static self, tenant: Tenant, unit_count: usize) -> Option<FairPermit> {
         self.try_take_units(tenant, unit_count).then(|| FairPermit {
             semaphore: self,
@@ -239,6 +245,14 @@ pub(crate) struct FairPermit {
 }
 
 impl FairPermit {
+    /// Ends the permit without freeing its units, which lowers the semaphore's capacity.
+    pub fn remove_units(self) {
+        for counter in self.semaphore.get_counters(self.tenant) {
+            counter.fetch_sub(self.unit_count, SeqCst);
+        }
+        std::mem::forget(self);
+    }
+
     /// Changes the number of units without waiting. Lowering it always succeeds.
     pub fn try_resize(&mut self, unit_count: usize) -> bool {
         if unit_count < self.unit_count {

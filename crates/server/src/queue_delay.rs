@@ -2,7 +2,7 @@
 //!
 //! A burst drains by itself. A queue that persists adds only latency, and makes clients hedge and
 //! move to replicas with cold caches (journal/overload.md). Only the tenants that send the most
-//! requests are refused.
+//! requests are refused. Requests that would read the disk cost the most, and are refused first.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -16,7 +16,8 @@ use recallstore_model::{ErrorCode, StoreError};
 use crate::tenant::Tenant;
 
 const MAX_DELAY: Duration = Duration::from_millis(50);
-/// How long every request must have exceeded `MAX_DELAY` before the first refusal.
+const MAX_DISK_READ_DELAY: Duration = Duration::from_millis(40);
+/// How long every request must have exceeded its maximum delay before the first refusal.
 const MAX_BURST_DURATION: Duration = Duration::from_millis(200);
 /// For this long after a refusal, no burst is allowed, or the queue would oscillate.
 const OVERLOAD_DURATION: Duration = Duration::from_secs(1);
@@ -29,17 +30,20 @@ thread_local! {
 struct QueueState {
     /// The delay of the task that is being polled.
     delay: Duration,
+    /// Since when every request has exceeded `MAX_DELAY`, and since when `MAX_DISK_READ_DELAY`.
     burst_start: Option<Instant>,
+    congestion_start: Option<Instant>,
     overload_end: Option<Instant>,
     was_refused: bool,
     late_requests: LateRequests,
 }
 
-/// Counts each tenant's recent requests that waited longer than `MAX_DELAY`.
+/// Counts each tenant's recent requests that waited longer than `MAX_DISK_READ_DELAY`.
 #[derive(Default)]
 struct LateRequests {
     counts: HashMap<u16, usize>,
     total_count: usize,
+    max_count: usize,
     next_decay_at: Option<Instant>,
 }
 
@@ -49,11 +53,19 @@ impl LateRequests {
             self.counts.values_mut().for_each(|count| *count /= 2);
             self.counts.retain(|_, count| *count > 0);
             self.total_count = self.counts.values().sum();
+            self.max_count /= 2;
             self.next_decay_at = (self.total_count > 0).then(|| decay_at + OVERLOAD_DURATION);
         }
         self.next_decay_at.get_or_insert(now + OVERLOAD_DURATION);
         self.total_count += 1;
-        *self.counts.entry(tenant.scope_bucket()).or_default() += 1;
+        let count = self.counts.entry(tenant.scope_bucket()).or_default();
+        *count += 1;
+        self.max_count = self.max_count.max(*count);
+    }
+
+    /// Whether no single tenant has sent most of the requests.
+    fn is_load_general(&self) -> bool {
+        self.max_count <= self.total_count / 2
     }
 
     /// Whether `tenant` has at least the mean count, rounded down.
@@ -65,20 +77,25 @@ impl LateRequests {
 
 impl QueueState {
     fn record_arrival(&mut self, tenant: Tenant, get_time: impl FnOnce() -> Instant) {
-        if self.delay > MAX_DELAY && !tenant.is_unscoped() {
+        if self.delay > MAX_DISK_READ_DELAY && !tenant.is_unscoped() {
             self.late_requests.record_request(tenant, get_time());
         }
     }
 
     fn admit_request(&mut self, tenant: Tenant, get_time: impl FnOnce() -> Instant) -> bool {
-        if self.delay <= MAX_DELAY {
-            (self.burst_start, self.was_refused) = (None, false);
+        if self.delay <= MAX_DISK_READ_DELAY {
+            (self.burst_start, self.congestion_start, self.was_refused) = (None, None, false);
             return true;
         }
         let now = get_time();
+        self.congestion_start.get_or_insert(now);
         if tenant.is_unscoped() {
             // The request's assistant was not known at its arrival.
             self.late_requests.record_request(tenant, now);
+        }
+        if self.delay <= MAX_DELAY {
+            (self.burst_start, self.was_refused) = (None, false);
+            return true;
         }
         let is_burst = now < *self.burst_start.get_or_insert(now) + MAX_BURST_DURATION
             && Some(now) >= self.overload_end;
@@ -93,6 +110,17 @@ impl QueueState {
         self.was_refused = !self.was_refused;
         !self.was_refused
     }
+
+    fn admit_disk_read(&self, tenant: Tenant, get_time: impl FnOnce() -> Instant) -> bool {
+        let Some(congestion_start) = self.congestion_start else { return true };
+        let now = get_time();
+        let is_burst =
+            now < congestion_start + MAX_BURST_DURATION && Some(now) >= self.overload_end;
+        // Under an unscoped key each assistant is a tenant, and an uncached one sends few requests.
+        let is_responsible = self.late_requests.is_heavy_sender(tenant)
+            || tenant.is_unscoped() && self.late_requests.is_load_general();
+        is_burst || !is_responsible
+    }
 }
 
 /// Counts a request of any kind, so that a flood of probes or invalid requests is attributed to
@@ -103,8 +131,16 @@ pub(crate) fn record_arrival(tenant: Tenant) {
 
 /// Call it in the poll in which a request starts.
 pub(crate) fn check_queue_delay(tenant: Tenant) -> Result<(), StoreError> {
+    check_admission(|queue| queue.admit_request(tenant, Instant::now))
+}
+
+pub(crate) fn check_delay_before_disk_read(tenant: Tenant) -> Result<(), StoreError> {
+    check_admission(|queue| queue.admit_disk_read(tenant, Instant::now))
+}
+
+fn check_admission(admit: impl FnOnce(&mut QueueState) -> bool) -> Result<(), StoreError> {
     QUEUE.with_borrow_mut(|queue| {
-        if queue.admit_request(tenant, Instant::now) {
+        if admit(queue) {
             return Ok(());
         }
         let message = format!("the request waited {:.0?} for a CPU", queue.delay);
@@ -112,8 +148,13 @@ pub(crate) fn check_queue_delay(tenant: Tenant) -> Result<(), StoreError> {
     })
 }
 
+/// Returns how long the calling task has just waited for its event loop.
+pub(crate) fn get_queue_delay() -> Duration {
+    QUEUE.with_borrow(|queue| queue.delay)
+}
+
 pub(crate) fn record_empty_queue() {
-    QUEUE.with_borrow_mut(|queue| queue.burst_start = None);
+    QUEUE.with_borrow_mut(|queue| (queue.burst_start, queue.congestion_start) = (None, None));
 }
 
 /// Wraps a task's waker, to record when the task became runnable.
@@ -168,6 +209,22 @@ mod tests {
             let is_admitted =
                 queue.admit_request(Tenant::ANONYMOUS, || start + Duration::from_millis(time_ms));
             assert_eq!(is_admitted, expected, "at {time_ms} ms");
+        }
+    }
+
+    #[test]
+    fn disk_reads_are_refused_first_unless_one_other_assistant_causes_the_queue() {
+        let unscoped = Tenant::from_key_scope(&recallstore_model::KeyScope::All);
+        for (assistant_count, expected) in [(20, false), (1, true)] {
+            let mut queue = QueueState { delay: MAX_DELAY, ..QueueState::default() };
+            let (start, uncached) = (Instant::now(), unscoped.with_assistant("uncached"));
+            let others = (0..).map(|number: u32| unscoped.with_assistant(&number.to_string()));
+            let busy = others.filter(|tenant| *tenant != uncached).take(assistant_count).cycle();
+            for (time_ms, tenant) in (0..300).zip(busy) {
+                assert!(queue.admit_request(tenant, || start + Duration::from_millis(time_ms)));
+            }
+            assert!(queue.admit_disk_read(uncached, || start));
+            assert_eq!(queue.admit_disk_read(uncached, || start + MAX_BURST_DURATION), expected);
         }
     }
 

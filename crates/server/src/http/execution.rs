@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
+use super::disk_admission::DiskPermit;
 use super::request_memory::Reservation;
 use super::{Api, ApiResult};
 use crate::fair_semaphore::FairPermit;
@@ -70,6 +71,8 @@ impl Workload {
 }
 
 pub(super) struct RequestExecutor {
+    /// Whether the client prefers another replica for this request.
+    pub is_displaced: bool,
     api: &'static Api,
     tenant: Tenant,
     /// Covers all that the request has received, decoded and read so far.
@@ -80,7 +83,7 @@ pub(super) struct RequestExecutor {
 impl RequestExecutor {
     pub fn new(api: &'static Api, tenant: Tenant) -> Self {
         let memory = Reservation::new(&api.pools.memory);
-        Self { api, tenant, memory, has_submitted_write: false }
+        Self { is_displaced: false, api, tenant, memory, has_submitted_write: false }
     }
 
     pub fn tenant(&self) -> Tenant {
@@ -128,7 +131,7 @@ impl RequestExecutor {
         let mut is_inline =
             matches!(workload, Workload::Interactive | Workload::Write | Workload::KeyedWrite);
         let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
-        let mut disk_permit: Option<FairPermit> = None;
+        let mut disk_permit: Option<DiskPermit> = None;
         loop {
             // Created before the call, so that an advance during the call is not missed.
             let advanced = api.host.watermark_advanced.notified();
@@ -167,9 +170,10 @@ impl RequestExecutor {
                     read_round_count += 1;
                     // A write makes few reads, and a repeat must get its receipt under overload.
                     if disk_permit.is_none() && workload != Workload::KeyedWrite {
-                        disk_permit = Some(api.pools.disk_reads.acquire(tenant, 1).await?);
+                        let permit = api.pools.disk_reads.acquire_permit(tenant, self.is_displaced);
+                        disk_permit = Some(permit.await?);
                     }
-                    reads = crate::disk_ring::perform_reads(reads).await.unwrap_or_default();
+                    reads = api.pools.disk_reads.perform_reads(reads).await.unwrap_or_default();
                     is_inline = !reads.is_empty();
                 }
                 Err(RequestError::WouldBlock) => (reads, is_inline) = (Vec::new(), false),

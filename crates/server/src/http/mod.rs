@@ -10,6 +10,8 @@ mod cluster;
 mod connection;
 mod console;
 mod cursor;
+#[cfg_attr(not(target_os = "linux"), allow(dead_code))]
+mod disk_admission;
 mod execution;
 mod export;
 mod headers;
@@ -27,6 +29,7 @@ mod request_memory;
 mod response;
 mod response_body;
 mod route;
+mod warmup;
 mod write;
 
 use std::sync::Arc;
@@ -36,6 +39,7 @@ use http::Request;
 use http::request::Parts;
 use hyper::body::{Body, Incoming};
 use recallstore_api::OkResponse;
+use recallstore_api::headers::{DISPLACED, WARMUP};
 use recallstore_model::{ErrorCode, StoreError, TokenKey};
 use recallstore_replica::Replica;
 
@@ -51,6 +55,7 @@ use self::pools::Pools;
 use self::request_memory::Reservation;
 use self::response::{Response, build_response, mark_as_json, render_error, render_small_json};
 use self::route::{Parameters, Route};
+use self::warmup::Warmup;
 use crate::ServerConfig;
 use crate::cluster_audit::ClusterAuditor;
 use crate::host::ProcessHost;
@@ -75,6 +80,7 @@ pub(crate) struct Api {
     tls: CurrentTls,
     connection_timeout: Duration,
     pools: Pools,
+    warmup: Warmup,
     openapi_document: bytes::Bytes,
 }
 
@@ -102,6 +108,7 @@ impl Api {
             tls,
             connection_timeout: connection::get_timeout(&config.tuning),
             pools,
+            warmup: Warmup::default(),
             openapi_document: openapi::render_document(config.dimension),
         })))
     }
@@ -115,6 +122,8 @@ impl Api {
     ) -> (Response, Option<Reservation>) {
         let (head, body) = request.into_parts();
         let mut body = RequestBody::new(self, tenant, head.version, body);
+        body.executor.is_displaced =
+            head.headers.get(DISPLACED).is_some_and(|value| value == "true");
         let path = head.uri.path();
         let is_versioned = path.starts_with("/v1/") || path == "/v1";
         let mut observation = Observation::start(&self.metrics, &head.headers);
@@ -142,9 +151,23 @@ impl Api {
         if is_versioned && let Some(time) = self.replica.get_time() {
             response.headers_mut().insert(headers::TIME, time.0.into());
         }
+        if is_versioned && let Some(percent) = self.update_warmup_percent() {
+            response.headers_mut().insert(WARMUP, percent.into());
+        }
         body.discard_remainder();
         observation.finish(error_code, &mut response);
         (response, memory)
+    }
+
+    fn update_warmup_percent(&self) -> Option<u32> {
+        if self.warmup.is_finished() || self.replica.check_ready().is_err() {
+            return None;
+        }
+        self.warmup.update_percent(
+            std::time::Instant::now(),
+            || self.replica.get_status().counters.log_bytes > self.memory_budget_bytes,
+            |time| self.pools.disk_reads.was_saturated_since(time),
+        )
     }
 
     async fn dispatch_request(

@@ -6,6 +6,7 @@ use std::time::Duration;
 use recallstore_replica::Settings;
 
 use super::blocking_pool::BlockingPool;
+use super::disk_admission::DiskAdmission;
 use super::request_memory::MemoryBudget;
 use crate::fair_semaphore::{FairLimits, FairSemaphore, Shares};
 use crate::resources::Resources;
@@ -21,10 +22,7 @@ pub(super) struct Pools {
     /// Scans of an unbounded number of assistants.
     pub scan_threads: BlockingPool,
     pub audit_thread: BlockingPool,
-    /// A request holds one of these through all its rounds of reads. Others then wait here, where a
-    /// cancellation wastes nothing, and not in the device's queue, where they would delay commits.
-    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
-    pub disk_reads: FairSemaphore,
+    pub disk_reads: DiskAdmission,
     /// Bytes in the replica's queue of small writes, and in that of large ones.
     pub small_writes: FairSemaphore,
     pub large_writes: FairSemaphore,
@@ -67,14 +65,7 @@ impl Pools {
                 queue_length: 32,
                 timeout: None,
             })?,
-            disk_reads: FairSemaphore::new(FairLimits {
-                resource_name: "the disk",
-                capacity: 12,
-                shares: Shares::WHOLE,
-                queue_length: REQUEST_QUEUE_LENGTH,
-                // A longer wait means that clients must send less (journal/overload.md).
-                timeout: Some(Duration::from_millis(100)),
-            }),
+            disk_reads: DiskAdmission::new(),
             small_writes: FairSemaphore::new(write_limits),
             large_writes: FairSemaphore::new(write_limits),
             http2_streams: FairSemaphore::new(FairLimits {
