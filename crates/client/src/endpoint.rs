@@ -7,13 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{HeaderMap, Response};
 use parking_lot::{Mutex, MutexGuard};
-use recallstore_api::headers;
+use recallstore_api::{ErrorResponse, headers};
 use recallstore_model::ErrorCode;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
+use crate::client::parse_body;
 use crate::concurrency::ConcurrencyLimit;
-use crate::connection::{Connection, ConnectionHandle, ConnectionPool, ResponseBody};
+use crate::connection::{Connection, ConnectionPool, ResponseBody};
 use crate::health::{ATTEMPT_TIMEOUT, Health, RequestClass};
 use crate::routing::compute_percentile;
 use crate::{ClientOptions, Failure};
@@ -75,8 +76,7 @@ impl Endpoint {
         class: RequestClass,
         request: http::Request<Bytes>,
     ) -> ResponseResult {
-        let shared_connection = connection.get_shared_handle();
-        let mut guard = ResponseGuard { endpoint: self, class, shared_connection, future: None };
+        let mut guard = ResponseGuard { endpoint: self, class, future: None };
         let future = Box::pin(self.pool.clone().send_request(connection, request));
         let result = guard.future.insert(future).await;
         guard.future = None;
@@ -97,26 +97,21 @@ impl Endpoint {
         *self.warmup_sample.lock() = percent.map(|percent| (percent, Instant::now()));
     }
 
-    async fn receive_late_response(
-        self: Arc<Self>,
-        class: RequestClass,
-        shared_connection: Option<ConnectionHandle>,
-        future: ResponseFuture,
-    ) {
+    async fn receive_late_response(self: Arc<Self>, class: RequestClass, future: ResponseFuture) {
         let receive_response = async {
-            let response = future.await?;
-            self.record_warmup(response.headers());
-            if response.status().is_server_error() {
-                self.lock_health(class).record_failure(Instant::now());
-            } else if class == RequestClass::Read {
-                // Writes need no warm cache, so they leave a replica whose receipts are all late.
-                self.lock_health(class).record_answer();
+            let (head, body) = future.await?.into_parts();
+            self.record_warmup(&head.headers);
+            let body = self.pool.read_body(body).await?;
+            if head.status.is_success() {
+                return Ok(());
             }
-            self.pool.read_body(response.into_body()).await
+            Err(Failure::Response(parse_body::<ErrorResponse>(head.status, &body)?.error))
         };
-        if timeout(ATTEMPT_TIMEOUT, receive_response).await.is_err() {
-            // The network may have dropped the connection without a reset.
-            shared_connection.inspect(ConnectionHandle::retire_connection);
+        match timeout(ATTEMPT_TIMEOUT, receive_response).await {
+            // Writes need no warm cache, so they leave a replica whose receipts are all late.
+            Ok(Ok(())) if class == RequestClass::Read => self.lock_health(class).record_answer(),
+            Ok(Err(failure)) => self.record_failure(class, &failure, Instant::now()),
+            _ => {}
         }
     }
 }
@@ -143,7 +138,6 @@ pub(crate) fn parse_integer_header(headers: &HeaderMap, name: &str) -> Option<u6
 struct ResponseGuard<'a> {
     endpoint: &'a Arc<Endpoint>,
     class: RequestClass,
-    shared_connection: Option<ConnectionHandle>,
     future: Option<ResponseFuture>,
 }
 
@@ -154,11 +148,7 @@ impl Drop for ResponseGuard<'_> {
             && let Ok(runtime) = Handle::try_current()
         {
             let endpoint = self.endpoint.clone();
-            runtime.spawn(endpoint.receive_late_response(
-                self.class,
-                self.shared_connection.take(),
-                future,
-            ));
+            runtime.spawn(endpoint.receive_late_response(self.class, future));
         }
     }
 }

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use parking_lot::Mutex;
 use recallstore_api::headers;
-use recallstore_model::EntityTag;
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
+use recallstore_model::{EntityTag, TimestampedKey};
 use serde::Serialize;
 
 use crate::attempts::{Attempt, WriteAttempts};
@@ -128,7 +128,9 @@ impl Request {
         }
         let is_cross_region = options.durability == Durability::Region;
         self.durability = is_cross_region.then(|| HeaderValue::from_static("region"));
-        Ok(self.mark_long_if(is_cross_region))
+        // A late attempt with an opaque key can undo a later write, so a stall must not copy it.
+        let is_opaque = |key: &str| matches!(TimestampedKey::parse(key.as_bytes()), Ok(None));
+        Ok(self.mark_long_if(is_cross_region || options.idempotency_key.is_some_and(is_opaque)))
     }
 
     pub fn is_in_doubt(&self) -> bool {

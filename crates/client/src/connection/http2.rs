@@ -1,9 +1,7 @@
 //! HTTP/2 connections, which concurrent requests share.
 
 use std::io;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 
 use bytes::Bytes;
@@ -16,6 +14,7 @@ use tokio::time::Instant;
 
 use super::connector::Stream;
 use super::{IDLE_TIMEOUT, TransportError};
+use crate::health::ATTEMPT_TIMEOUT;
 
 /// RFC 9113 recommends that every server allow this many concurrent streams.
 const MAX_STREAM_COUNT: usize = 100;
@@ -51,19 +50,8 @@ pub(super) async fn probe_server(driver: &mut Driver) -> bool {
 struct SharedConnection {
     /// Holds `None` while the connection is being opened.
     result: watch::Receiver<Option<ConnectResult>>,
-    is_retired: AtomicBool,
-}
-
-/// Refers to a connection without occupying one of its streams.
-pub(crate) struct ConnectionHandle(Weak<SharedConnection>);
-
-impl ConnectionHandle {
-    /// Gives the connection no further requests. Those in flight continue.
-    pub fn retire_connection(&self) {
-        if let Some(connection) = self.0.upgrade() {
-            connection.is_retired.store(true, Relaxed);
-        }
-    }
+    /// When the first request after the last response was sent.
+    silent_since: Mutex<Option<Instant>>,
 }
 
 /// The right to one stream of a connection, which may not be open yet. The reference count is the
@@ -72,10 +60,6 @@ impl ConnectionHandle {
 pub(crate) struct StreamSlot(Arc<SharedConnection>);
 
 impl StreamSlot {
-    pub(super) fn get_connection_handle(&self) -> ConnectionHandle {
-        ConnectionHandle(Arc::downgrade(&self.0))
-    }
-
     /// Returns `None` if the server speaks only HTTP/1.1.
     pub(super) async fn wait_until_open(self) -> io::Result<Option<Http2Stream>> {
         if self.0.result.borrow().is_none() {
@@ -89,7 +73,7 @@ impl StreamSlot {
         Ok(sender.map(|sender| Http2Stream { sender, slot: self }))
     }
 
-    fn is_usable(&self) -> bool {
+    fn is_usable(&self, now: Instant) -> bool {
         let is_open = match &*self.0.result.borrow() {
             None => self.0.result.has_changed().is_ok(),
             Some(Ok(Some(sender))) => {
@@ -98,7 +82,8 @@ impl StreamSlot {
             }
             Some(_) => false,
         };
-        is_open && !self.0.is_retired.load(Relaxed)
+        // The network may have dropped a silent connection without a reset.
+        is_open && self.0.silent_since.lock().is_none_or(|start| now - start < ATTEMPT_TIMEOUT)
     }
 }
 
@@ -123,7 +108,10 @@ impl Http2Stream {
             // If the stream has already ended, `response` has the server's answer or the cause.
             _ = upload.send_data(body, true);
         }
-        response.await.map_err(|error| TransportError::new(!is_unprocessed(&error), error))
+        self.slot.0.silent_since.lock().get_or_insert_with(Instant::now);
+        let result = response.await;
+        *self.slot.0.silent_since.lock() = None;
+        result.map_err(|error| TransportError::new(!is_unprocessed(&error), error))
     }
 }
 
@@ -154,7 +142,8 @@ impl Http2Pool {
         start_connecting: impl FnOnce(watch::Sender<Option<ConnectResult>>),
     ) -> StreamSlot {
         let mut connections = self.0.lock();
-        connections.retain(|(slot, last_use)| now - *last_use < IDLE_TIMEOUT && slot.is_usable());
+        connections
+            .retain(|(slot, last_use)| now - *last_use < IDLE_TIMEOUT && slot.is_usable(now));
         for (slot, last_use) in connections.iter_mut() {
             if Arc::strong_count(&slot.0) <= MAX_STREAM_COUNT {
                 *last_use = now;
@@ -163,7 +152,8 @@ impl Http2Pool {
         }
         let (sender, result) = watch::channel(None);
         start_connecting(sender);
-        let slot = StreamSlot(Arc::new(SharedConnection { result, is_retired: false.into() }));
+        let slot =
+            StreamSlot(Arc::new(SharedConnection { result, silent_since: Mutex::default() }));
         connections.push((slot.clone(), now));
         slot
     }

@@ -19,7 +19,6 @@ use tokio::time::{Instant, timeout};
 pub(crate) use self::connector::TlsConnectors;
 use self::connector::{Connector, Protocol};
 use self::http1::{Http1Connection, Http1Pool};
-pub(crate) use self::http2::ConnectionHandle;
 use self::http2::{ConnectResult, Http2Pool, Http2Stream, StreamSlot};
 use crate::{Error, Failure};
 
@@ -35,15 +34,6 @@ const FALLBACK_DURATION: Duration = Duration::from_secs(60);
 pub(crate) enum Connection {
     Http1(Http1Connection),
     Http2(Http2Stream),
-}
-
-impl Connection {
-    pub fn get_shared_handle(&self) -> Option<ConnectionHandle> {
-        match self {
-            Self::Http1(_) => None,
-            Self::Http2(stream) => Some(stream.slot.get_connection_handle()),
-        }
-    }
 }
 
 /// The unread part of a response.

@@ -26,6 +26,11 @@ async fn a_hedge_moves_only_its_own_request() {
 
 #[tokio::test]
 async fn a_long_silence_moves_requests_without_budget_until_a_late_answer() {
+    check_return_after_late_answer(|request| request.send_success("late")).await;
+    check_return_after_late_answer(|request| request.send_error(ErrorCode::BehindToken)).await;
+}
+
+async fn check_return_after_late_answer(send_answer: fn(MockRequest)) {
     let hedge_delay = Duration::from_millis(10);
     let options = ClientOptions { hedge_delay, hedge_burst_count: 0, ..build_untimed_options() };
     let ([mut paused, mut second], session) = start_replicas(options);
@@ -44,7 +49,7 @@ async fn a_long_silence_moves_requests_without_budget_until_a_late_answer() {
     assert_eq!(run_search().await, "moved");
 
     // No probe is ever due, so only the late answer can end the avoidance.
-    unanswered.send_success("late");
+    send_answer(unanswered);
     let wait_for_return = async { while run_search().await == "moved" {} };
     tokio::time::timeout(Duration::from_secs(60), wait_for_return).await.unwrap();
 }
