@@ -167,15 +167,16 @@ def test_write_in_doubt_looks_for_a_replica_that_accepts_its_timestamp():
     assert simulation.list_urls() == [*URLS, URLS[1]]
 
 
-@pytest.mark.parametrize(("offset_ms", "is_raised"), [(-100, False), (400, True), (600, False)])
-def test_timestamp_exceeds_that_of_the_token_within_the_clock_bound(offset_ms, is_raised):
+@pytest.mark.parametrize(("offset_ms", "is_raised"), [(-100, False), (400, True), (10**8, True)])
+def test_timestamp_exceeds_that_of_every_part_of_the_token(offset_ms, is_raised):
     simulation = Simulation()
     token_timestamp = 10**18 + offset_ms * MILLISECOND
     for part in (encode_token(token_timestamp), encode_token(1), "?"):
         simulation.session.token.merge_response((), part.encode())
     simulation.run_write(["lost", "ok"])
     attempt, retry = simulation.attempts
-    assert ("Recall-First-Attempt" in retry) == (offset_ms > 500)
+    assert "Recall-First-Attempt" not in retry
+    assert retry["Recall-Token"] == attempt["Recall-Token"]
     expected = token_timestamp + 1000 if is_raised else attempt["now"]
     assert parse_timestamp(attempt["Idempotency-Key"]) == expected
 

@@ -135,6 +135,9 @@ pub struct Receipt<'a> {
     /// For an erase: the number of memories that were live on its replica.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub erased_count: Option<u64>,
+    /// For an erase: whether it can miss recent writes of unreachable replicas, and must be repeated.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub clock_behind: bool,
     pub token: Cow<'a, str>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub replayed: bool,

@@ -222,6 +222,11 @@ pub fn print_unknown_outcome(error: &Error, client: &ClientArguments) {
 
 fn print_receipt(result: Result<Receipt<'_>, Error>, client: &ClientArguments) -> Result<()> {
     let receipt = &result.inspect_err(|error| print_unknown_outcome(error, client))?;
+    if receipt.clock_behind {
+        print_diagnostic(
+            "warning: the replica's clock is behind; repeat the erase when all members are reachable",
+        );
+    }
     if client.json {
         return print_json(receipt);
     }

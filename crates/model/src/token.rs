@@ -8,8 +8,8 @@ use smallvec::SmallVec;
 
 use self::write_summary::{EarlierWrites, WriteSummary};
 use crate::{
-    Entry, ErrorCode, Incarnation, LossId, LossTable, Sequence, StoreError, Timestamp, Version,
-    VersionVector,
+    DateTime, Entry, ErrorCode, Incarnation, LossId, LossTable, Sequence, StoreError, Timestamp,
+    Version, VersionVector,
 };
 
 const SIGNATURE_BYTES: usize = 16;
@@ -32,6 +32,8 @@ impl TokenKey {
 pub struct Token {
     /// The latest timestamp that the session wrote or read.
     pub timestamp: Timestamp,
+    /// The version time minus the date, on the replica that issued the token.
+    pub date_offset_seconds: i64,
     /// The most members, removed ones included, that a replica which answered the session knew.
     /// A replica that knows fewer cannot conclude that a write of the session is lost.
     pub known_member_count: usize,
@@ -43,8 +45,8 @@ pub struct Token {
     omitted: Vec<OmittedWrite>,
     /// The newest version that the session read from each origin, while some member may lack it.
     reads: Vec<ReadPosition>,
-    /// The same for the adds and tombstones that it saw. An update inherits nothing from those, so
-    /// only a write that cannot be dated after `timestamp` waits for them.
+    /// The same for the other entries that its answers depended on. No update waits for those, but
+    /// a write that supersedes one is no conflict.
     observations: Vec<ReadPosition>,
 }
 
@@ -186,7 +188,16 @@ impl Token {
         read.is_covered_by(self.iter_entry_ids().take(self.writes.len() + self.reads.len()))
     }
 
+    /// Returns the date of `timestamp`.
+    pub fn compute_date(&self) -> DateTime {
+        let offset_micros = self.date_offset_seconds.saturating_mul(1_000_000);
+        DateTime(DateTime::from(self.timestamp).0.saturating_sub(offset_micros))
+    }
+
     pub fn merge_token(&mut self, other: &Self) {
+        if other.timestamp >= self.timestamp {
+            self.date_offset_seconds = other.date_offset_seconds;
+        }
         self.timestamp = self.timestamp.max(other.timestamp);
         self.known_member_count = self.known_member_count.max(other.known_member_count);
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
@@ -267,6 +278,7 @@ impl Token {
             &self.reads,
             self.known_member_count,
             &self.observations,
+            self.date_offset_seconds,
         );
         let bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
@@ -309,8 +321,12 @@ impl Token {
         // The tokens of release 0.1.0 end here.
         let ((known_member_count, observations), remainder) =
             postcard::take_from_bytes(remainder).unwrap_or_default();
+        // The tokens of release 0.2.0 end here.
+        let (date_offset_seconds, remainder) =
+            postcard::take_from_bytes(remainder).unwrap_or_default();
         Some(Self {
             timestamp,
+            date_offset_seconds,
             known_member_count,
             summary: WriteSummary::decode(remainder, writes.len()),
             writes: writes.into(),

@@ -43,6 +43,8 @@ pub struct ClusterView {
     /// Every member has reported the earlier entries that it holds. Zero while one is unreachable.
     reported_before: Timestamp,
     pub clocks: PeerClocks,
+    /// See `Token::date_offset_seconds`.
+    date_offset_seconds: i64,
     /// See `VersionReport::is_behind`.
     pub is_clock_behind: bool,
 }
@@ -63,6 +65,7 @@ impl ClusterView {
 
     pub fn prune_token(&self, token: &mut Token) {
         token.known_member_count = token.known_member_count.max(self.known_member_count);
+        token.date_offset_seconds = self.date_offset_seconds;
         token.prune_omitted_writes(&self.held_by_all);
         token.retain_reads(|read| self.is_replicating(read));
     }
@@ -230,8 +233,11 @@ impl Replicator {
         self.active_origins = active_origins;
         let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
         let clocks = PeerClocks::new(&self.clock, self.peers.iter().filter_map(|peer| peer.clock));
+        let version_time = self.build_version_report().time;
+        let date =
+            clocks.correct_wall_time(self.clock.get_wall_time(), self.clock.get_monotonic_time());
         let reported_before = match self.find_agreed_digest() {
-            Some(_) => self.build_version_report().time - MAX_ANNOUNCEMENT_DELAY,
+            Some(_) => version_time - MAX_ANNOUNCEMENT_DELAY,
             None => Timestamp(0),
         };
         let get_source = |peer: &Peer| Some(peer.report()?.version_clock.source);
@@ -249,6 +255,7 @@ impl Replicator {
             token_origin_count: self.settings.token_origin_count,
             reported_before,
             clocks,
+            date_offset_seconds: compute_offset_seconds(version_time, date),
             is_clock_behind: self.synchronizer.is_behind(),
         };
         self.actions.push_back(Action::PublishView(Arc::new(view)));
@@ -270,4 +277,10 @@ impl Replicator {
             && !self.inbound.contains_key(&origin)
             && self.iter_contacts().all(|peer| peer.durable.get(origin.incarnation) == own)
     }
+}
+
+/// Rounds up, so that no token appears later than it is. Less than a second counts as zero.
+fn compute_offset_seconds(version_time: Timestamp, date: Timestamp) -> i64 {
+    let seconds = version_time.0.wrapping_sub(date.0).cast_signed() / 1_000_000_000;
+    seconds + i64::from(seconds > 0)
 }

@@ -1,7 +1,7 @@
 """Estimates the replicas' time, so that no write depends on the client's wall clock."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 
 MAX_CLOCK_ERROR_NS = 500_000_000
 TIMESTAMP_STEP_NS = 1000
@@ -21,12 +21,12 @@ class ServerClock:
     def has_recent_sample(self) -> bool:
         return self._monotonic_clock() - self._sample[1] <= MAX_SAMPLE_AGE_S
 
-    def draw_timestamp(self, session_timestamps: Iterable[int]) -> int:
-        """Returns the time, raised above the `session_timestamps` within the clock bound."""
+    def draw_timestamp(self, token_timestamp_ns: int, previous_timestamp_ns: int) -> int:
+        """Returns the time, raised above the session's token and above its previous key."""
         server_time_ns, received_at = self._sample
         now_ns = server_time_ns + round((self._monotonic_clock() - received_at) * 1e9)
-        timestamp_ns = now_ns
-        for earlier_ns in session_timestamps:
-            if earlier_ns <= now_ns + MAX_CLOCK_ERROR_NS:
-                timestamp_ns = max(timestamp_ns, earlier_ns + TIMESTAMP_STEP_NS)
-        return timestamp_ns
+        timestamp_ns = max(now_ns, token_timestamp_ns + TIMESTAMP_STEP_NS)
+        # Unlike a token, a key sets no clock forward, so a replica refuses one that is far ahead.
+        if previous_timestamp_ns >= timestamp_ns + MAX_CLOCK_ERROR_NS:
+            return timestamp_ns
+        return max(timestamp_ns, previous_timestamp_ns + TIMESTAMP_STEP_NS)

@@ -45,6 +45,8 @@ class BaseReceipt(Struct, frozen=True, kw_only=True):
 class EraseReceipt(BaseReceipt, frozen=True, kw_only=True):
     erased_count: int
     """The number of live memories that the replica held."""
+    clock_behind: bool = False
+    """Whether the erase can miss recent writes of unreachable replicas, and must be repeated."""
 
 
 class Receipt(BaseReceipt, frozen=True, kw_only=True):

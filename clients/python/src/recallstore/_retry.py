@@ -12,16 +12,14 @@ def generate_key(timestamp_ns: int) -> str:
 
 
 class WriteAttempts:
-    def __init__(
-        self, key: str | None, draw_timestamp: Callable[[], int], token_timestamp_ns: int
-    ) -> None:
+    def __init__(self, key: str | None, draw_timestamp: Callable[[int], int]) -> None:
         self.key = key or ""
         self.is_in_doubt = False
         """Whether an attempt was sent and not refused."""
+        self.token_timestamp_ns = 0
+        """The timestamp of the token that every attempt sends."""
         self._is_generated = key is None
         self._draw_timestamp = draw_timestamp
-        self._token_timestamp_ns = token_timestamp_ns
-        self._is_behind_token = False
 
     def can_change_key(self) -> bool:
         return self._is_generated and not self.is_in_doubt
@@ -31,11 +29,9 @@ class WriteAttempts:
         is_first = False
         if self.can_change_key():
             is_first = required_timestamp is None
-            timestamp_ns = int(required_timestamp or self._draw_timestamp())
+            timestamp_ns = int(required_timestamp or self._draw_timestamp(self.token_timestamp_ns))
             self.key = generate_key(timestamp_ns)
-            self._is_behind_token = timestamp_ns <= self._token_timestamp_ns
         headers = [(b"Idempotency-Key", encode_header("idempotency_key", self.key))]
-        # Under wrong clocks, a retry without the header could lose to its session's earlier write.
-        if is_first or self._is_behind_token:
+        if is_first:
             headers.append((b"Recall-First-Attempt", b"true"))
         return headers

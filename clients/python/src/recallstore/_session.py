@@ -43,7 +43,7 @@ from recallstore._responses import (
 from recallstore._retry import WriteAttempts, generate_key
 from recallstore._steps import Steps, T
 from recallstore._targets import build_target
-from recallstore._token import SessionToken, build_token_headers
+from recallstore._token import SessionToken, build_token_headers, find_latest_timestamp
 
 PAGE_SIZE = 500
 LONG_BODY_BYTES = 64 << 10
@@ -271,13 +271,13 @@ class Session:
         return fetch_page("")
 
     def create_idempotency_key(self) -> Steps[str]:
-        """Returns a key for one write, which is ordered among others as if it were made now."""
+        """Returns a key for the session's next write, which is ordered as if it were made now."""
         yield from self.dispatcher.synchronize_clock()
-        return generate_key(self._draw_timestamp())
+        return generate_key(self._draw_timestamp(find_latest_timestamp(self.token.parts)))
 
-    def _draw_timestamp(self) -> int:
-        earlier = [self.token.drawn_timestamp_ns, *self.token.list_timestamps()]
-        timestamp_ns = self.dispatcher.server_clock.draw_timestamp(earlier)
+    def _draw_timestamp(self, token_timestamp_ns: int) -> int:
+        previous_ns = self.token.drawn_timestamp_ns
+        timestamp_ns = self.dispatcher.server_clock.draw_timestamp(token_timestamp_ns, previous_ns)
         self.token.drawn_timestamp_ns = timestamp_ns
         return timestamp_ns
 
@@ -289,8 +289,7 @@ class Session:
         idempotency_key: str | None = None,
         durability: Durability | None = None,
     ) -> Steps[T]:
-        token_timestamp_ns = max(self.token.list_timestamps(), default=0)
-        request.write = WriteAttempts(idempotency_key, self._draw_timestamp, token_timestamp_ns)
+        request.write = WriteAttempts(idempotency_key, self._draw_timestamp)
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True
@@ -304,6 +303,8 @@ class Session:
     def _send_lookup(self, request: Request, response_type: type[T]) -> Steps[T | None]:
         if sent_parts := self.token.parts:
             request.headers += build_token_headers(sent_parts)
+        if request.write:
+            request.write.token_timestamp_ns = find_latest_timestamp(sent_parts)
         envelope, body = yield from self.dispatcher.dispatch_request(request)
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())

@@ -26,9 +26,6 @@ class SessionToken:
         """That of the session's latest key, which no token has if the write is unacknowledged."""
         self._lock = threading.Lock()
 
-    def list_timestamps(self) -> list[int]:
-        return list(map(decode_timestamp, self.parts))
-
     def merge_response(self, sent_parts: tuple[bytes, ...], received: bytes) -> None:
         replaced = {*sent_parts, received}
         with self._lock:
@@ -39,6 +36,10 @@ def build_token_headers(parts: tuple[bytes, ...]) -> Headers:
     parts_per_line = max(1, MAX_LINE_BYTES // (max(map(len, parts)) + 1))
     starts = range(0, len(parts), parts_per_line)
     return [(b"Recall-Token", b",".join(parts[start : start + parts_per_line])) for start in starts]
+
+
+def find_latest_timestamp(parts: tuple[bytes, ...]) -> int:
+    return max(map(decode_timestamp, parts), default=0)
 
 
 def decode_timestamp(token: bytes) -> int:

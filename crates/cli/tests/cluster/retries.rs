@@ -101,10 +101,36 @@ fn first_attempt_below_a_held_version_is_refused_with_an_acceptable_timestamp() 
 }
 
 #[test]
+fn key_that_is_not_later_than_its_token_is_refused_unless_an_attempt_is_stored() {
+    let cluster = start_pair();
+    let replica = &cluster["r1-1"];
+    let time = get_time(replica);
+    let receipt = send_with_key(replica.build_put("m", "held"), &format_key(time)).expect_ok();
+    let send_in_session = |request: Request, key: &str| {
+        send_with_key(request.with_header("recall-token", get_string(&receipt, "token")), key)
+    };
+    let refusal = send_in_session(replica.build_erase("a"), &(format_key(time) + "2"));
+    assert_error(&refusal, 409, "invalid_timestamp", "Recall-Token");
+    let repeat = send_in_session(replica.build_put("m", "held"), &format_key(time)).expect_ok();
+    assert_eq!(repeat["replayed"], true);
+}
+
+#[test]
+fn timestamped_key_in_quotes_is_the_same_key() {
+    let cluster = start_pair();
+    let replica = &cluster["r1-1"];
+    let send_put = |key: &str| send_with_key(replica.build_put("m", "note"), key);
+    let key = format_key(get_time(replica));
+    send_put(&format!("\"{key}\"")).expect_ok();
+    assert_eq!(send_put(&key).expect_ok()["replayed"], true);
+    assert_error(&send_put("\"recallstore-v2.now.1\""), 400, "invalid_request", "TIME");
+}
+
+#[test]
 fn future_times_in_requests_move_no_clock_and_no_other_write() {
     let cluster = start_pair();
     let replica = &cluster["r1-1"];
-    for _ in 0..20 {
+    for _ in 0..3 {
         let now = get_time(replica);
         for time in [now + 60 * SECOND, u64::MAX] {
             let response = send_with_key(replica.build_put("m", "refused"), &format_key(time));

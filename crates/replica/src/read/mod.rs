@@ -12,7 +12,7 @@ use recallstore_model::{
     ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Timestamp, Token,
     Version,
 };
-use recallstore_storage::{Damage, Directory, ReadMode, StorageError, StorageResult};
+use recallstore_storage::{Damage, Directory, ReadMode, Row, StorageError, StorageResult};
 pub(crate) use scan::MatchedMemory;
 
 use crate::error::Failure;
@@ -31,6 +31,8 @@ pub(crate) struct ReadAttempt<'a> {
     pub is_last: bool,
     /// The latest entry that the answer depends on, even if it does not show it.
     newest: &'a Cell<(Timestamp, Version)>,
+    /// The delete or erase because of which the requested memory is absent.
+    tombstone: &'a Cell<Option<Row>>,
 }
 
 impl ReadAttempt<'_> {
@@ -42,6 +44,9 @@ impl ReadAttempt<'_> {
         let memory = self.snapshot.find_memory(assistant, id, mode)?;
         for row in memory.heads.winner().into_iter().chain(&memory.erase) {
             self.observe_version(row.timestamp(), row.version);
+        }
+        if !memory.is_live() {
+            self.tombstone.set(memory.find_hiding_erase().or(memory.heads.winner()).copied());
         }
         Ok(memory)
     }
@@ -62,12 +67,21 @@ impl Replica {
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             let snapshot = self.load_ready_snapshot()?;
             check_token(&snapshot, token)?;
-            let newest = Cell::default();
-            match read(ReadAttempt { snapshot: &snapshot, is_last, newest: &newest }) {
+            let (newest, tombstone) = Default::default();
+            match read(ReadAttempt {
+                snapshot: &snapshot,
+                is_last,
+                newest: &newest,
+                tombstone: &tombstone,
+            }) {
                 Ok(value) => {
                     let (mut context, (timestamp, version)) =
                         (build_context(&snapshot, token), newest.get());
                     context.record_observation(ReadPosition::new(version, timestamp));
+                    // On a replica without it, the session's update would succeed and then lose.
+                    if let Some(row) = tombstone.get() {
+                        context.record_version(row.version, row.timestamp());
+                    }
                     return Ok(ReadResponse { value, context });
                 }
                 Err(Failure::StaleSnapshot) if !is_last => {

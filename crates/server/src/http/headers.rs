@@ -34,7 +34,7 @@ pub(super) fn parse_token(headers: &HeaderMap, api: &Api) -> ApiResult<Token> {
 fn precedes_restore(text: &str, api: &Api) -> bool {
     let token = Token::decode_unverified(text.trim());
     let restored_at = api.replica.config().restored_at;
-    token.zip(restored_at).is_some_and(|(token, time)| time > token.timestamp.into())
+    token.zip(restored_at).is_some_and(|(token, time)| time > token.compute_date())
 }
 
 pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {

@@ -109,6 +109,7 @@ impl Api {
                 sequence: receipt.sequence,
                 etag: has_id.then_some(receipt.entity_tag),
                 erased_count,
+                clock_behind: erased_count.is_some() && self.replica.is_clock_behind(),
                 token: token.into(),
                 replayed,
             }

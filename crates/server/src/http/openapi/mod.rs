@@ -79,7 +79,7 @@ impl Document {
         }
         if !matches!(route.get_required_access(), Access::Public) {
             operation.json["security"] = json!([{"api_key": []}]);
-            let description = "The replica's time, in decimal nanoseconds since the Unix epoch.";
+            let description = "The version clock, in decimal nanoseconds. Absent during a start.";
             operation.with_header("Recall-Time", description).with_errors(&[401, 403, 429, 503]);
         }
         operation
@@ -128,8 +128,7 @@ impl Operation<'_> {
     }
 
     fn with_header(&mut self, name: &str, description: &str) -> &mut Self {
-        self.json["responses"]["200"]["headers"][name] =
-            json!({"description": description, "required": true, "schema": {"type": "string"}});
+        self.json["responses"]["200"]["headers"][name] = json!({"description": description, "required": name != "Recall-Time", "schema": {"type": "string"}});
         self
     }
 
