@@ -56,7 +56,7 @@ fn run_replica(arguments: &ServeArguments) -> Result<()> {
             std::process::exit(1);
         });
     }
-    run_server(config)
+    run_server(config, crate::allocator::release_free_memory)
 }
 
 /// A panic aborts, and its core dump would hold keys and memories that no purge reaches.

@@ -13,7 +13,7 @@ use std::hint::black_box;
 
 use fastrand::Rng;
 use recallstore_index::{
-    EntrySource, IndexBatch, IndexTail, ListOrder, Listing, Search, ViewCache,
+    AssistantCache, CacheSettings, EntrySource, IndexBatch, IndexTail, ListOrder, Listing, Search,
 };
 use recallstore_model::filter::Filter;
 use recallstore_model::{
@@ -156,7 +156,7 @@ fn measure_reads(mut store: Store, rng: &mut Rng, memory_count: usize) {
     }
     println!("{memory_count} memories in 5 runs and a tail, top 10:");
     let queries: Vec<_> = (0..61).map(|_| Query::new(&generate_embedding(rng))).collect();
-    let cache = ViewCache::new(2 << 30, 0);
+    let cache = AssistantCache::new(2 << 30, CacheSettings::default(), 0);
     for (label, json) in FILTERS {
         let filter = Filter::parse(json).ok();
         let run_search = |name: &str, index: usize, log: &dyn EntrySource| {
@@ -195,7 +195,9 @@ fn measure_reads(mut store: Store, rng: &mut Rng, memory_count: usize) {
     store.log.reserve(frames.len());
     let elapsed = measure_calls(frames.len(), |index| {
         store.append_frame(&frames[index]);
-        black_box(cache.get_view(&store.as_snapshot(), &names[0], ReadMode::Blocking).unwrap());
+        black_box(
+            cache.get_view(&store.as_snapshot(), &names[0], ReadMode::Blocking).unwrap().unwrap(),
+        );
     });
     println!("  append one entry and advance the view: {elapsed:.1} us");
 }

@@ -1,11 +1,13 @@
 //! Lets an audit compare the index with the log without reading each entry a second time.
 
+use std::sync::Arc;
+
 use recallstore_model::{Entry, LogLocation, LogPosition};
-use recallstore_storage::Run;
+use recallstore_storage::{Run, StorageResult};
 
 use crate::batch::OwnedRecord;
 use crate::merged_record::Winner;
-use crate::{AssistantView, IndexSnapshot};
+use crate::{AssistantView, CacheSettings, IndexSnapshot};
 
 /// `sources` are the entries that a live memory takes its content or its creation from.
 fn hash_sources(sources: &[(LogPosition, Entry<'_>)], dimension: usize) -> u64 {
@@ -15,7 +17,29 @@ fn hash_sources(sources: &[(LogPosition, Entry<'_>)], dimension: usize) -> u64 {
     Winner::from_records(&records).get_record(&records).compute_hash()
 }
 
-impl IndexSnapshot<'_> {
+/// Identifies a set of records, whatever their order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecordDigest {
+    record_count: u64,
+    hash_sum: u64,
+}
+
+impl RecordDigest {
+    pub fn add_hash(&mut self, record_hash: u64) {
+        self.record_count += 1;
+        self.hash_sum = self.hash_sum.wrapping_add(record_hash);
+    }
+}
+
+impl<'a> IndexSnapshot<'a> {
+    /// Reads `assistant` from the files, not from the cache, in parts of the default size.
+    pub fn iter_audit_parts(
+        self,
+        assistant: &'a str,
+    ) -> StorageResult<impl Iterator<Item = StorageResult<Arc<AssistantView>>>> {
+        self.iter_view_parts(assistant, CacheSettings::default().view_part_bytes)
+    }
+
     /// Returns the hash of the record that the index must hold for the memory of `sources`.
     pub fn hash_expected_record(&self, sources: &[(LogPosition, Entry<'_>)]) -> u64 {
         hash_sources(sources, self.dimension())

@@ -8,6 +8,7 @@
 mod audit;
 mod batch;
 mod budget;
+mod cache;
 mod cancellation;
 mod chunk;
 mod merged_record;
@@ -17,13 +18,16 @@ mod query;
 mod record;
 mod run;
 mod snapshot;
+mod sources;
 mod tail;
 mod view;
 
+pub use audit::RecordDigest;
 pub use batch::IndexBatch;
+pub use cache::{AssistantCache, CacheMiss, CacheSettings};
 pub use cancellation::make_cancellable;
 pub use query::{ListCursor, ListOrder, ListPage, Listing, Search, SearchHit, SearchResults};
 pub use run::IndexRun;
 pub use snapshot::{EntrySource, IndexSnapshot};
 pub use tail::IndexTail;
-pub use view::{AssistantView, LiveMemory, ViewCache};
+pub use view::{AssistantView, LiveMemory};

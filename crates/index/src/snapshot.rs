@@ -4,15 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use recallstore_model::{LogLocation, LogPosition, OwnedEntry};
-use recallstore_storage::{
-    BlockHandle, LogRange, ReadMode, Run, StorageError, StorageResult, read_overlapped,
-    reduce_memory_charge,
-};
+use recallstore_storage::{LogRange, ReadMode, Run, StorageError, StorageResult};
 
-use crate::batch::OwnedRecord;
-use crate::budget::{Work, WorkBudget};
-use crate::chunk::Chunk;
-use crate::view::Changes;
+use crate::budget::WorkBudget;
+use crate::sources::RecordSources;
+use crate::view::ViewParts;
 use crate::{AssistantView, IndexRun, IndexTail};
 
 /// The most entries that are read together. It bounds their memory at about 20 MB.
@@ -42,7 +38,7 @@ pub struct IndexSnapshot<'a> {
     pub source: &'a dyn EntrySource,
 }
 
-impl IndexSnapshot<'_> {
+impl<'a> IndexSnapshot<'a> {
     /// Returns the first `limit` names that start with `prefix`, follow `after` and have any
     /// record, live or not. The snapshot must have no gap.
     pub fn list_assistants(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<String> {
@@ -69,87 +65,62 @@ impl IndexSnapshot<'_> {
         names.iter().map(|name| String::from_utf8_lossy(name).into_owned()).collect()
     }
 
-    /// Builds a view without the cache. It blocks.
+    /// Builds a view of the whole assistant without the cache. It blocks.
     pub fn build_view(&self, assistant: &str) -> StorageResult<Arc<AssistantView>> {
+        self.iter_view_parts(assistant, usize::MAX)?.next().expect("there is at least one part")
+    }
+
+    /// Yields views of ascending, disjoint ranges of the assistant's ids, without the cache. Each
+    /// holds about `part_bytes`, and one chunk of each run. It blocks.
+    pub fn iter_view_parts(
+        self,
+        assistant: &'a str,
+        part_bytes: usize,
+    ) -> StorageResult<impl Iterator<Item = StorageResult<Arc<AssistantView>>>> {
         let budget = &mut WorkBudget::new(ReadMode::Blocking);
-        let mut view = AssistantView::new(assistant.into(), self.dimension(), None);
-        view.apply_changes(self.load_changes(assistant, LogPosition(0), budget)?, budget)?;
-        Ok(Arc::new(view))
+        Ok(ViewParts::new(self.locate_records(assistant, LogPosition(0), budget)?, part_bytes))
     }
 
     pub(crate) fn dimension(&self) -> usize {
         self.tails[0].dimension()
     }
 
-    /// Loads the records of `assistant` from `start` to the end of the snapshot.
-    pub(crate) fn load_changes(
-        &self,
-        assistant: &str,
+    /// Finds the records of `assistant` from `start` to the end of the snapshot.
+    pub(crate) fn locate_records(
+        self,
+        assistant: &'a str,
         start: LogPosition,
         budget: &mut WorkBudget,
-    ) -> StorageResult<Changes> {
-        let mut records = Vec::new();
-        let mut blocks = Vec::new();
+    ) -> StorageResult<RecordSources<'a>> {
+        let (mut blocks, mut gap_locations, mut tail_records) =
+            (Vec::new(), Vec::new(), Vec::new());
         let mut covered_end = start;
         for run in &self.runs[self.runs.partition_point(|run| run.file().range().end <= start)..] {
             let gap = LogRange { start: covered_end, end: run.file().range().start };
-            self.load_gap(assistant, gap, &mut records, budget.mode())?;
+            gap_locations.extend(self.locate_gap_entries(assistant, gap, budget.mode())?);
             blocks.extend(run.find_blocks(assistant, start).map(|block| (&**run, block)));
             covered_end = run.file().range().end;
         }
         let gap = LogRange { start: covered_end, end: self.tails[0].start() };
-        self.load_gap(assistant, gap, &mut records, budget.mode())?;
+        gap_locations.extend(self.locate_gap_entries(assistant, gap, budget.mode())?);
         let first_tail = self.tails.iter().rposition(|tail| tail.start() <= start).unwrap_or(0);
         for tail in &self.tails[first_tail..] {
             let range = LogRange { start, end: self.end };
-            tail.collect_records(assistant, range, &mut records, budget)?;
+            tail.collect_records(assistant, range, &mut tail_records, budget)?;
         }
-        Ok(Changes { run_chunks: read_run_chunks(&blocks, budget)?, records })
+        Ok(RecordSources { snapshot: self, assistant, blocks, gap_locations, tail_records })
     }
 
-    fn load_gap(
+    fn locate_gap_entries(
         &self,
         assistant: &str,
         gap: LogRange,
-        records: &mut Vec<OwnedRecord>,
         mode: ReadMode,
-    ) -> StorageResult<()> {
-        if gap.start >= gap.end {
-            return Ok(());
+    ) -> StorageResult<Vec<LogLocation>> {
+        match mode {
+            _ if gap.start >= gap.end => Ok(Vec::new()),
+            ReadMode::Blocking => self.source.locate_entries(assistant, gap),
+            ReadMode::NonBlocking => Err(StorageError::WouldBlock),
         }
-        if mode == ReadMode::NonBlocking {
-            return Err(StorageError::WouldBlock);
-        }
-        for locations in self.source.locate_entries(assistant, gap)?.chunks(MAX_BATCH_LENGTH) {
-            for (location, entry) in
-                locations.iter().zip(self.source.read_entries(locations, mode)?)
-            {
-                let entry = entry.as_entry();
-                if entry.assistant() == assistant {
-                    records.push(OwnedRecord::from_entry(
-                        entry,
-                        location.position,
-                        self.dimension(),
-                    ));
-                }
-            }
-            reduce_memory_charge(0);
-        }
-        Ok(())
     }
-}
-
-/// Reads `blocks`, and groups the chunks by run.
-fn read_run_chunks(
-    blocks: &[(&IndexRun, BlockHandle)],
-    budget: &mut WorkBudget,
-) -> StorageResult<Vec<Vec<Arc<Chunk>>>> {
-    let byte_count = blocks.iter().map(|(_, block)| block.byte_count as usize).sum();
-    budget.reserve_work(Work::LoadBlockBytes(byte_count))?;
-    let mode = budget.mode();
-    let prefetch_block = |(run, block): (&IndexRun, _)| run.file().prefetch_block(block);
-    let read_chunk = |(run, block): (&IndexRun, _)| run.read_chunk(block, mode);
-    let mut chunks = read_overlapped(blocks, mode, prefetch_block, read_chunk)?.into_iter();
-    let groups = blocks.chunk_by(|left, right| std::ptr::eq(left.0, right.0));
-    Ok(groups.map(|group| chunks.by_ref().take(group.len()).collect()).collect())
 }

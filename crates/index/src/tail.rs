@@ -10,6 +10,7 @@ use crate::batch::{IndexBatch, OwnedRecord};
 use crate::budget::{Work, WorkBudget};
 use crate::merged_record::visit_winners;
 use crate::names::NameTable;
+use crate::record::Record;
 use crate::run::{IndexRun, RunBuilder};
 
 /// A reader offers the lock to the commit thread after this many steps.
@@ -29,6 +30,7 @@ struct TailState {
     /// The index of each assistant's latest node.
     heads: Vec<u32>,
     nodes: Vec<Node>,
+    record_bytes: usize,
 }
 
 struct Node {
@@ -41,7 +43,7 @@ struct Node {
 impl IndexTail {
     pub fn new(start: LogPosition, dimension: usize, hash_seed: u64) -> Self {
         let assistants = NameTable::with_capacity(0, 0, hash_seed);
-        let state = TailState { assistants, heads: Vec::new(), nodes: Vec::new() };
+        let state = TailState { assistants, heads: Vec::new(), nodes: Vec::new(), record_bytes: 0 };
         Self { start, dimension, state: RwLock::new(state) }
     }
 
@@ -57,10 +59,15 @@ impl IndexTail {
         self.dimension
     }
 
+    pub fn count_memory_bytes(&self) -> usize {
+        let state = self.state.read();
+        state.record_bytes + size_of_val(&state.nodes[..])
+    }
+
     /// Appends `batch`, whose first entry is at `position`. Positions must ascend.
     pub fn append_batch(&self, batch: IndexBatch, position: LogPosition) {
         let records = batch.into_records(position);
-        let TailState { assistants, heads, nodes } = &mut *self.state.write();
+        let TailState { assistants, heads, nodes, record_bytes } = &mut *self.state.write();
         for record in records {
             let assistant = record.assistant();
             let assistant_index = assistants.find_name(assistant).unwrap_or_else(|| {
@@ -69,13 +76,16 @@ impl IndexTail {
                 heads.len() - 1
             });
             let previous_index = std::mem::replace(&mut heads[assistant_index], nodes.len() as u32);
-            nodes.push(Node { position: record.as_record().slot.position, record, previous_index });
+            let Record { slot, id, history, metadata, code, .. } = record.as_record();
+            let fields = [assistant, id, history, metadata, code];
+            *record_bytes += size_of_val(slot) + fields.map(<[u8]>::len).iter().sum::<usize>();
+            nodes.push(Node { position: slot.position, record, previous_index });
         }
     }
 
     /// Writes every record. Nothing may be appended during or after the call.
     pub fn write_run(&self, writer: RunWriter) -> StorageResult<IndexRun> {
-        let TailState { assistants, heads, nodes } = &*self.state.read();
+        let TailState { assistants, heads, nodes, .. } = &*self.state.read();
         let names = (0..assistants.len()).map(|index| assistants.get_name(index));
         let mut chains: Vec<(&[u8], u32)> = names.zip(heads.iter().copied()).collect();
         chains.sort_unstable();

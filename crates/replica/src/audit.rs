@@ -299,21 +299,25 @@ impl Audit<'_> {
         let expected = self.expected_records.remove(&self.hash_assistant(assistant));
         let (expected_count, expected_sum) =
             expected.map_or((0, 0), |expected| (expected.count, expected.hash_sum));
-        let view = self.snapshot.index().build_view(assistant)?;
-        if let Some(id) = view.find_bare_winner() {
-            self.bare_winner = Some((assistant.to_owned(), id));
-            return Ok(());
-        }
         let (mut count, mut hash_sum) = (0, 0);
-        for (location, hash) in view.iter_record_hashes() {
-            (count, hash_sum) = (count + 1, hash.wrapping_add(hash_sum));
-            if self.select_for_lookup()
-                && let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?
-                && (entry.as_entry().assistant() != assistant
-                    || view.find_record_hash(entry.as_entry().id()) != Some(hash))
-            {
-                let position = location.position;
-                self.add_violation(format!("the index entry of {entry:?} at {position} differs"));
+        for view in self.snapshot.index().iter_audit_parts(assistant)? {
+            let view = view?;
+            if let Some(id) = view.find_bare_winner() {
+                self.bare_winner = Some((assistant.to_owned(), id));
+                return Ok(());
+            }
+            for (location, hash) in view.iter_record_hashes() {
+                (count, hash_sum) = (count + 1, hash.wrapping_add(hash_sum));
+                if self.select_for_lookup()
+                    && let entry = self.snapshot.log.read_entry(location, ReadMode::Blocking)?
+                    && (entry.as_entry().assistant() != assistant
+                        || view.find_record_hash(entry.as_entry().id()) != Some(hash))
+                {
+                    let position = location.position;
+                    self.add_violation(format!(
+                        "the index entry of {entry:?} at {position} differs"
+                    ));
+                }
             }
         }
         if (count, hash_sum) != (expected_count, expected_sum) {

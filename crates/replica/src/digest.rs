@@ -5,10 +5,9 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use itertools::Itertools;
-use recallstore_index::AssistantView;
+use recallstore_index::{IndexSnapshot, RecordDigest};
 use recallstore_model::{
     ErrorCode, Heads, OperationKind, OwnedEntry, StoreError, Timestamp, VersionVector,
     select_content_sources,
@@ -105,11 +104,11 @@ fn compute_digests(
                     Some(builder) => builder,
                     None => {
                         let builder = DigestBuilder::new(snapshot, assistant, cut)?;
-                        byte_count += builder.view.byte_count();
+                        byte_count += builder.index_bytes;
                         builders.entry(assistant.to_owned()).or_insert(builder)
                     }
                 };
-                builder.add_memory(&heads, &entries)?;
+                builder.add_memory(snapshot.index(), &heads, &entries)?;
                 byte_count +=
                     entries.iter().map(|(_, entry)| entry.as_entry().byte_count()).sum::<usize>();
             }
@@ -146,8 +145,9 @@ fn scan_heads<'a>(
 
 struct DigestBuilder {
     digest: AssistantDigest,
-    view: Arc<AssistantView>,
-    current_count: usize,
+    index_bytes: usize,
+    indexed_records: RecordDigest,
+    expected_records: RecordDigest,
     /// The timestamps of the latest erases, or zero.
     current_erase: Timestamp,
     cut_erase: Timestamp,
@@ -157,10 +157,17 @@ impl DigestBuilder {
     fn new(snapshot: &Snapshot, assistant: &str, cut: &VersionVector) -> StorageResult<Self> {
         let erases = snapshot.rows().list_rows(RowKey::for_erase(assistant), ReadMode::Blocking)?;
         let get_timestamp = |row: Option<&Row>| row.map(Row::timestamp).unwrap_or_default();
+        let (mut index_bytes, mut indexed_records) = (0, RecordDigest::default());
+        for part in snapshot.index().iter_audit_parts(assistant)? {
+            let part = part?;
+            index_bytes += part.byte_count();
+            part.iter_record_hashes().for_each(|(_, hash)| indexed_records.add_hash(hash));
+        }
         Ok(Self {
             digest: AssistantDigest::default(),
-            view: snapshot.index().build_view(assistant)?,
-            current_count: 0,
+            index_bytes,
+            indexed_records,
+            expected_records: RecordDigest::default(),
             current_erase: get_timestamp(erases.first()),
             cut_erase: get_timestamp(erases.iter().find(|row| is_in_cut(row, cut))),
         })
@@ -169,6 +176,7 @@ impl DigestBuilder {
     /// `entries` has the entry of each row of `heads`.
     fn add_memory(
         &mut self,
+        index: IndexSnapshot<'_>,
         heads: &MemoryHeads,
         entries: &[(Row, OwnedEntry)],
     ) -> Result<(), StoreError> {
@@ -189,8 +197,7 @@ impl DigestBuilder {
             let sources = select_entries(&heads.current)
                 .into_iter()
                 .map(|(row, entry)| (row.position, entry.as_entry()));
-            self.current_count += 1;
-            digest.has_index_mismatch |= !self.view.matches_entries(&sources.collect_vec());
+            self.expected_records.add_hash(index.hash_expected_record(&sources.collect_vec()));
         }
         if heads.at_cut.is_live(self.cut_erase) {
             digest.memory_count += 1;
@@ -203,7 +210,7 @@ impl DigestBuilder {
     }
 
     fn into_digest(mut self) -> AssistantDigest {
-        self.digest.has_index_mismatch |= self.view.live_count() != self.current_count;
+        self.digest.has_index_mismatch = self.indexed_records != self.expected_records;
         self.digest
     }
 }

@@ -17,6 +17,7 @@ mod losses;
 mod lost_writes;
 mod maintenance;
 mod membership;
+mod memory_use;
 mod peers;
 mod read;
 mod recovery;
@@ -44,7 +45,7 @@ pub use read::request::{
     SearchRequest, Trace,
 };
 pub use recallstore_index::{
-    ListCursor, ListOrder, ListPage, SearchHit, SearchResults, make_cancellable,
+    CacheSettings, ListCursor, ListOrder, ListPage, SearchHit, SearchResults, make_cancellable,
 };
 pub use recallstore_replication::{
     AdmissionError, Call, Channel, ClusterView, Durability, Greeting, Link, MAX_MESSAGE_BYTES,

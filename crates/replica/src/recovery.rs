@@ -44,7 +44,7 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
     }
     missing_dependencies.remove_satisfied(&watermark);
     let (layout, (cluster, keys, aged)) = (Arc::new(layout), Default::default());
-    let entries = Arc::new(EntryCache::new(config.settings.cache_bytes / 2, config.dimension));
+    let entries = Arc::new(EntryCache::new(config.settings.cache_bytes / 5, config.dimension));
     let snapshot =
         Snapshot { log, layout, watermark, missing_dependencies, entries, cluster, keys, aged };
     let mut keys = KeyTable::default();

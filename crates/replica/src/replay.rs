@@ -6,6 +6,9 @@ use recallstore_storage::{CachePolicy, StorageResult};
 
 use crate::Replica;
 
+/// The host leaves the page cache about this many times less memory than the cache may take.
+const CACHE_TO_PAGE_CACHE_RATIO: u64 = 6;
+
 impl Replica {
     pub(crate) fn is_replaying(&self) -> bool {
         self.is_replaying.load(Ordering::Relaxed)
@@ -18,7 +21,7 @@ impl Replica {
 
     /// Of data that exceeds the page cache, little is cached before a copy or stays so after it.
     pub(crate) fn select_policy_for_size(&self, byte_count: u64) -> CachePolicy {
-        let is_large = byte_count > self.config.settings.cache_bytes;
+        let is_large = byte_count > self.config.settings.cache_bytes / CACHE_TO_PAGE_CACHE_RATIO;
         if is_large { CachePolicy::Uncached } else { self.select_cache_policy() }
     }
 

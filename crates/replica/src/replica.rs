@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use recallstore_index::ViewCache;
+use recallstore_index::{AssistantCache, CacheSettings};
 use recallstore_model::{ErrorCode, StoreError, Timestamp, VersionVector};
 use recallstore_replication::{
     Action, ClockSynchronizer, Message, ReplicaState, Replicator, VersionClock,
@@ -47,7 +47,7 @@ pub struct Replica {
     core: Mutex<Core>,
     /// Used by the commit worker alone, also during I/O.
     pub(crate) log_writer: Mutex<LogWriter>,
-    pub(crate) views: ViewCache,
+    pub(crate) views: AssistantCache,
     conflicts: ConflictCounter,
     pub(crate) stalls: StallDetector,
     pub(crate) version_clock: Arc<VersionClock>,
@@ -128,7 +128,11 @@ impl Replica {
         }
         writer.record_recovered_entries(&unflushed);
         let replica = Self {
-            views: ViewCache::new(settings.cache_bytes / 2, config.hash_seed()),
+            views: AssistantCache::new(
+                settings.cache_bytes / 5 * 4,
+                CacheSettings::default(),
+                config.hash_seed(),
+            ),
             conflicts: ConflictCounter::new(end),
             stalls: StallDetector::new(now),
             version_clock,

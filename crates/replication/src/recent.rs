@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use recallstore_model::{Entries, Incarnation, Origin, Sequence};
 
+use crate::Replicator;
+
 /// Whole frames of one origin, with the sequences `first..=last`.
 #[derive(Clone, Debug)]
 pub struct FrameSpan {
@@ -61,6 +63,12 @@ pub(crate) struct RecentFrames {
     by_first_sequence: BTreeMap<(Incarnation, Sequence), FrameSpan>,
     insertion_order: VecDeque<(Incarnation, Sequence)>,
     byte_count: u64,
+}
+
+impl Replicator {
+    pub fn count_recent_frame_bytes(&self) -> u64 {
+        self.recent.byte_count
+    }
 }
 
 impl RecentFrames {

@@ -13,6 +13,7 @@ mod host;
 mod http;
 mod init;
 mod listener;
+mod memory_limit;
 mod metrics;
 mod peer;
 mod peer_calls;

@@ -9,12 +9,15 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::ServerConfig;
 use crate::config::parse_member_url;
+use crate::memory_limit::read_anonymous_bytes;
 
 /// Used where the size of the memory cannot be read.
 const ASSUMED_MEMORY_BYTES: u64 = 8 << 30;
 
 /// Code, stacks and the allocator's free memory.
 const FIXED_MEMORY_BYTES: u64 = 96 << 20;
+/// Program code, socket buffers and the page cache of a small replica.
+const MIN_RESERVED_BYTES: u64 = 24 << 20;
 const MIN_BUDGET_BYTES: u64 = 16 << 20;
 /// Partly used huge pages cost about 40 MiB, which is too large a share of a smaller budget.
 #[cfg(target_os = "linux")]
@@ -25,7 +28,49 @@ const CONNECTION_BYTES: u64 = 128 << 10;
 /// Connections that even the smallest budget allows.
 const BASE_CONNECTION_COUNT: u64 = 512;
 
+/// The memory that the process may use, page cache included.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct MemoryLimit {
+    pub limit_bytes: u64,
+    /// Left to the page cache and the kernel.
+    reserved_bytes: u64,
+    sharing_member_count: u64,
+}
+
+impl MemoryLimit {
+    /// Divides the lesser of `physical_bytes` and `cgroup_bytes` among the members that share it.
+    pub fn new(physical_bytes: u64, cgroup_bytes: u64, sharing_member_count: u64) -> Self {
+        let limit_bytes = physical_bytes.min(cgroup_bytes) / sharing_member_count;
+        // Without a cgroup, the machine's other processes need memory too.
+        let divisor = if cgroup_bytes < physical_bytes { 8 } else { 4 };
+        let reserved_bytes = (MIN_RESERVED_BYTES + limit_bytes / divisor).min(limit_bytes / 2);
+        Self { limit_bytes, reserved_bytes, sharing_member_count }
+    }
+
+    fn read(sharing_member_count: u64) -> Self {
+        let (physical_bytes, cgroup_bytes) =
+            read_memory_sizes().unwrap_or((ASSUMED_MEMORY_BYTES, u64::MAX));
+        Self::new(physical_bytes, cgroup_bytes, sharing_member_count)
+    }
+
+    pub fn reload(self) -> Self {
+        Self::read(self.sharing_member_count)
+    }
+
+    /// The anonymous memory up to which the cache grows.
+    pub fn target_bytes(self) -> u64 {
+        self.limit_bytes - self.reserved_bytes
+    }
+
+    /// The anonymous memory above which an excess is freed at once.
+    pub fn critical_bytes(self) -> u64 {
+        self.target_bytes() + self.reserved_bytes / 4
+    }
+}
+
 pub(crate) struct Resources {
+    pub memory_limit: MemoryLimit,
+    /// Determines the sizes of the memtables, queues and request pools.
     pub memory_budget_bytes: u64,
     pub core_count: usize,
     open_file_limit: u64,
@@ -37,11 +82,13 @@ impl Resources {
         let own_url = parse_member_url(config.get_own_member()?)?;
         let urls = config.members.iter().flat_map(parse_member_url);
         let local_member_count = urls.filter(|url| url.host() == own_url.host()).count();
+        // An operator who sets the budgets has divided the machine's memory already.
+        let has_own_budget = config.tuning.memory_budget_mb.is_some();
+        let memory_limit =
+            MemoryLimit::read(if has_own_budget { 1 } else { local_member_count as u64 });
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
-            None => compute_default_memory_budget(
-                read_memory_limit().unwrap_or(ASSUMED_MEMORY_BYTES) / local_member_count as u64,
-            ),
+            None => compute_default_memory_budget(memory_limit.limit_bytes),
         };
         #[cfg(target_os = "linux")]
         if memory_budget_bytes < MIN_HUGE_PAGE_BUDGET_BYTES {
@@ -52,7 +99,12 @@ impl Resources {
             Some(thread_count) => thread_count.get().into(),
             None => std::thread::available_parallelism()?.get().div_ceil(local_member_count),
         };
-        Ok(Self { memory_budget_bytes, core_count, open_file_limit: reserve_file_descriptors() })
+        Ok(Self {
+            memory_limit,
+            memory_budget_bytes,
+            core_count,
+            open_file_limit: reserve_file_descriptors(),
+        })
     }
 
     /// Returns the number of client connections that the memory and the descriptors allow.
@@ -66,7 +118,14 @@ impl Resources {
         let (tuning, base) =
             (&config.tuning, Settings::for_memory_budget(self.memory_budget_bytes));
         let tail_bytes = tuning.tail_bytes.map_or(base.tail_bytes, NonZero::get);
+        // Where the memory in use can be measured, the cache may take all that the rest leaves.
+        let is_elastic = tuning.memory_budget_mb.is_none() && read_anonymous_bytes().is_some();
         Settings {
+            cache_bytes: if is_elastic {
+                self.memory_limit.target_bytes()
+            } else {
+                base.cache_bytes
+            },
             segment_bytes: tuning.segment_bytes.map_or(base.segment_bytes, NonZero::get),
             garbage_percent: tuning
                 .garbage_percent
@@ -86,7 +145,7 @@ impl Resources {
     }
 }
 
-/// The budget of a replica that may use `share_bytes` in all. About half is left to the page cache.
+/// The budget of a replica that may use `share_bytes` in all.
 pub fn compute_default_memory_budget(share_bytes: u64) -> u64 {
     (share_bytes.saturating_sub(FIXED_MEMORY_BYTES) / 2).max(MIN_BUDGET_BYTES)
 }
@@ -117,14 +176,14 @@ fn raise_open_file_limit() -> u64 {
         .unwrap_or(current)
 }
 
-/// Returns the least of the physical memory and the limits of all enclosing cgroups.
+/// Returns the size of the physical memory, and the least limit of all enclosing cgroups.
 #[cfg(target_os = "linux")]
-fn read_memory_limit() -> Option<u64> {
+fn read_memory_sizes() -> Option<(u64, u64)> {
     let memory_info = std::fs::read_to_string("/proc/meminfo").ok()?;
     let total_kilobytes = memory_info.strip_prefix("MemTotal:")?.split_whitespace().next()?;
     let total_bytes = total_kilobytes.parse::<u64>().ok()? << 10;
     let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    Some(total_bytes.min(read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)))
+    Some((total_bytes, read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)))
 }
 
 /// Returns the least limit under `root` of the cgroups in `memberships` and their ancestors.
@@ -149,7 +208,7 @@ fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> u64 {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_memory_limit() -> Option<u64> {
+fn read_memory_sizes() -> Option<(u64, u64)> {
     None
 }
 

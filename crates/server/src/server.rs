@@ -16,6 +16,7 @@ use crate::event_loops::EventLoops;
 use crate::host::ProcessHost;
 use crate::http::{Api, serve_clients};
 use crate::listener::{Listener, resolve_address};
+use crate::memory_limit::{ReleaseFreeMemory, enforce_memory_limit};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
 use crate::random::generate_random_bytes;
 use crate::resources::Resources;
@@ -27,7 +28,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Runs one replica until SIGINT, SIGTERM or a fatal error. The caller must then exit the
 /// process: worker threads are not joined, because the storage is safe to stop at any instant.
-pub fn run_server(config: ServerConfig) -> Result<()> {
+pub fn run_server(config: ServerConfig, release_free_memory: ReleaseFreeMemory) -> Result<()> {
     abort_on_panic();
     ignore_hangup()?;
     let resources = Resources::allocate(&config)?;
@@ -70,6 +71,7 @@ pub fn run_server(config: ServerConfig) -> Result<()> {
 
     client_runtime.spawn(api.serve_peer_requests());
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
+    enforce_memory_limit(replica.clone(), resources.memory_limit, release_free_memory)?;
     host.start_threads(&replica, &failure_sender)?;
     tracing::info!(
         "replica {} listens on {client_address} for clients and on {peer_address} for peers \

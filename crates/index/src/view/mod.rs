@@ -1,6 +1,6 @@
 //! The state of one assistant at one log position.
 
-mod cache;
+mod parts;
 mod repack;
 mod segment;
 
@@ -8,13 +8,14 @@ use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, Weak};
 
-pub use cache::ViewCache;
+pub(crate) use parts::ViewParts;
 use recallstore_model::{LogLocation, LogPosition, Timestamp, Version};
 use recallstore_storage::StorageResult;
 pub(crate) use segment::{Segment, ViewChunk};
 
 use crate::batch::OwnedRecord;
 use crate::budget::{Work, WorkBudget};
+use crate::cache::CachedAssistant;
 use crate::chunk::{Chunk, build_chunks};
 use crate::merged_record::MergedRecord;
 use crate::record::Record;
@@ -25,17 +26,6 @@ pub(crate) struct Changes {
     pub run_chunks: Vec<Vec<Arc<Chunk>>>,
     /// From tails and gaps, in any order.
     pub records: Vec<OwnedRecord>,
-}
-
-impl Changes {
-    fn is_empty(&self) -> bool {
-        self.run_chunks.is_empty() && self.records.is_empty()
-    }
-}
-
-/// Accounts for the memory of a view, which also grows when a query builds a filter column.
-pub(crate) trait SizeObserver: Send + Sync {
-    fn update_size(self: Arc<Self>, byte_count: usize);
 }
 
 /// Segments in which exactly one slot per id is marked as the winner. It refers to no file, so
@@ -51,7 +41,9 @@ pub struct AssistantView {
     content_end: LogPosition,
     /// The record with the latest timestamp, tombstones included.
     newest: (Timestamp, Version),
-    observer: Option<Weak<dyn SizeObserver>>,
+    is_last_part: bool,
+    /// Dangling unless the view is cached.
+    owner: Weak<CachedAssistant>,
 }
 
 /// A live memory as the index knows it.
@@ -85,13 +77,23 @@ impl<'a> LiveMemory<'a> {
 }
 
 impl AssistantView {
-    pub(crate) fn new(
-        assistant: Arc<str>,
-        dimension: usize,
-        observer: Option<Weak<dyn SizeObserver>>,
-    ) -> Self {
+    pub(crate) fn new(assistant: Arc<str>, dimension: usize, owner: Weak<CachedAssistant>) -> Self {
         let (segments, erase, content_end, newest) = Default::default();
-        Self { assistant, dimension, segments, erase, content_end, newest, observer }
+        Self {
+            assistant,
+            dimension,
+            segments,
+            erase,
+            content_end,
+            newest,
+            is_last_part: true,
+            owner,
+        }
+    }
+
+    /// False if the view has only some of the assistant's ids, and a part with higher ids follows.
+    pub fn is_last_part(&self) -> bool {
+        self.is_last_part
     }
 
     pub fn live_count(&self) -> usize {
@@ -139,6 +141,10 @@ impl AssistantView {
         self.dimension
     }
 
+    pub(crate) fn content_end(&self) -> LogPosition {
+        self.content_end
+    }
+
     pub(crate) fn segments(&self) -> &[Segment] {
         &self.segments
     }
@@ -148,8 +154,8 @@ impl AssistantView {
     }
 
     pub(crate) fn report_size(&self) {
-        if let Some(observer) = self.observer.as_ref().and_then(Weak::upgrade) {
-            observer.update_size(self.byte_count());
+        if let Some(owner) = self.owner.upgrade() {
+            owner.update_size(self);
         }
     }
 
@@ -170,21 +176,22 @@ impl AssistantView {
             let chunks = self.segments.iter_mut().flat_map(|segment| &mut segment.chunks);
             chunks.for_each(|chunk| chunk.mark_live_slots(erase));
         }
-        changes.run_chunks.into_iter().for_each(|chunks| self.add_segment(chunks));
+        for chunks in changes.run_chunks {
+            self.add_segment(Segment::new(chunks, self.erase));
+        }
         if !records.is_empty() {
-            self.add_segment(build_chunks(&mut records, self.erase));
+            self.add_segment(Segment::new(build_chunks(&mut records, self.erase), self.erase));
         }
         Ok(())
     }
 
-    fn add_segment(&mut self, chunks: Vec<Arc<Chunk>>) {
-        for slot in chunks.iter().flat_map(|chunk| chunk.data().slots) {
+    fn add_segment(&mut self, mut added: Segment) {
+        for slot in added.chunks.iter().flat_map(|chunk| chunk.chunk.data().slots) {
             self.content_end = self.content_end.max(slot.position + 1);
             if slot.timestamp() > self.newest.0 {
                 self.newest = (slot.timestamp(), slot.version);
             }
         }
-        let mut added = Segment::new(chunks, self.erase);
         let merged =
             self.segments.iter_mut().flat_map(|segment| segment.resolve_conflicts(&mut added));
         let merged = Vec::from_iter(merged);

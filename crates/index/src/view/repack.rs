@@ -15,10 +15,12 @@ const SIZE_RATIO: usize = 2;
 /// Up to this many segments, only merges that fit in one chunk are done. Larger ones would not
 /// make scans faster, and would copy a large assistant again on each cold load.
 const MAX_SEGMENT_COUNT: usize = 32;
+/// A merge of a large view copies at most this fraction of it, which bounds the additional memory.
+const MERGE_SIZE_DIVISOR: usize = 4;
 
 impl AssistantView {
     /// Changes only the layout, so the view is correct after an error too.
-    pub(super) fn repack_segments(&mut self, budget: &mut WorkBudget) -> StorageResult<()> {
+    pub(crate) fn repack_segments(&mut self, budget: &mut WorkBudget) -> StorageResult<()> {
         for segment in &mut self.segments {
             segment.chunks.retain(|chunk| chunk.winner_count() > 0);
         }
@@ -40,11 +42,15 @@ impl AssistantView {
 
     /// Returns the index from which the segments, in descending size, should become one.
     fn find_merge_start(&self) -> Option<usize> {
-        let has_excess_segments = self.segments.len() > MAX_SEGMENT_COUNT;
+        let mut max_count = MAX_CHUNK_SLOTS;
+        if self.segments.len() > MAX_SEGMENT_COUNT {
+            let total_count: usize = self.segments.iter().map(Segment::winner_count).sum();
+            max_count = max_count.max(total_count / MERGE_SIZE_DIVISOR);
+        }
         let (mut start, mut smaller_count) = (None, 0);
         for (index, segment) in self.segments.iter().enumerate().rev() {
             let count = segment.winner_count();
-            if smaller_count + count > MAX_CHUNK_SLOTS && !has_excess_segments {
+            if smaller_count + count > max_count {
                 break;
             }
             if count <= SIZE_RATIO * smaller_count {

@@ -1,5 +1,6 @@
 //! A segment: chunks with ascending ids, and the marks of which slots currently win.
 
+use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
 use recallstore_model::filter::Bitmap;
@@ -32,8 +33,12 @@ pub(crate) struct ViewChunk {
 impl ViewChunk {
     /// Marks every slot as a winner.
     pub(super) fn new(chunk: Arc<Chunk>, erase: Timestamp) -> Self {
-        let winner_count = chunk.data().slots.len();
-        let winners = Bitmap::from_count(winner_count);
+        let winners = Bitmap::from_count(chunk.data().slots.len());
+        Self::with_winners(chunk, winners, erase)
+    }
+
+    fn with_winners(chunk: Arc<Chunk>, winners: Bitmap, erase: Timestamp) -> Self {
+        let winner_count = winners.len();
         let (live, live_counts, bare, garbage_count) = Default::default();
         let mut view_chunk =
             Self { chunk, winners, winner_count, live, live_counts, bare, garbage_count };
@@ -121,6 +126,21 @@ pub(crate) struct Segment {
 impl Segment {
     pub(super) fn new(chunks: Vec<Arc<Chunk>>, erase: Timestamp) -> Self {
         Self { chunks: chunks.into_iter().map(|chunk| ViewChunk::new(chunk, erase)).collect() }
+    }
+
+    /// Marks only the slots whose ids are in `ids` as winners.
+    pub(super) fn from_id_range<'a>(
+        chunks: impl Iterator<Item = &'a Arc<Chunk>>,
+        ids: (Bound<&[u8]>, Bound<&[u8]>),
+        erase: Timestamp,
+    ) -> Self {
+        let restrict_chunk = |chunk: &Arc<Chunk>| {
+            let data = chunk.data();
+            let is_in_range = |index| RangeBounds::<[u8]>::contains(&ids, data.get_id(index));
+            let winners = Bitmap::from_count(data.slots.len()).filter(is_in_range);
+            ViewChunk::with_winners(chunk.clone(), winners, erase)
+        };
+        Self { chunks: chunks.map(restrict_chunk).collect() }
     }
 
     pub(super) fn winner_count(&self) -> usize {

@@ -26,27 +26,26 @@ pub struct Checker<'a> {
 }
 
 impl<'a> Checker<'a> {
-    /// Also checks that each view has exactly the live memories of its assistant.
-    pub fn new(store: &'a Store, views: Vec<(&str, Arc<AssistantView>)>) -> Self {
+    /// Also checks that the parts of each view have exactly the live memories of their assistant.
+    pub fn new(store: &'a Store, views: Vec<(&str, Vec<Arc<AssistantView>>)>) -> Self {
         let mut live_entries = Vec::new();
-        for (assistant, view) in views.iter().sorted_by_key(|(assistant, _)| *assistant) {
+        for (assistant, parts) in views.iter().sorted_by_key(|(assistant, _)| *assistant) {
             let live = find_live_entries(store, assistant);
             let expected = live.iter().map(|versions| versions[0].1.id()).collect_vec();
-            assert_eq!(view.iter_live().map(|memory| memory.id()).sorted().collect_vec(), expected);
-            assert_eq!(view.live_count(), expected.len());
+            let memories = parts.iter().flat_map(|part| part.iter_live());
+            assert_eq!(memories.map(|memory| memory.id()).sorted().collect_vec(), expected);
+            assert_eq!(parts.iter().map(|part| part.live_count()).sum::<usize>(), expected.len());
+            let matches_entries = |sources| parts.iter().any(|part| part.matches_entries(sources));
             for versions in live.iter().step_by(live.len() / 20 + 1) {
-                assert!(view.matches_entries(versions), "{versions:?}");
-                assert!(
-                    versions.len() == 1 || !view.matches_entries(&versions[1..]),
-                    "{versions:?}"
-                );
+                assert!(matches_entries(versions), "{versions:?}");
+                assert!(versions.len() == 1 || !matches_entries(&versions[1..]), "{versions:?}");
             }
             live_entries.extend(live.iter().map(|versions| {
                 let entries = versions.iter().map(|(_, entry)| entry.to_owned_entry());
                 merge_entries(select_content_sources(entries.collect()))
             }));
         }
-        let views = views.into_iter().map(|(_, view)| view).collect();
+        let views = views.into_iter().flat_map(|(_, parts)| parts).collect();
         Self { store, views, live_entries, filter: None, mode: ReadMode::NonBlocking }
     }
 

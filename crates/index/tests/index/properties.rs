@@ -1,8 +1,10 @@
 //! Random histories, with random maintenance, compared with the model.
 
+use std::sync::Arc;
+
 use fastrand::Rng;
 use itertools::Itertools;
-use recallstore_index::{ListOrder, ViewCache};
+use recallstore_index::{AssistantCache, AssistantView, CacheMiss, CacheSettings, ListOrder};
 use recallstore_model::filter::Filter;
 use recallstore_model::{
     Ancestor, Content, EmbeddingKind, Entries, EntryDraft, EntryHistory, FieldId, OperationKind,
@@ -106,7 +108,7 @@ impl Generator {
         frame
     }
 
-    fn maintain_store(&mut self, store: &mut Store, cache: &ViewCache, allows_gaps: bool) {
+    fn maintain_store(&mut self, store: &mut Store, cache: &AssistantCache, allows_gaps: bool) {
         let run_count = store.runs.len();
         match self.rng.usize(..20) {
             0..7 => store.flush_oldest_tail(),
@@ -124,14 +126,21 @@ impl Generator {
     }
 
     /// Returns how many cached views were newer than `store`.
-    fn check_queries(&mut self, store: &Store, cache: &ViewCache) -> usize {
+    fn check_queries(&mut self, store: &Store, cache: &AssistantCache) -> usize {
         let embedding = self.generate_embedding();
         let (rng, snapshot, mut newer_count) = (&mut self.rng, store.as_snapshot(), 0);
         let mode = rng.choice(MODES).unwrap();
+        let part_bytes = rng.choice([1, 200_000, usize::MAX]).unwrap();
         let views = ASSISTANTS.into_iter().filter(|_| rng.bool()).map(|assistant| {
             let view = retry_as_blocking(mode, |mode| cache.get_view(&snapshot, assistant, mode));
-            newer_count += usize::from(view.is_none());
-            (assistant, view.unwrap_or_else(|| snapshot.build_view(assistant).unwrap()))
+            newer_count += usize::from(matches!(view, Err(CacheMiss::StaleSnapshot)));
+            (
+                assistant,
+                view.map_or_else(
+                    |_| collect_parts(store, assistant, part_bytes),
+                    |view| vec![view],
+                ),
+            )
         });
         let mut checker = Checker::new(store, views.collect());
         checker.mode = mode;
@@ -155,12 +164,17 @@ impl Generator {
     }
 }
 
+fn collect_parts(store: &Store, assistant: &str, part_bytes: usize) -> Vec<Arc<AssistantView>> {
+    store.as_snapshot().iter_view_parts(assistant, part_bytes).unwrap().try_collect().unwrap()
+}
+
 /// Returns how often an old snapshot met a newer view.
 fn check_history(seed: u64, id_count: usize, max_frame_length: usize, frame_count: usize) -> usize {
     let mut generator = Generator::new(seed, id_count);
     let (allows_gaps, capacity_bytes) =
         (seed % 3 == 1, if seed % 4 == 3 { 8 << 10 } else { 1 << 30 });
-    let cache = ViewCache::new(capacity_bytes, seed);
+    let cache =
+        AssistantCache::new(capacity_bytes, CacheSettings { view_part_bytes: 2 << 10 }, seed);
     let mut store = Store::new(MemoryDisk::default(), DIMENSION);
     let (mut old_store, mut newer_count) = (store.clone(), 0);
     for _ in 0..frame_count {
@@ -187,7 +201,7 @@ fn small_histories_match_the_model() {
 
 #[test]
 fn histories_with_many_chunks_match_the_model() {
-    for seed in 0..6 {
+    for seed in 0..8 {
         check_history(seed, 4000, 900, 50);
     }
 }
@@ -199,14 +213,15 @@ fn every_delivery_order_matches_the_model() {
         let frames = (0..5).map(|_| generator.generate_frame(&["a"], 1)).collect_vec();
         for order in frames.iter().permutations(frames.len()) {
             let mut store = Store::new(MemoryDisk::default(), DIMENSION);
-            let cache = ViewCache::new(1 << 20, seed);
+            let cache = AssistantCache::new(1 << 20, CacheSettings::default(), seed);
             for frame in order {
                 store.append_frame(frame);
                 generator.maintain_store(&mut store, &cache, true);
                 let snapshot = store.as_snapshot();
                 let cached = cache.get_view(&snapshot, "a", ReadMode::Blocking).unwrap().unwrap();
-                for view in [cached, snapshot.build_view("a").unwrap()] {
-                    Checker::new(&store, vec![("a", view)]);
+                let whole = snapshot.build_view("a").unwrap();
+                for parts in [vec![cached], vec![whole], collect_parts(&store, "a", 1)] {
+                    Checker::new(&store, vec![("a", parts)]);
                 }
             }
         }
@@ -220,7 +235,11 @@ fn the_blocks_of_a_run_depend_only_on_its_log_range() {
     for _ in 0..40 {
         let frame = generator.generate_frame(&ASSISTANTS, 400);
         stores.iter_mut().for_each(|store| store.append_frame(&frame));
-        generator.maintain_store(&mut stores[0], &ViewCache::new(0, 0), false);
+        generator.maintain_store(
+            &mut stores[0],
+            &AssistantCache::new(0, CacheSettings::default(), 0),
+            false,
+        );
     }
     let [merged_blocks, flushed_blocks] = stores.map(|mut store| {
         (0..store.tails.len()).for_each(|_| store.flush_oldest_tail());

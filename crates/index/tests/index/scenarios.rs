@@ -4,7 +4,9 @@ use std::ops::Range;
 use std::sync::{Arc, Barrier, mpsc};
 
 use fastrand::Rng;
-use recallstore_index::{AssistantView, ListOrder, Search, ViewCache, make_cancellable};
+use recallstore_index::{
+    AssistantCache, AssistantView, CacheMiss, CacheSettings, ListOrder, Search, make_cancellable,
+};
 use recallstore_model::filter::Filter;
 use recallstore_model::{Content, EmbeddingKind, EntryDraft, OperationKind};
 use recallstore_storage::{Directory, MemoryDisk, ReadMode, Run, StorageError};
@@ -16,8 +18,11 @@ use crate::store::{Store, build_frame, retry_as_blocking};
 const DIMENSION: usize = 128;
 const KIND: EmbeddingKind = EmbeddingKind::Client;
 
-fn create_store() -> (Store, ViewCache) {
-    (Store::new(MemoryDisk::default(), DIMENSION), ViewCache::new(1 << 30, 0))
+fn create_store() -> (Store, AssistantCache) {
+    (
+        Store::new(MemoryDisk::default(), DIMENSION),
+        AssistantCache::new(1 << 30, CacheSettings::default(), 0),
+    )
 }
 
 fn generate_embedding(seed: usize) -> Vec<f32> {
@@ -43,14 +48,14 @@ fn put_memories(store: &mut Store, numbers: Range<usize>) {
     numbers.for_each(|number| put_memory(store, number, number));
 }
 
-fn get_view(store: &Store, cache: &ViewCache, assistant: &str) -> Arc<AssistantView> {
+fn get_view(store: &Store, cache: &AssistantCache, assistant: &str) -> Arc<AssistantView> {
     let get_cached_view = |mode| cache.get_view(&store.as_snapshot(), assistant, mode);
     retry_as_blocking(ReadMode::NonBlocking, get_cached_view)
-        .unwrap_or_else(|| store.as_snapshot().build_view(assistant).unwrap())
+        .unwrap_or_else(|_| store.as_snapshot().build_view(assistant).unwrap())
 }
 
-fn check_view<'a>(store: &'a Store, cache: &ViewCache) -> Checker<'a> {
-    Checker::new(store, vec![("a", get_view(store, cache, "a"))])
+fn check_view<'a>(store: &'a Store, cache: &AssistantCache) -> Checker<'a> {
+    Checker::new(store, vec![("a", vec![get_view(store, cache, "a")])])
 }
 
 #[test]
@@ -111,6 +116,28 @@ fn the_cache_counts_columns_but_not_unknown_assistants() {
     checker.filter = Filter::parse(r#"{"number": {"$lt": 10}}"#).ok();
     checker.check_listing(ListOrder::Id, 100);
     assert!(cache.byte_count() > unfiltered_bytes);
+}
+
+#[test]
+fn a_large_view_is_loaded_only_after_the_cache_has_made_room() {
+    let (mut store, _) = create_store();
+    let view_part_bytes = 1 << 10;
+    let cache = AssistantCache::new(1 << 30, CacheSettings { view_part_bytes }, 0);
+    put_memories(&mut store, 0..20_000);
+    store.flush_oldest_tail();
+    let view = get_view(&store, &cache, "a");
+    let (view_bytes, snapshot) = (view.byte_count(), store.as_snapshot());
+    cache.set_capacity(view_bytes as u64 / 2);
+    assert!(cache.byte_count() >= view_bytes as u64, "a view that is in use must stay counted");
+
+    drop(view);
+    cache.set_capacity(view_bytes as u64 / 2);
+    let result = cache.get_view(&snapshot, "a", ReadMode::Blocking).unwrap();
+    assert_eq!((result.err(), cache.byte_count()), (Some(CacheMiss::TooLarge), 0));
+    let parts = snapshot.iter_view_parts("a", view_part_bytes).unwrap();
+    let parts = Vec::from_iter(parts.map(Result::unwrap));
+    assert!(parts.iter().all(|part| part.byte_count() < view_bytes / 10));
+    Checker::new(&store, vec![("a", parts)]).check_search(&generate_embedding(1), KIND, 10, None);
 }
 
 #[test]

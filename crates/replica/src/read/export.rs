@@ -73,9 +73,9 @@ impl Replica {
             let (mut byte_count, mut assistant_count) = (0, 0);
             self.visit_views(attempt, scope, start, ReadMode::Blocking, |assistant, view| {
                 byte_count += pinned.push_view(view)?;
-                assistant_count += 1;
-                let is_full =
-                    byte_count >= TARGET_PAGE_BYTES || assistant_count == MAX_ASSISTANT_COUNT;
+                assistant_count += usize::from(view.is_last_part());
+                let is_full = view.is_last_part()
+                    && (byte_count >= TARGET_PAGE_BYTES || assistant_count == MAX_ASSISTANT_COUNT);
                 pinned.next_start = is_full.then(|| format!("{assistant}\0"));
                 Ok(stop_if(is_full))
             })?;

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use recallstore_index::{
-    AssistantView, EntrySource, ListOrder, ListPage, Listing, Search, SearchResults,
+    AssistantView, CacheMiss, EntrySource, ListOrder, ListPage, Listing, Search, SearchResults,
 };
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
@@ -142,7 +142,7 @@ impl Replica {
         let response = self.execute_read(&Token::default(), |attempt| {
             let index = attempt.snapshot.index();
             let cached = self.views.get_view(&index, assistant, ReadMode::Blocking)?;
-            Ok(cached.map_or_else(|| index.build_view(assistant), Ok)?)
+            Ok(cached.or_else(|_| index.build_view(assistant))?)
         })?;
         Ok(response.value)
     }
@@ -181,7 +181,8 @@ impl Replica {
         self.execute_read(token, |attempt| {
             let mut assistants = Vec::new();
             self.visit_views(attempt, scope, after, mode, |assistant, view| {
-                if view.live_count() > 0 && Some(assistant) != after {
+                let previous = assistants.last().map(String::as_str).or(after);
+                if view.live_count() > 0 && Some(assistant) != previous {
                     assistants.push(assistant.to_owned());
                 }
                 Ok(stop_if(assistants.len() > limit))
@@ -193,6 +194,7 @@ impl Replica {
     }
 
     /// Calls `visit` for each assistant of `scope` in ascending order, from `start` inclusive.
+    /// An assistant that is large and not cached is visited in parts, in id order.
     pub(super) fn visit_views(
         &self,
         attempt @ ReadAttempt { snapshot, is_last, .. }: ReadAttempt<'_>,
@@ -202,24 +204,38 @@ impl Replica {
         mut visit: impl FnMut(&str, &AssistantView) -> StorageResult<ControlFlow<()>>,
     ) -> Result<(), Failure> {
         let index = snapshot.index();
-        let mut visited_count = 0;
-        let mut visit_assistant = |assistant: &str| -> Result<ControlFlow<()>, Failure> {
-            // A wide scan must not evict the views of active assistants.
-            let uses_cache = visited_count < MAX_NAMED_ASSISTANTS;
-            let cached =
-                if uses_cache { self.views.get_view(&index, assistant, mode)? } else { None };
-            let view = match cached {
-                Some(view) => view,
-                None if visited_count == 0 && !is_last => return Err(Failure::StaleSnapshot),
-                None => require_blocking(mode).and_then(|()| index.build_view(assistant))?,
-            };
+        let mut visit_view = |assistant: &str, view: &AssistantView| -> Result<_, Failure> {
             if let Some(id) = view.find_bare_winner() {
                 return Err(build_bare_winner_error(assistant, &id).into());
             }
             let (timestamp, version) = view.get_newest_version();
             attempt.observe_version(timestamp, version);
+            Ok(visit(assistant, view)?)
+        };
+        let mut visited_count = 0;
+        let mut visit_assistant = |assistant: &str| -> Result<ControlFlow<()>, Failure> {
             visited_count += 1;
-            Ok(visit(assistant, &view)?)
+            // A wide scan must not evict the views of active assistants.
+            if visited_count <= MAX_NAMED_ASSISTANTS {
+                match self.cache().get_view(&index, assistant, mode)? {
+                    Ok(view) => return visit_view(assistant, &view),
+                    Err(CacheMiss::StaleSnapshot) if visited_count == 1 && !is_last => {
+                        return Err(Failure::StaleSnapshot);
+                    }
+                    Err(CacheMiss::StaleSnapshot) => {}
+                    Err(CacheMiss::TooLarge) => {
+                        tracing::debug!("reading an assistant that does not fit in the cache");
+                    }
+                }
+            }
+            require_blocking(mode)?;
+            let part_bytes = self.cache().settings().view_part_bytes;
+            for part in index.iter_view_parts(assistant, part_bytes)? {
+                if visit_view(assistant, &*part?)?.is_break() {
+                    return Ok(ControlFlow::Break(()));
+                }
+            }
+            Ok(ControlFlow::Continue(()))
         };
         match scope {
             Scope::Named(assistants) => {

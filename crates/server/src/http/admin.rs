@@ -56,7 +56,16 @@ impl Api {
 
     pub(super) fn handle_metrics(&'static self) -> Response {
         let (region, report) = (self.region.clone(), self.build_member_report());
-        let text = MetricsSample { region, report, requests: &self.metrics }.into_text();
+        let memory_parts = self.replica.measure_memory_parts();
+        let cache_capacity_bytes = self.replica.cache().capacity_bytes();
+        let text = MetricsSample {
+            region,
+            report,
+            memory_parts,
+            cache_capacity_bytes,
+            requests: &self.metrics,
+        }
+        .into_text();
         let mut response = build_response(text);
         let content_type = HeaderValue::from_static(MetricsSample::CONTENT_TYPE);
         response.headers_mut().insert(CONTENT_TYPE, content_type);

@@ -14,11 +14,15 @@ use recallstore_storage::ReadCause;
 use super::{
     ERROR_CODES, Operation, Outcome, ProcessUsage, RequestMetrics, list_latency_bounds_seconds,
 };
+use crate::memory_limit::read_anonymous_bytes;
 
 #[derive(Debug)]
 pub(crate) struct MetricsSample {
     pub region: String,
     pub report: MemberReport,
+    /// The name and the size in bytes of each counted part of the memory.
+    pub memory_parts: Vec<(&'static str, u64)>,
+    pub cache_capacity_bytes: u64,
     pub requests: &'static RequestMetrics,
 }
 
@@ -63,6 +67,7 @@ impl MetricsSample {
             ("index_unflushed_bytes", "Log bytes that no index file covers yet.", convert(index.unflushed_bytes)),
             ("index_runs", "The number of index files.", convert(index.run_count as u64)),
             ("cache_bytes", "The size of the caches of assistants and entries.", convert(index.cache_bytes)),
+            ("cache_capacity_bytes", "The memory that the other parts leave to the cache.", convert(self.cache_capacity_bytes)),
             ("memory_budget_bytes", "The configured memory budget.", convert(resources.memory_budget_bytes)),
             ("log_bytes", "The stored size of the log.", convert(counters.log_bytes)),
             ("disk_free_bytes", "Free space in the file system of the data directory.", resources.disk_free_bytes.and_then(convert)),
@@ -105,6 +110,18 @@ impl MetricsSample {
             ConstCounter::new(value).encode(metric)?;
         }
         Ok(())
+    }
+
+    fn encode_memory(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        let counted_bytes = self.memory_parts.iter().map(|(_, byte_count)| byte_count).sum();
+        let other =
+            read_anonymous_bytes().map(|total| ("other", total.saturating_sub(counted_bytes)));
+        let help = "Anonymous resident memory by its use.";
+        let mut family =
+            encoder.encode_descriptor("memory_used_bytes", help, None, MetricType::Gauge)?;
+        self.memory_parts.iter().chain(&other).try_for_each(|(part, byte_count)| {
+            family.encode_family(&[("part", *part)])?.encode_gauge(byte_count)
+        })
     }
 
     fn encode_peers(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
@@ -175,6 +192,7 @@ fn encode_device_reads(encoder: &mut DescriptorEncoder) -> fmt::Result {
 impl Collector for MetricsSample {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_replica(&mut encoder)?;
+        self.encode_memory(&mut encoder)?;
         self.encode_peers(&mut encoder)?;
         encode_device_reads(&mut encoder)?;
         self.encode_requests(&mut encoder)

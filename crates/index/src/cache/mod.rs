@@ -1,0 +1,85 @@
+//! The cache of assistants, bounded in bytes. Its capacity can change while it is in use.
+
+mod assistant;
+mod priority;
+mod table;
+
+use std::fmt;
+use std::sync::Arc;
+
+pub(crate) use assistant::CachedAssistant;
+use recallstore_storage::{ReadMode, StorageResult};
+use table::Table;
+
+use crate::{AssistantView, IndexSnapshot};
+
+#[derive(Clone, Copy, Debug)]
+pub struct CacheSettings {
+    /// Index data that a request may load before the cache has made room for it. An assistant that
+    /// is larger and does not fit in the cache is read in parts of about this size.
+    pub view_part_bytes: usize,
+}
+
+impl Default for CacheSettings {
+    fn default() -> Self {
+        Self { view_part_bytes: 2 << 20 }
+    }
+}
+
+/// Why the cache has no view for a snapshot. `IndexSnapshot::iter_view_parts` always has one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CacheMiss {
+    /// The cached view has an entry after the snapshot's end, so a newer snapshot can use it.
+    StaleSnapshot,
+    /// The cache has no room for the assistant.
+    TooLarge,
+}
+
+pub struct AssistantCache {
+    table: Arc<Table>,
+}
+
+impl AssistantCache {
+    pub fn new(capacity_bytes: u64, settings: CacheSettings, hash_seed: u64) -> Self {
+        Self { table: Arc::new(Table::new(capacity_bytes as usize, settings, hash_seed)) }
+    }
+
+    pub fn settings(&self) -> CacheSettings {
+        self.table.settings
+    }
+
+    pub fn clear(&self) {
+        self.table.iter_assistants().for_each(|assistant| self.table.remove(&assistant));
+    }
+
+    pub fn byte_count(&self) -> u64 {
+        self.table.byte_count() as u64
+    }
+
+    pub fn capacity_bytes(&self) -> u64 {
+        self.table.capacity_bytes() as u64
+    }
+
+    /// Changes the capacity, and evicts what exceeds it. Assistants that are in use stay.
+    pub fn set_capacity(&self, capacity_bytes: u64) {
+        self.table.set_capacity(capacity_bytes as usize);
+    }
+
+    /// Returns the state of `assistant` at exactly `snapshot.end`, and loads it if necessary.
+    pub fn get_view(
+        &self,
+        snapshot: &IndexSnapshot<'_>,
+        assistant: &str,
+        mode: ReadMode,
+    ) -> StorageResult<Result<Arc<AssistantView>, CacheMiss>> {
+        // The assistant is inserted before the load, so that concurrent readers wait for one load.
+        let cached = self.table.get_or_insert(assistant, snapshot.dimension());
+        cached.get_view(&self.table, snapshot, mode)
+    }
+}
+
+impl fmt::Debug for AssistantCache {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "AssistantCache({} bytes)", self.byte_count())
+    }
+}
