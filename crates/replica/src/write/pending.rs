@@ -43,9 +43,7 @@ impl PendingWrite {
         relied_on.iter().for_each(|(origin, sequence)| token.record_write(*origin, *sequence));
         token.timestamp = frame.iter().map(Entry::timestamp).fold(token.timestamp, Ord::max);
         let last = frame.iter().last();
-        if let Some(last) = last {
-            token.record_entry(last);
-        }
+        frame.iter().for_each(|entry| token.record_entry(entry));
         cluster.prune_token(&mut token);
         let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
         // In format 2, deletes can follow an erase as a part of it.
