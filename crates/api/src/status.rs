@@ -32,6 +32,9 @@ pub struct StatusResponse {
     /// This host's clock minus the median of the members' clocks.
     #[serde(default)]
     pub clock_offset_seconds: f64,
+    /// Whether the version clock lacks a downtime, so that unreachable members may have later times.
+    #[serde(default)]
+    pub clock_behind: bool,
     pub peers: Vec<PeerStatus>,
     pub rebuild: Option<Progress>,
     pub compaction: Option<Progress>,

@@ -42,6 +42,13 @@ pub async fn run_status(arguments: ClientArguments) -> Result<()> {
         "SAFE TO WIPE",
     ];
     print_answers(&answers, arguments.json, header, format_status)?;
+    let statuses = answers.iter().filter_map(|answer| answer.result.as_ref().ok());
+    for status in statuses.filter(|status| status.clock_behind) {
+        print_diagnostic(&format!(
+            "warning: the clock of {} is behind, so its writes lose to those of unreachable members",
+            status.name
+        ));
+    }
 
     let answer_count = answers.len();
     let mut errors: Vec<_> = answers.into_iter().filter_map(|answer| answer.result.err()).collect();

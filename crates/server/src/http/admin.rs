@@ -123,6 +123,7 @@ impl Api {
             certificate_expires_at: self.tls.borrow().expires_at,
             lag: status.lag,
             clock_offset_seconds: self.replica.get_clock_offset_seconds(),
+            clock_behind: self.replica.is_clock_behind(),
             lost_entry_count: status.lost_entry_count,
             peers: status.peers.into_iter().map(convert_peer).collect(),
             rebuild: status.rebuild.map(convert_progress),
