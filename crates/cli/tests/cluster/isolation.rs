@@ -298,3 +298,46 @@ fn unread_http2_streams_without_a_key_are_refused_beyond_their_share() {
     assert_eq!(connections.each_ref().map(|(_, count)| *count)[9..], [100, 99, 1]);
     cluster["r1-1"].build_put("m", "note").with_http2().send().expect_ok();
 }
+
+/// A proxy reports a reset stream as 500, which leaves the outcome of a write unknown.
+#[test]
+fn concurrent_http2_writes_succeed_up_to_their_share_and_then_get_a_refusal() {
+    let cluster = start_small_pair();
+    let (address, key) = (cluster["r1-1"].address, cluster.admin_key());
+    let send_writes = async {
+        let mut writes = Vec::new();
+        for _ in 0..12 {
+            let stream = tokio::net::TcpStream::connect(address).await?;
+            let (mut sender, mut connection) = h2::client::handshake(stream).await?;
+            let mut pings = connection.ping_pong().unwrap();
+            tokio::spawn(connection);
+            for _ in 0..100 {
+                let request =
+                    http::Request::post(format!("http://{address}/v1/assistants/a/memories"));
+                let request = request.header("authorization", format!("Bearer {key}")).body(())?;
+                sender = sender.ready().await?;
+                writes.push(sender.send_request(request, false)?);
+            }
+            // A ping can overtake queued requests, but the next one cannot.
+            for _ in 0..2 {
+                pings.ping(h2::Ping::opaque()).await?;
+            }
+        }
+        // Half of the 2,176 streams that the budget allows are now waiting for their bodies.
+        let (excess_response, _upload) = writes.pop().unwrap();
+        assert_eq!(excess_response.await?.status(), 429);
+        writes.truncate(600);
+        for (_, upload) in &mut writes {
+            upload.send_data(r#"{"text": "note"}"#.into(), true)?;
+        }
+        for (response, _) in writes {
+            assert_eq!(response.await?.status(), 200);
+        }
+        anyhow::Ok(())
+    };
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime
+        .block_on(async { tokio::time::timeout(DEFAULT_TIMEOUT, send_writes).await })
+        .unwrap()
+        .unwrap();
+}

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use http::{Request, Version};
+use http::{HeaderMap, Request, Version};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
+use recallstore_api::headers::{FIRST_ATTEMPT, IDEMPOTENCY_KEY};
 use recallstore_model::{ErrorCode, StoreError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
@@ -103,7 +104,7 @@ async fn serve_connection(
         let stream_permit = if request.version() == Version::HTTP_2 && state.was_used() {
             let permit = api.pools.http2_streams.try_acquire(tenant, 1);
             spawner.is_next_refused.store(permit.is_none(), Ordering::Relaxed);
-            if permit.is_none() && caller.is_ok() {
+            if permit.is_none() && caller.is_ok() && !may_repeat_write(request.headers()) {
                 // Proxies report a reset as 500, which would leave a write's outcome unknown.
                 let message = "the key has too many concurrent HTTP/2 requests";
                 caller = Err(StoreError::new(ErrorCode::Overloaded, message));
@@ -149,6 +150,12 @@ async fn serve_connection(
         () = wait_for_eviction_deadline(state) => {}
         () = wait_until_idle(state, api.connection_timeout) => {}
     }
+}
+
+/// A repeated write must not get a refusal, since this replica may hold its earlier attempt.
+fn may_repeat_write(headers: &HeaderMap) -> bool {
+    headers.contains_key(IDEMPOTENCY_KEY)
+        && headers.get(FIRST_ATTEMPT).is_none_or(|value| value != "true")
 }
 
 /// Returns once the connection has been inactive for `idle_timeout`, counted from this call at the
