@@ -1,10 +1,14 @@
-//! C6: a region with wrong clocks drags nobody along, and its entries are not privileged.
+//! C6: one clock orders all writes, and wrong wall clocks affect neither it nor the retention.
 
-use recallstore_model::ErrorCode::NotFound;
-use recallstore_simulator::{Parameters, Simulation};
+use recallstore_model::ErrorCode::{BehindToken, NotFound};
+use recallstore_replica::Worker;
+use recallstore_simulator::{Crash, Parameters, RetryStyle, Simulation};
 
 use crate::compaction::delete_memory;
-use crate::{SECOND, UNTIL_HEALED, build_text_update, execute_operation, send_attempt};
+use crate::{
+    SECOND, UNTIL_HEALED, build_text_update, execute_operation, send_attempt,
+    update_text_in_session,
+};
 
 const DAY_NANOSECONDS: i64 = 86_400_000_000_000;
 const SECRET: &str = "the door code is 4711";
@@ -49,20 +53,135 @@ fn entries_from_wrong_clocks_are_overwritten_deleted_erased_and_purged_on_time()
     }
 }
 
-#[test]
-fn a_later_partition_still_orders_an_erase_and_puts_by_real_time() {
-    let mut cluster = start_after_wrong_clocks(DAY_NANOSECONDS);
-    cluster.partition_nodes(&[3, 4], UNTIL_HEALED);
-    cluster.put_memory(3, "before", "tea").unwrap();
+/// Erases on `erasing_node` between two puts on `writing_node`, which is cut off from it.
+fn assert_erase_is_ordered_by_real_time(
+    cluster: &mut Simulation,
+    erasing_node: usize,
+    writing_node: usize,
+) {
+    cluster.put_memory(writing_node, "before", "tea").unwrap();
     cluster.run_for(3 * SECOND);
     let erase = cluster.begin_erase();
-    cluster.complete_write(erase, 0).unwrap();
-    cluster.run_for(3 * SECOND);
-    cluster.put_memory(3, "after", "tea").unwrap();
+    cluster.complete_write(erase, erasing_node).unwrap();
+    cluster.run_for(SECOND);
+    cluster.put_memory(writing_node, "after", "tea").unwrap();
 
     cluster.check_recovery();
     assert_eq!(cluster.get_text(0, "before"), Err(NotFound));
     assert_eq!(cluster.get_text(0, "after").unwrap(), "tea");
+}
+
+#[test]
+fn a_later_partition_still_orders_an_erase_and_puts_by_real_time() {
+    for (erasing_node, writing_node) in [(0, 3), (3, 0)] {
+        let mut cluster = start_after_wrong_clocks(DAY_NANOSECONDS);
+        cluster.partition_nodes(&[3, 4], UNTIL_HEALED);
+        cluster.put_memory(writing_node, IDS[0], "tea").unwrap();
+        assert_erase_is_ordered_by_real_time(&mut cluster, erasing_node, writing_node);
+        assert_eq!(IDS.map(|id| cluster.get_text(0, id).err()), [Some(NotFound); 4]);
+    }
+}
+
+/// Its peers were a minority of all members, so they did not correct its clock.
+#[test]
+fn one_wrong_clock_in_a_cut_off_region_affects_no_order() {
+    for restarted_nodes in [3..4, 3..5] {
+        for offset_nanoseconds in [DAY_NANOSECONDS, -DAY_NANOSECONDS] {
+            let mut cluster = Simulation::start_cluster(&[3, 2]);
+            cluster.check_recovery();
+            cluster.partition_nodes(&[3, 4], UNTIL_HEALED);
+            restarted_nodes.clone().for_each(|node| cluster.crash_process(node, Crash::Kill));
+            cluster.set_clock_offset(3, offset_nanoseconds);
+            cluster.run_for(5 * SECOND);
+            restarted_nodes.clone().for_each(|node| cluster.start_process(node));
+            assert_erase_is_ordered_by_real_time(&mut cluster, 3, 0);
+        }
+    }
+}
+
+#[test]
+fn a_region_whose_wall_clocks_went_back_reports_that_until_the_heal() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let list_flags =
+        |cluster: &Simulation| [0, 2, 3].map(|node| cluster.get_replica(node).is_clock_behind());
+    cluster.check_recovery();
+    cluster.restart_region_with_clocks(2, -DAY_NANOSECONDS, UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    assert_eq!(list_flags(&cluster), [false, true, true]);
+    cluster.check_recovery();
+    assert_eq!(list_flags(&cluster), [false; 3]);
+}
+
+#[test]
+fn a_session_that_leaves_a_region_with_fast_clocks_supersedes_its_own_write() {
+    for style in [RetryStyle::OpaqueKey, RetryStyle::TimestampedKey] {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        cluster.check_recovery();
+        cluster.restart_region_with_clocks(2, DAY_NANOSECONDS, UNTIL_HEALED);
+        cluster.run_for(3 * SECOND);
+        let session = cluster.create_session();
+        for (node, text) in [(2, "tea"), (0, "coffee")] {
+            let put = cluster.begin_put_in_session(session, "drink", text);
+            cluster.set_retry_style(put, style);
+            cluster.complete_write(put, node).unwrap();
+        }
+        cluster.check_recovery();
+        assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+    }
+}
+
+/// The update was acknowledged, and lost to the delete that its session had already seen.
+#[test]
+fn an_update_waits_for_a_tombstone_that_its_session_has_read() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    delete_memory(&mut cluster, 0, "drink");
+    let session = cluster.create_session();
+    assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(NotFound));
+    assert_eq!(
+        update_text_in_session(&mut cluster, session, 2, "drink", "coffee"),
+        Err(BehindToken)
+    );
+}
+
+/// Versions that were committed while the retry was queued counted as future-dated, and refused it.
+#[test]
+fn a_retry_that_is_queued_behind_a_later_write_gets_its_receipt() {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let update = cluster.begin_batch(vec![build_text_update("drink", "milk")]);
+    let (_lost, retry) = (cluster.create_attempt(update, 0), cluster.create_attempt(update, 0));
+    cluster.starve_worker(0, Worker::Commit, SECOND * 9 / 10);
+    cluster.run_for(SECOND * 7 / 10);
+    execute_operation(&mut cluster, 1, build_text_update("drink", "coffee"));
+    cluster.execute_attempt(retry, 0).unwrap();
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+}
+
+#[test]
+fn the_retention_counts_in_running_time_across_restarts_and_clock_jumps() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = 20 * SECOND;
+    parameters.settings.erasure_deadline = 60 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "code", SECRET).unwrap();
+    delete_memory(&mut cluster, 0, "code");
+    // Each start is a day later by the wall clocks, so it begins with a periodic purge.
+    for day in 1..=8 {
+        (0..2).for_each(|node| cluster.crash_process(node, Crash::Kill));
+        cluster.run_for(30 * SECOND);
+        for node in 0..2 {
+            cluster.set_clock_offset(node, day * DAY_NANOSECONDS);
+            cluster.start_process(node);
+        }
+        cluster.run_for(5 * SECOND);
+        assert!(day > 4 || cluster.is_stored(0, SECRET), "purged after {day} starts");
+    }
+    assert!(!cluster.is_stored(0, SECRET), "violation E2: restarts reset the ages");
 }
 
 /// The retry was acknowledged below the session's own put, which it took for a later write.
