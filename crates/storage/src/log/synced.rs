@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use recallstore_model::{LogPosition, Origin, Sequence};
 
-use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, ReadMode, StorageResult, Volume};
+use super::state_file::{StateFile, overwrite_value};
+use crate::{Directory, File, StorageResult, Volume};
 
-const FILE_NAME: &str = "synced";
+const FILE: StateFile = StateFile { name: "synced" };
 /// Beyond this many origins, the oldest ones whose entries have rows on disk are left out.
 const MIN_ORIGIN_COUNT: usize = 32;
 
@@ -42,10 +42,8 @@ impl SyncedSequences {
     /// A failure only weakens the detection of a loss, so it is no error.
     pub fn write_file(&mut self, volume: &Volume) {
         let sequences: Sequences = self.origins.iter().map(|known| (known.0, known.1)).collect();
-        let content = postcard::to_stdvec(&sequences).expect("sequences always serialize");
-        let checksum = crc32fast::hash(&content).to_le_bytes();
         let result = self.file.take().map_or_else(|| open_file(volume), Ok).and_then(|file| {
-            file.write_all_at(&[&content, &checksum], FILE_HEADER_BYTES)?;
+            overwrite_value(&*file, &sequences)?;
             Ok(file)
         });
         self.file = result
@@ -56,25 +54,15 @@ impl SyncedSequences {
 
 /// Returns a lower bound of the sequences that this log has synced at some time.
 pub fn read_synced_sequences(volume: &Volume) -> Sequences {
-    read_file(volume).map(|(_, sequences)| sequences).unwrap_or_default()
+    FILE.read_value(volume).unwrap_or_default()
 }
 
 /// Replaces a corrupt file, because a part of an unreadable sector cannot be written.
 fn open_file(volume: &Volume) -> StorageResult<Arc<dyn File>> {
-    if let Some((file, _)) = read_file(volume) {
-        return Ok(file);
+    if FILE.read_value::<Sequences>(volume).is_some() {
+        return Ok(volume.disk.open_file(Directory::Log, FILE.name)?);
     }
-    let file = volume.disk.create_file(Directory::Log, FILE_NAME)?;
+    let file = volume.disk.create_file(Directory::Log, FILE.name)?;
     volume.write_header(&*file)?;
     Ok(file)
-}
-
-fn read_file(volume: &Volume) -> Option<(Arc<dyn File>, Sequences)> {
-    let file = volume.disk.open_file(Directory::Log, FILE_NAME).ok()?;
-    volume.read_format_version(&*file, Directory::Log, FILE_NAME).ok()??;
-    let byte_count = (file.get_length().ok()? - FILE_HEADER_BYTES) as usize;
-    let bytes = file.read_bytes_at(FILE_HEADER_BYTES, byte_count, ReadMode::Blocking).ok()?;
-    let (sequences, remainder) = postcard::take_from_bytes(&bytes).ok()?;
-    let checksum = crc32fast::hash(&bytes[..bytes.len() - remainder.len()]);
-    remainder.starts_with(&checksum.to_le_bytes()).then_some((file, sequences))
 }
