@@ -78,7 +78,7 @@ supersedes V too. Its call is still in progress, and it promises to keep no fiel
 
 # One timestamp for each request
 
-Everything above describes the first release. It was replaced as a whole.
+Everything above describes the first release. It was replaced as a whole. The clock of this part, and its rules for future-dated versions, were replaced in turn (`version-clock.md`).
 
 ## Problem
 
