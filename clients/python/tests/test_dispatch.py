@@ -14,7 +14,7 @@ from recallstore import RefusedError, SessionWriteLostError, UnavailableError, U
 from recallstore._dispatch import Dispatcher
 from recallstore._session import Session
 from recallstore._settings import load_settings
-from recallstore._steps import NoResponse, Response, Sleep
+from recallstore._steps import NoResponse, Response
 from recallstore._token import SessionToken
 
 URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
@@ -43,28 +43,30 @@ class Simulation:
         self.session = Session(dispatcher, SessionToken(), "replica")
 
     def run_write(self, results, assistant="a", **options):
-        results, result = iter(results), None
+        results, completion = iter(results), None
         steps = self.session.delete_memory(assistant, "m", **options)
         self.attempts = []
         while True:
             try:
-                step = steps.send(result)
+                step = steps.send(completion)
             except StopIteration as stop:
                 return stop.value
-            if isinstance(step, Sleep):
-                self.time += step.duration_s
-                result = None
-            elif step.target == b"/v1/status":
-                self.status_request_count += 1
-                result = self.build_result(step, self.status_result)
+            if step.attempts:
+                (attempt,) = step.attempts
+                completion = attempt, self.send_attempt(attempt, results)
             else:
-                name = next(results)
-                now = self.time_sample[0] + round((self.time - self.time_sample[1]) * 1e9)
-                headers = {key.decode(): value.decode() for key, value in step.headers}
-                self.attempts.append(
-                    {**headers, "url": step.address.url, "now": now, "result": name}
-                )
-                result = self.build_result(step, name)
+                self.time += step.timeout_s + 1e-9
+                completion = None
+
+    def send_attempt(self, attempt, results):
+        if attempt.target == b"/v1/status":
+            self.status_request_count += 1
+            return self.build_result(attempt, self.status_result)
+        name = next(results)
+        now = self.time_sample[0] + round((self.time - self.time_sample[1]) * 1e9)
+        headers = {key.decode(): value.decode() for key, value in attempt.headers}
+        self.attempts.append({**headers, "url": attempt.address.url, "now": now, "result": name})
+        return self.build_result(attempt, name)
 
     def build_result(self, attempt, name):
         self.time += attempt.timeout_s if name == "timeout" else 0.0002

@@ -96,13 +96,21 @@ def test_write_fails_over_from_a_paused_region(tls_cluster, client_type, resolve
     assert resolve(resumed_replica.get_memory(assistant, "m")).text == "third"
 
 
+def test_read_is_hedged_before_its_attempt_times_out(tls_cluster, client_type, resolve, caplog):
+    caplog.set_level("DEBUG", "recallstore")
+    client = client_type(directory=tls_cluster.directory, region="r2", timeout=60)
+    with pause_replicas(tls_cluster, ["r2-1"]):
+        assert resolve(client.get_memory("a", "absent")) is None
+    assert tls_cluster.urls["r2-1"] not in caplog.text
+
+
 def test_unknown_write_is_repeated_without_a_duplicate(
     tls_cluster, client_type, resolve, assistant
 ):
     client = client_type(directory=tls_cluster.directory, timeout=60)
     resolve(client.delete_memory(assistant, "absent"))
     with pytest.MonkeyPatch.context() as patch, pause_replicas(tls_cluster, tls_cluster.urls):
-        patch.setattr(client._session.dispatcher, "_timeout_s", 0.5)
+        patch.setattr(client._session.dispatcher, "timeout_s", 0.5)
         with pytest.raises(UnknownOutcomeError) as raised:
             resolve(client.add_memory(assistant, "text"))
     resolve(client.add_memory(assistant, "text", idempotency_key=raised.value.idempotency_key))

@@ -4,14 +4,16 @@ import asyncio
 import random
 import time
 from collections.abc import Awaitable, Callable
+from concurrent.futures import Future
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from typing import cast
 
 import msgspec
 import orjson
 
 from recallstore import AsyncClient, Client
-from recallstore._steps import Attempt, NoResponse, Response
+from recallstore._steps import Attempt, NoResponse, Response, Steps, T
 from recallstore._transport import AsyncTransport, BlockingTransport
 from tools.blackbox.harness.session import TIMESTAMPED_KEY_PREFIX
 from tools.blackbox.recording import STATUS_NO_RESPONSE, STATUS_NOT_SENT, Json
@@ -21,6 +23,7 @@ FAULT_PROBABILITIES = {0: 0.08, 1: 0.3, 2: 0.15}
 DELAYS_S = (0, 0.02, 0.1, 0.2, 0.6)
 TIME_TARGET = b"/v1/status"
 LOST = NoResponse("injected loss", was_sent=True)
+DELAYED = NoResponse("injected delay", was_sent=True)
 
 Result = Response | NoResponse
 SendAttempt = Callable[[Attempt], Awaitable[Result]]
@@ -37,39 +40,63 @@ class Call:
     tasks: asyncio.TaskGroup
     record_event: Callable[[Json], None]
     events: list[Json] = field(default_factory=list)
-    """One for each attempt that was not delayed. The caller records them."""
+    """One for each attempt whose result the client used. The caller records them."""
     delayed_count: int = 0
+    """The other attempts: those that were delayed here, and those that the client abandoned."""
     loop: asyncio.AbstractEventLoop = field(default_factory=asyncio.get_running_loop)
     finished: asyncio.Event = field(default_factory=asyncio.Event)
 
     def count_attempts(self) -> int:
         return len(self.events) + self.delayed_count
 
-    def try_delay_attempt(self, attempt: Attempt, send: SendAttempt) -> bool:
-        """Returns true if `attempt` is to arrive after the client has abandoned it."""
-        if is_delayed := self._draw_fault(attempt):
-            self.delayed_count += 1
-            delivery = self._deliver_late(attempt, send, self.count_attempts())
-            self.loop.call_soon_threadsafe(self.tasks.create_task, delivery)
-        return is_delayed
-
-    def observe_result(self, attempt: Attempt, start: float, result: Result) -> Result:
-        """Returns `result`, or loses it."""
-        result = LOST if self._draw_fault(attempt) else result
-        if attempt.target != TIME_TARGET:
-            self.events.append(self._build_event(attempt, start, result))
-        return result
-
-    def _draw_fault(self, attempt: Attempt) -> bool:
+    def draw_fault(self, attempt: Attempt) -> bool:
         is_write = self.fields["type"] == "write" and attempt.target != TIME_TARGET
         return is_write and self.rng.random() < FAULT_PROBABILITIES.get(self.count_attempts(), 0)
 
-    async def _deliver_late(self, attempt: Attempt, send: SendAttempt, attempt_number: int) -> None:
-        await asyncio.sleep(self.rng.choice(DELAYS_S))
-        event = self._build_event(attempt, time.monotonic(), await send(attempt))
-        await self.finished.wait()
-        event["session"] = f"{event['key']}.late{attempt_number}"
-        self.record_event(event | {"token_session": self.fields["session"]})
+    def observe_steps(self, steps: Steps[T], send: SendAttempt) -> Steps[T]:
+        """Passes `steps` through, and describes every attempt that they start."""
+        pending: dict[Attempt, tuple[float, Future[Result]]] = {}
+        try:
+            step = next(steps)
+            while True:
+                for attempt in step.attempts:
+                    if attempt not in pending and attempt.target != TIME_TARGET:
+                        pending[attempt] = time.monotonic(), capture_late_result(attempt)
+                completion = yield step
+                if completion and completion[0] in pending:
+                    attempt, result = completion
+                    start, future = pending.pop(attempt)
+                    if result is DELAYED:
+                        future.set_result(result)
+                        self._abandon_attempt(attempt, start, future, send)
+                    else:
+                        self.events.append(self._build_event(attempt, start, result))
+                step = steps.send(completion)
+        except StopIteration as stop:
+            return cast(T, stop.value)
+        finally:
+            steps.close()
+            if self.fields["type"] == "write":
+                for attempt, (start, future) in pending.items():
+                    self._abandon_attempt(attempt, start, future, send)
+
+    def _abandon_attempt(
+        self, attempt: Attempt, start: float, future: Future[Result], send: SendAttempt
+    ) -> None:
+        self.delayed_count += 1
+        attempt_number = self.count_attempts()
+
+        async def record_late_event() -> None:
+            sent_at, result = start, await asyncio.wrap_future(future)
+            if result is DELAYED:
+                await asyncio.sleep(self.rng.choice(DELAYS_S))
+                sent_at, result = time.monotonic(), await send(attempt)
+            event = self._build_event(attempt, sent_at, result)
+            await self.finished.wait()
+            event["session"] = f"{event['key']}.late{attempt_number}"
+            self.record_event(event | {"token_session": self.fields["session"]})
+
+        self.loop.call_soon_threadsafe(self.tasks.create_task, record_late_event())
 
     def _build_event(self, attempt: Attempt, start: float, result: Result) -> Json:
         event = self.fields | {"replica": self.replica_names[attempt.address.url]}
@@ -91,6 +118,13 @@ class Call:
 current_call: ContextVar[Call] = ContextVar("current_call")
 
 
+def capture_late_result(attempt: Attempt) -> Future[Result]:
+    future: Future[Result] = Future()
+    handle_late_result, attempt.handle_late_result = attempt.handle_late_result, future.set_result
+    future.add_done_callback(lambda _: handle_late_result(future.result()))
+    return future
+
+
 def describe_result(result: Result) -> Json:
     if isinstance(result, Response):
         return {"status": result.status, "response": orjson.loads(result.body)}
@@ -98,24 +132,33 @@ def describe_result(result: Result) -> Json:
 
 
 class InterceptedAsyncTransport(AsyncTransport):
+    async def run_steps(self, steps: Steps[T]) -> T:
+        return await super().run_steps(
+            current_call.get().observe_steps(steps, self._deliver_attempt)
+        )
+
     async def send_attempt(self, attempt: Attempt) -> Result:
-        call = current_call.get()
-        if call.try_delay_attempt(attempt, self._deliver_attempt):
-            return LOST
-        return call.observe_result(attempt, time.monotonic(), await self._deliver_attempt(attempt))
+        if current_call.get().draw_fault(attempt):
+            return DELAYED
+        result = await self._deliver_attempt(attempt)
+        return LOST if current_call.get().draw_fault(attempt) else result
 
     async def _deliver_attempt(self, attempt: Attempt) -> Result:
         return await super().send_attempt(current_call.get().add_watermark_parameter(attempt))
 
 
 class InterceptedBlockingTransport(BlockingTransport):
+    def run_steps(self, steps: Steps[T]) -> T:
+        def deliver_late(attempt: Attempt) -> Awaitable[Result]:
+            return asyncio.to_thread(self._deliver_attempt, attempt)
+
+        return super().run_steps(current_call.get().observe_steps(steps, deliver_late))
+
     def send_attempt(self, attempt: Attempt) -> Result:
-        call = current_call.get()
-        if call.try_delay_attempt(
-            attempt, lambda each: asyncio.to_thread(self._deliver_attempt, each)
-        ):
-            return LOST
-        return call.observe_result(attempt, time.monotonic(), self._deliver_attempt(attempt))
+        if current_call.get().draw_fault(attempt):
+            return DELAYED
+        result = self._deliver_attempt(attempt)
+        return LOST if current_call.get().draw_fault(attempt) else result
 
     def _deliver_attempt(self, attempt: Attempt) -> Result:
         return super().send_attempt(current_call.get().add_watermark_parameter(attempt))

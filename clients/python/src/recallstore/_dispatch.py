@@ -1,49 +1,39 @@
-"""Runs the attempts of one request until one is final: failover, backoff and outcomes."""
+"""Decides when and where the attempts of a request are sent: failover, hedging and backoff.
 
+The rules are those of the Rust client. They affect only latency and load, since `_retry` makes any
+sequence of attempts safe.
+"""
+
+import functools
 import logging
+import math
 import random
 import time
 from collections.abc import Callable
 
-import msgspec
-
+from recallstore._budget import AttemptBudgets, AttemptReason
 from recallstore._clock import ServerClock
+from recallstore._endpoint import UNAVAILABLE, Availability, Endpoint
 from recallstore._errors import (
     PreconditionFailedError,
     RefusedError,
     UnavailableError,
     UnknownOutcomeError,
 )
-from recallstore._responses import Envelope, ErrorDetail
-from recallstore._retry import WriteAttempts
-from recallstore._routing import Router
-from recallstore._settings import Address, Settings
-from recallstore._steps import Attempt, Headers, NoResponse, Response, Sleep, Steps
+from recallstore._health import ATTEMPT_TIMEOUT_S, RequestClass
+from recallstore._request import TIME_REQUEST, Answer, Request
+from recallstore._responses import ErrorDetail
+from recallstore._routing import hash_assistant, iterate_failover_order
+from recallstore._settings import Settings
+from recallstore._steps import Attempt, NoResponse, Response, Steps, Wait
 
-ATTEMPT_TIMEOUT_S = 1.0
-LONG_ATTEMPT_TIMEOUT_S = 4.0
+INITIAL_SOCKET_TIMEOUT_S = 4.0
 INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
-UNAVAILABLE = "unavailable"
-OVERLOAD_CODES = {"overloaded", "index_backlog", "rate_limited"}
-# These concern one session or one assistant, and not the replica's health.
-REQUEST_SPECIFIC_CODES = {"behind_token", "invalid_timestamp", "repairing"}
+# How often a request that has no budget for a hedge checks its replica again.
+HEDGE_POLL_INTERVAL_S = 0.05
 
 logger = logging.getLogger("recallstore")
-
-
-class Request(msgspec.Struct):
-    method: bytes
-    target: str
-    assistant: str = ""
-    """Selects the replica within a region."""
-    body: bytes | None = None
-    headers: Headers = msgspec.field(default_factory=list)
-    write: WriteAttempts | None = None
-    is_long: bool = False
-
-
-TIME_REQUEST = Request(b"GET", "/v1/status")
 
 
 class Dispatcher:
@@ -52,120 +42,273 @@ class Dispatcher:
     def __init__(
         self, settings: Settings, timeout_s: float, clock: Callable[[], float] = time.monotonic
     ) -> None:
-        self._authorization = (b"Authorization", settings.authorization)
-        self._timeout_s = timeout_s
-        self._clock = clock
-        self._replica_count = len({each for group in settings.address_groups for each in group})
-        # A replica with a full disk or no peer still answers reads.
-        self._read_router = Router(settings.address_groups)
-        self._write_router = Router(settings.address_groups)
+        self.authorization = (b"Authorization", settings.authorization)
+        self.timeout_s = timeout_s
+        self.clock = clock
+        self.regions = [list(map(Endpoint, group)) for group in settings.address_groups]
+        self.budgets = AttemptBudgets(clock())
         self.server_clock = ServerClock(clock)
 
-    def dispatch_request(self, request: Request) -> Steps[tuple[Envelope, bytes]]:
+    def dispatch_request(self, request: Request) -> Steps[Answer]:
         """Returns the final response with a token: a success, an absent memory or a lost write."""
-        deadline = self._clock() + self._timeout_s
+        now = self.clock()
+        self.budgets.record_request(now)
         if request.write:
             yield from self.synchronize_clock()
-        return (yield from self._run_attempts(request, deadline))
+        return (yield from Dispatch(self, request, now + self.timeout_s).run_attempts())
 
     def synchronize_clock(self) -> Steps[None]:
         if not self.server_clock.has_recent_sample():
-            yield from self._run_attempts(TIME_REQUEST, self._clock() + self._timeout_s)
+            yield from Dispatch(self, TIME_REQUEST, self.clock() + self.timeout_s).run_attempts()
 
-    def _run_attempts(self, request: Request, deadline: float) -> Steps[tuple[Envelope, bytes]]:
-        write = request.write
-        router = self._write_router if write else self._read_router
-        attempt_timeout_s = LONG_ATTEMPT_TIMEOUT_S if request.is_long else ATTEMPT_TIMEOUT_S
-        backoff_s = INITIAL_BACKOFF_S
-        failed_addresses: set[Address] = set()
-        reported = address = required_timestamp = None
+    def record_result(
+        self, request: Request, endpoint: Endpoint, result: Response | NoResponse, *, is_late: bool
+    ) -> Answer | ErrorDetail:
+        """Parses `result`, and records what it says about the replica."""
+        now, request_class = self.clock(), request.get_class()
+        if isinstance(result, Response):
+            percent = result.parse_integer_header(b"recall-warmup")
+            endpoint.warmup_sample = 100 if percent is None else percent, now
+            if not is_late and (time_ns := result.parse_integer_header(b"recall-time")) is not None:
+                self.server_clock.record_sample(time_ns)
+        outcome = request.parse_result(endpoint.address, result)
+        if isinstance(outcome, ErrorDetail):
+            # The replica may have recovered since it left an abandoned attempt unanswered.
+            if not (is_late and isinstance(result, NoResponse) and result.is_timeout):
+                endpoint.record_error(request_class, outcome, now)
+        # Writes need no warm cache, so they leave a replica whose receipts are all late.
+        elif not is_late or request_class is RequestClass.READ:
+            endpoint.health[request_class].record_answer()
+        return outcome
 
-        while (now := self._clock()) < deadline:
-            address = address or router.select_replica(request.assistant, failed_addresses, now)
-            assert address is not None
-            headers = [self._authorization, *request.headers]
-            if write:
-                headers += write.start_attempt(required_timestamp)
-            timeout_s = min(attempt_timeout_s, deadline - now)
-            result = yield Attempt(
-                address, request.method, request.target.encode(), headers, request.body, timeout_s
-            )
-            assert result is not None
-            outcome = self._parse_result(request, address, result)
-            if not isinstance(outcome, ErrorDetail):
-                router.record_answer(address)
-                return outcome
 
-            logger.debug("an attempt on %s failed with %s", address.url, outcome.code)
-            if write and outcome.outcome != "refused":
-                write.is_in_doubt = True
-            # A replica's explanation is more useful than another's connection error.
-            if reported is None or outcome.code != UNAVAILABLE:
-                reported = outcome
-            required_timestamp = outcome.timestamp
-            if write and required_timestamp and write.can_change_key():
-                continue
-            # A replica that holds the attempt in doubt accepts its timestamp.
-            if not (outcome.retryable or (write and required_timestamp and write.is_in_doubt)):
-                break
-            if isinstance(result, NoResponse) and result.is_timeout:
-                attempt_timeout_s *= 2
-            # A key's limit is not to be evaded.
-            if outcome.code != "rate_limited":
-                failed_addresses.add(address)
-                if outcome.code not in REQUEST_SPECIFIC_CODES:
-                    router.record_failure(address, self._clock())
-                address = None
+class Dispatch:
+    """The attempts of one request."""
 
-            delay_s = 0.0
-            if is_round_finished := len(failed_addresses) == self._replica_count:
-                failed_addresses.clear()
-            if is_round_finished or outcome.code in OVERLOAD_CODES:
-                delay_s = backoff_s * random.SystemRandom().uniform(0.5, 1)
-                backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
-            # An attempt with almost no time left would turn a refusal into an unknown outcome.
-            if deadline - self._clock() - delay_s < self._timeout_s / 10:
-                break
-            if delay_s:
-                yield Sleep(delay_s)
+    def __init__(self, dispatcher: Dispatcher, request: Request, deadline: float) -> None:
+        self._dispatcher = dispatcher
+        self._request = request
+        self._class = request.get_class()
+        self._assistant_hash = hash_assistant(request.assistant)
+        self._deadline = deadline
+        self._pending: dict[Attempt, tuple[Endpoint, float]] = {}
+        """The endpoint and the start of each attempt in flight, oldest first."""
+        self._failed: set[Endpoint] = set()
+        """The endpoints that failed in the current round."""
+        self._has_met_overload = False
+        self._is_last_round = False
+        self._next_attempt_at = -math.inf
+        """It is infinite if only the end of a pending attempt can lead to another one."""
+        self._is_retry_due = True
+        """Whether the next attempt replaces one that ended, as opposed to being a hedge."""
+        self._can_retry = True
+        self._hedge_count = 0
+        self._backoff_s = INITIAL_BACKOFF_S
+        self._socket_timeout_s = INITIAL_SOCKET_TIMEOUT_S
+        self._error: ErrorDetail | None = None
+        """The most informative error so far."""
 
-        reported = reported or ErrorDetail(UNAVAILABLE, "no attempt was sent", "refused", True)
-        if write and write.is_in_doubt:
-            message = f"the outcome of the write is unknown: {reported.message}"
-            raise UnknownOutcomeError(message, write.key)
-        raise self._build_refusal(reported)
-
-    def _parse_result(
-        self, request: Request, address: Address, result: Response | NoResponse
-    ) -> tuple[Envelope, bytes] | ErrorDetail:
-        if isinstance(result, NoResponse):
-            summary = "no response from" if result.was_sent else "cannot connect to"
-            message = f"{summary} {address.url}: {result.cause}"
-            return ErrorDetail(
-                UNAVAILABLE, message, "unknown" if result.was_sent else "refused", True
-            )
-        for name, value in result.headers:
-            if name.lower() == b"recall-time" and value.isdigit():
-                self.server_clock.record_sample(int(value))
-                # A refusal has the time too, so a key that may not read the status can write.
-                if request is TIME_REQUEST:
-                    return Envelope(), b""
+    def run_attempts(self) -> Steps[Answer]:
         try:
-            envelope = msgspec.json.decode(result.body, type=Envelope)
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            envelope = Envelope()
-        # A write in doubt ends as unknown and keeps its token, so that the next call reports a 410.
-        is_in_doubt = request.write is not None and request.write.is_in_doubt
-        if envelope.token and result.status in ((200,) if is_in_doubt else (200, 404, 410)):
-            return envelope, result.body
-        # The error page of a proxy does not prove that the replica refused the request.
-        message = f"invalid response with HTTP status {result.status} from {address.url}"
-        return envelope.error or ErrorDetail(UNAVAILABLE, message, "unknown", True)
+            while (now := self._dispatcher.clock()) < self._deadline:
+                # An attempt with almost no time left would turn a refusal into an unknown outcome.
+                remaining_s = self._deadline - self._next_attempt_at
+                if self._error and remaining_s < self._dispatcher.timeout_s / 10:
+                    self._next_attempt_at = math.inf
+                if now >= self._next_attempt_at:
+                    self._handle_timer(now)
+                    continue
+                if not self._pending and self._next_attempt_at == math.inf:
+                    break
+                timeout_s = min(self._next_attempt_at, self._deadline) - now
+                completion = yield Wait(tuple(self._pending), timeout_s)
+                if completion and (answer := self._handle_completion(*completion)):
+                    return answer
+        finally:
+            for attempt, (endpoint, _) in self._pending.items():
+                endpoint.limits[self._class].in_flight.discard(attempt)
+        raise self._build_exception()
 
-    def _build_refusal(self, error: ErrorDetail) -> RefusedError:
+    def _handle_timer(self, now: float) -> None:
+        """Starts the next attempt, or decides when to consider it again."""
+        endpoint, availability = self._select_endpoint(now)
+        if endpoint and not self._is_retry_due:
+            self._consider_hedge(endpoint, availability, now)
+        elif endpoint and self._try_withdraw_after_overload(AttemptReason.OVERLOAD_FAILOVER, now):
+            self._start_attempt(endpoint, self._has_met_overload, now)
+        else:
+            self._finish_round(now)
+
+    def _select_endpoint(self, now: float) -> tuple[Endpoint | None, Availability]:
+        """Returns the first of the most suitable candidates, or `None` at the end of a round."""
+        excluded = self._failed.union(endpoint for endpoint, _ in self._pending.values())
+        selected, best = None, Availability.AVOIDED
+        for endpoint in iterate_failover_order(self._dispatcher.regions, self._assistant_hash):
+            is_displaced = self._has_met_overload and self._is_retry_due
+            if endpoint in excluded or (
+                is_displaced and not endpoint.limits[self._class].has_capacity(True, now)
+            ):
+                continue
+            availability = endpoint.get_availability(self._class, self._assistant_hash, now)
+            if availability is Availability.READY and not self._try_bypass_stall(endpoint, now):
+                return endpoint, availability
+            if selected is None or availability < best:
+                selected, best = endpoint, availability
+        # After a refusal, waiting for a replica that is probably down would only delay the caller.
+        if best is Availability.AVOIDED and (self._has_met_overload or self._is_last_round):
+            return None, best
+        return selected, best
+
+    def _try_bypass_stall(self, endpoint: Endpoint, now: float) -> bool:
+        """Whether to send the hedge without its original, which would need a further connection."""
+        budgets, reason = self._dispatcher.budgets, AttemptReason.SILENT_REPLICA
+        is_backlogged = endpoint.health[self._class].is_backlogged(now)
+        return is_backlogged and budgets.try_withdraw_attempt(reason, now)
+
+    def _start_attempt(
+        self, endpoint: Endpoint, is_displaced: bool, now: float, timestamp: str | None = None
+    ) -> None:
+        request = self._request
+        health, limit = endpoint.health[self._class], endpoint.limits[self._class]
+        if not limit.has_capacity(is_displaced, now):
+            message = f"{endpoint.address.url} is overloaded, so the request was not sent"
+            self._handle_error(endpoint, now, ErrorDetail("overloaded", message, "refused", True))
+            return
+        headers = [self._dispatcher.authorization, *request.headers]
+        if request.write:
+            headers += request.write.start_attempt(timestamp)
+        if is_displaced:
+            headers.append((b"Recall-Displaced", b"true"))
+        attempt = Attempt(
+            endpoint.address,
+            request.method,
+            request.target.encode(),
+            headers,
+            request.body,
+            min(self._socket_timeout_s, self._deadline - now),
+            functools.partial(self._dispatcher.record_result, request, endpoint, is_late=True),
+        )
+        self._pending[attempt] = endpoint, now
+        limit.in_flight.add(attempt)
+        health.record_attempt(now)
+        # The delay grows, so that a uniformly slow cluster gets few additional requests.
+        later_delay_s = health.hedge_delay_s * (1 << min(self._hedge_count, 8))
+        delay_s = later_delay_s if self._hedge_count else health.min_hedge_delay_s
+        self._is_retry_due, self._next_attempt_at = False, now + delay_s
+
+    def _consider_hedge(self, endpoint: Endpoint, availability: Availability, now: float) -> None:
+        """Copies the request to `endpoint` if its newest attempt is late."""
+        late_endpoint, started_at = next(reversed(self._pending.values()))
+        health = late_endpoint.health[self._class]
+        due_at, reason = health.plan_hedge(started_at, now)
+        is_lost = now - started_at >= ATTEMPT_TIMEOUT_S
+        if now < due_at:
+            self._next_attempt_at = due_at
+        elif health.is_avoided(now) and availability is not Availability.AVOIDED:
+            self._start_attempt(endpoint, False, now)
+        elif is_lost or self._dispatcher.budgets.try_withdraw_attempt(reason, now):
+            self._hedge_count += 1
+            self._start_attempt(endpoint, not is_lost, now)
+        else:
+            self._next_attempt_at = now + HEDGE_POLL_INTERVAL_S
+
+    def _finish_round(self, now: float) -> None:
+        if (
+            self._failed
+            and not self._is_last_round
+            and self._try_withdraw_after_overload(AttemptReason.OVERLOAD_RETRY, now)
+        ):
+            self._failed.clear()
+            self._has_met_overload = False
+            self._next_attempt_at = now + self._backoff_s * random.SystemRandom().uniform(0.5, 1)
+            self._backoff_s = min(2 * self._backoff_s, MAX_BACKOFF_S)
+        elif self._failed and self._pending:
+            # The replica of a pending attempt may have stopped, and then the request must move.
+            self._is_retry_due, self._next_attempt_at = False, now + HEDGE_POLL_INTERVAL_S
+        else:
+            self._next_attempt_at = math.inf
+
+    def _try_withdraw_after_overload(self, reason: AttemptReason, now: float) -> bool:
+        """A write in doubt needs no budget, unless a pending attempt can still show its outcome."""
+        return (
+            not self._has_met_overload
+            or (not self._pending and self._request.is_in_doubt())
+            or self._dispatcher.budgets.try_withdraw_attempt(reason, now)
+        )
+
+    def _handle_completion(self, attempt: Attempt, result: Response | NoResponse) -> Answer | None:
+        now, write = self._dispatcher.clock(), self._request.write
+        endpoint, started_at = self._pending.pop(attempt)
+        limit = endpoint.limits[self._class]
+        limit.in_flight.discard(attempt)
+        outcome = self._dispatcher.record_result(self._request, endpoint, result, is_late=False)
+        if not isinstance(outcome, ErrorDetail):
+            endpoint.health[self._class].record_latency(now - started_at)
+            limit.record_answer()
+            return outcome
+        logger.debug("an attempt on %s failed with %s", endpoint.address.url, outcome.code)
+        if outcome.code == "overloaded":
+            limit.record_refusal(now)
+        if isinstance(result, NoResponse) and result.is_timeout:
+            self._socket_timeout_s *= 2
+        if write and outcome.outcome == "refused":
+            write.in_doubt_count -= 1
+        if write and outcome.timestamp and write.can_change_key() and now < self._deadline:
+            self._start_attempt(endpoint, False, now, outcome.timestamp)
+        else:
+            self._handle_error(endpoint, started_at, outcome)
+        return None
+
+    def _handle_error(self, endpoint: Endpoint, started_at: float, error: ErrorDetail) -> None:
+        """Schedules the next attempt, if one can succeed."""
+        now, is_in_doubt = self._dispatcher.clock(), self._request.is_in_doubt()
+        # A replica that holds the attempt in doubt accepts its timestamp.
+        if error.retryable or (error.timestamp and is_in_doubt):
+            self._exclude_endpoints(endpoint, error.code, now)
+            # A replica's explanation is more useful than another's connection error.
+            if self._can_retry and (self._error is None or error.code != UNAVAILABLE):
+                self._error = error
+        else:
+            self._error, self._can_retry = error, False
+            # A pending attempt of a write may still be acknowledged, so it is awaited.
+            if not is_in_doubt:
+                raise self._build_exception()
+        self._is_retry_due = True
+        # A pending hedge has already replaced the attempt.
+        has_hedge = any(start > started_at for _, start in self._pending.values())
+        if not self._can_retry:
+            self._next_attempt_at = math.inf
+        elif not has_hedge or self._next_attempt_at == math.inf:
+            self._next_attempt_at = now
+
+    def _exclude_endpoints(self, endpoint: Endpoint, code: str, now: float) -> None:
+        """Excludes the endpoints that would repeat the error `code` from the current round."""
+        regions, budgets = self._dispatcher.regions, self._dispatcher.budgets
+        self._failed.add(endpoint)
+        if code in ("overloaded", "index_backlog"):
+            self._has_met_overload = True
+        elif code == "rate_limited":
+            # The limit is meant for this key, so the round ends instead of moving its load.
+            self._failed.update(*regions)
+        elif code == "behind_token" and not budgets.try_withdraw_attempt(
+            AttemptReason.TOKEN_RETRY, now
+        ):
+            # During a partition, many sessions wait in vain. They then try each region only once.
+            self._failed.update(next(region for region in regions if endpoint in region))
+            self._is_last_round = not self._request.is_in_doubt()
+
+    def _build_exception(self) -> Exception:
+        error = self._error
+        if error is None:
+            urls = ", ".join(attempt.address.url for attempt in self._pending)
+            message = f"no response from {urls}" if urls else "no attempt was sent"
+            error = ErrorDetail(UNAVAILABLE, message, "refused", True)
+        if self._request.write and self._request.is_in_doubt():
+            message = f"the outcome of the write is unknown: {error.message}"
+            return UnknownOutcomeError(message, self._request.write.key)
         if error.retryable:
-            message = f"no replica served the request within {self._timeout_s} s: {error.message}"
-            return UnavailableError(message, error.code)
+            summary = f"no replica served the request within {self._dispatcher.timeout_s} s"
+            return UnavailableError(f"{summary}: {error.message}", error.code)
         if error.code == "precondition_failed":
             return PreconditionFailedError(error.message, error.code)
         return RefusedError(error.message, error.code)

@@ -6,23 +6,28 @@ from collections.abc import Callable
 from recallstore._inputs import encode_header
 from recallstore._steps import Headers
 
+KEY_PREFIX = "recallstore-v2."
+
 
 def generate_key(timestamp_ns: int) -> str:
-    return f"recallstore-v2.{timestamp_ns}.{secrets.token_hex(16)}"
+    return f"{KEY_PREFIX}{timestamp_ns}.{secrets.token_hex(16)}"
 
 
 class WriteAttempts:
     def __init__(self, key: str | None, draw_timestamp: Callable[[int], int]) -> None:
         self.key = key or ""
-        self.is_in_doubt = False
-        """Whether an attempt was sent and not refused."""
+        self.in_doubt_count = 0
+        """The attempts that were started and not refused."""
         self.token_timestamp_ns = 0
         """The timestamp of the token that every attempt sends."""
         self._is_generated = key is None
         self._draw_timestamp = draw_timestamp
 
     def can_change_key(self) -> bool:
-        return self._is_generated and not self.is_in_doubt
+        return self._is_generated and self.in_doubt_count == 0
+
+    def has_opaque_key(self) -> bool:
+        return not self._is_generated and not self.key.lstrip('"').startswith(KEY_PREFIX)
 
     def start_attempt(self, required_timestamp: str | None) -> Headers:
         """`required_timestamp` comes from an `invalid_timestamp` of the previous attempt."""
@@ -31,6 +36,7 @@ class WriteAttempts:
             is_first = required_timestamp is None
             timestamp_ns = int(required_timestamp or self._draw_timestamp(self.token_timestamp_ns))
             self.key = generate_key(timestamp_ns)
+        self.in_doubt_count += 1
         headers = [(b"Idempotency-Key", encode_header("idempotency_key", self.key))]
         if is_first:
             headers.append((b"Recall-First-Attempt", b"true"))

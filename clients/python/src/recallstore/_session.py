@@ -9,7 +9,7 @@ from typing import Any, Generic, Literal, Unpack
 import msgspec
 from msgspec import UNSET, UnsetType
 
-from recallstore._dispatch import Dispatcher, Request
+from recallstore._dispatch import Dispatcher
 from recallstore._errors import SessionWriteLostError
 from recallstore._inputs import (
     Add,
@@ -27,6 +27,7 @@ from recallstore._inputs import (
     encode_fields,
     encode_header,
 )
+from recallstore._request import Request
 from recallstore._responses import (
     AssistantPage,
     BatchResponse,

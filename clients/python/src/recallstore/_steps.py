@@ -3,7 +3,7 @@
 The logic is a generator of steps. A transport performs each step and sends back its result.
 """
 
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 from typing import TypeVar
 
 from msgspec import Struct
@@ -14,25 +14,16 @@ T = TypeVar("T")
 Headers = list[tuple[bytes, bytes]]
 
 
-class Attempt(Struct, frozen=True):
-    """The step that sends one HTTP request, at most once."""
-
-    address: Address
-    method: bytes
-    target: bytes
-    headers: Headers
-    body: bytes | None
-    timeout_s: float
-
-
-class Sleep(Struct, frozen=True):
-    duration_s: float
-
-
 class Response(Struct, frozen=True):
     status: int
     headers: Headers
     body: bytes
+
+    def parse_integer_header(self, lowercase_name: bytes) -> int | None:
+        for name, value in self.headers:
+            if name.lower() == lowercase_name and value.isdigit():
+                return int(value)
+        return None
 
 
 class NoResponse(Struct, frozen=True):
@@ -42,4 +33,29 @@ class NoResponse(Struct, frozen=True):
     is_timeout: bool = False
 
 
-Steps = Generator[Attempt | Sleep, Response | NoResponse | None, T]
+class Attempt(Struct, eq=False):
+    """One HTTP request, which is sent at most once."""
+
+    address: Address
+    method: bytes
+    target: bytes
+    headers: Headers
+    body: bytes | None
+    timeout_s: float
+    handle_late_result: Callable[[Response | NoResponse], object]
+    """Receives the result if the attempt is abandoned, on any thread."""
+
+
+class Wait(Struct, frozen=True):
+    """The step that returns the first completion among `attempts`, or `None` after `timeout_s`.
+
+    The transport starts the attempts that are new, and abandons those that are no longer listed.
+    An abandoned attempt continues, which keeps its connection and shows when a stall ends.
+    """
+
+    attempts: tuple[Attempt, ...]
+    timeout_s: float
+
+
+Completion = tuple[Attempt, Response | NoResponse]
+Steps = Generator[Wait, Completion | None, T]

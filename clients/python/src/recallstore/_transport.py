@@ -8,18 +8,24 @@ import asyncio
 import os
 import ssl
 import threading
-import time
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, NamedTuple, TypeVar, cast
 
 import httpcore2
 
+from recallstore._attempt_groups import TaskAttemptGroup, ThreadAttemptGroup
 from recallstore._errors import UnavailableError
 from recallstore._settings import Address
-from recallstore._steps import Attempt, NoResponse, Response, Sleep, Steps, T
+from recallstore._steps import Attempt, NoResponse, Response, Steps, T
+from recallstore._threads import DaemonThreadPool
 
-HTTP_ERRORS = (httpcore2.TimeoutException, httpcore2.NetworkError, httpcore2.RemoteProtocolError)
+HTTP_ERRORS = (
+    httpcore2.TimeoutException,
+    httpcore2.NetworkError,
+    httpcore2.RemoteProtocolError,
+    ssl.SSLError,
+)
 
 Connection = TypeVar("Connection", httpcore2.HTTPConnection, httpcore2.AsyncHTTPConnection)
 
@@ -29,6 +35,7 @@ class TransportOptions:
     ssl_context: ssl.SSLContext | None
     max_concurrency: int
     timeout_s: float
+    has_several_replicas: bool
 
     def build_queue_error(self) -> UnavailableError:
         return UnavailableError(
@@ -84,33 +91,37 @@ def convert_error(error: Exception) -> NoResponse:
     )
 
 
+class ProcessPools(NamedTuple):
+    connections: ConnectionPool[httpcore2.HTTPConnection]
+    calls: threading.Semaphore
+    threads: DaemonThreadPool | None
+    """It is `None` with one replica, where nothing is hedged."""
+
+
 class BlockingTransport:
     def __init__(self, options: TransportOptions) -> None:
         self._options = options
         # A forked process that shared a connection could read its parent's response.
-        self._pools: dict[
-            int, tuple[ConnectionPool[httpcore2.HTTPConnection], threading.Semaphore]
-        ] = {}
+        self._pools: dict[int, ProcessPools] = {}
 
     def run_steps(self, steps: Steps[T]) -> T:
-        _, semaphore = self._get_pool()
+        _, semaphore, threads = self._get_pools()
         if not semaphore.acquire(timeout=self._options.timeout_s):
             raise self._options.build_queue_error()
+        attempts = ThreadAttemptGroup(self.send_attempt, threads)
         try:
             step = next(steps)
             while True:
-                if isinstance(step, Sleep):
-                    time.sleep(step.duration_s)
-                    step = next(steps)
-                else:
-                    step = steps.send(self.send_attempt(step))
+                step = steps.send(attempts.wait_for_completion(step))
         except StopIteration as stop:
             return cast(T, stop.value)
         finally:
+            steps.close()
+            attempts.abandon_all_except(())
             semaphore.release()
 
     def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
-        pool, _ = self._get_pool()
+        pool = self._get_pools().connections
         while True:
             connection = pool.take_connection(attempt.address)
             try:
@@ -124,21 +135,23 @@ class BlockingTransport:
             return Response(response.status, response.headers, response.content)
 
     def close(self) -> None:
-        pool, _ = self._get_pool()
+        pool = self._get_pools().connections
         for connection in pool.take_all_connections():
             connection.close()
 
-    def _get_pool(self) -> tuple[ConnectionPool[httpcore2.HTTPConnection], threading.Semaphore]:
+    def _get_pools(self) -> ProcessPools:
         if (process_id := os.getpid()) not in self._pools:
             pool = ConnectionPool(httpcore2.HTTPConnection, self._options)
             semaphore = threading.Semaphore(self._options.max_concurrency)
-            self._pools.setdefault(process_id, (pool, semaphore))
+            threads = DaemonThreadPool() if self._options.has_several_replicas else None
+            self._pools.setdefault(process_id, ProcessPools(pool, semaphore, threads))
         return self._pools[process_id]
 
 
 class AsyncTransport:
     def __init__(self, options: TransportOptions) -> None:
         self._options = options
+        self._attempt_tasks: set[asyncio.Task[None]] = set()
         # A connection works only in the event loop that opened it.
         self._pools: dict[
             asyncio.AbstractEventLoop,
@@ -152,17 +165,16 @@ class AsyncTransport:
                 await semaphore.acquire()
         except TimeoutError:
             raise self._options.build_queue_error() from None
+        attempts = TaskAttemptGroup(self.send_attempt, self._attempt_tasks)
         try:
             step = next(steps)
             while True:
-                if isinstance(step, Sleep):
-                    await asyncio.sleep(step.duration_s)
-                    step = next(steps)
-                else:
-                    step = steps.send(await self.send_attempt(step))
+                step = steps.send(await attempts.wait_for_completion(step))
         except StopIteration as stop:
             return cast(T, stop.value)
         finally:
+            steps.close()
+            attempts.abandon_all_except(())
             semaphore.release()
 
     async def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
@@ -180,6 +192,11 @@ class AsyncTransport:
             return Response(response.status, response.headers, response.content)
 
     async def aclose(self) -> None:
+        loop = asyncio.get_running_loop()
+        tasks = [task for task in list(self._attempt_tasks) if task.get_loop() is loop]
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
         pool, _ = self._get_pool()
         for connection in pool.take_all_connections():
             await connection.aclose()
