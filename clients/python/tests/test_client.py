@@ -145,9 +145,10 @@ def test_key_orders_a_late_attempt_before_later_writes(client, assistant):
         lambda key: client.erase_assistant(assistant, idempotency_key=key),
     ]:
         key = client.create_idempotency_key()
-        client.put_memory(assistant, "m", "current")
+        other_session = client.create_session()
+        other_session.put_memory(assistant, "m", "current")
         late_write(key)
-        assert client.get_memory(assistant, "m").text == "current"
+        assert other_session.get_memory(assistant, "m").text == "current"
 
 
 def test_token_has_the_timestamp_of_the_key(client, assistant):
