@@ -1,8 +1,10 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
 
-use recallstore_testkit::{Cluster, ClusterBuilder, Response, wait_until};
+use recallstore_model::{DateTime, Timestamp};
+use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess, Response, wait_until};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -274,4 +276,45 @@ fn an_open_backup_is_unchanged_by_writes_and_closed_by_an_erasure() {
     assert_eq!(statuses[6..], [200, 429]);
     send_request(&cluster, "POST", &format!("/v1/backups/{id}/close")).expect_ok();
     assert_eq!(read_page(&id).status, 404);
+}
+
+fn find_clock_file(replica: &ReplicaProcess) -> Option<PathBuf> {
+    let entries = fs::read_dir(replica.directory.join("data/log")).unwrap();
+    entries
+        .map(|entry| entry.unwrap().path())
+        .find(|path| path.extension() == Some("clock".as_ref()))
+}
+
+/// Like the log of an older format, a restored one can have future timestamps and no clock reading.
+#[test]
+fn a_cluster_whose_version_clock_is_ahead_is_restored_with_its_order_dates_and_sessions() {
+    let (source, files) = (configure_pair().start().unwrap(), tempfile::tempdir().unwrap());
+    let wall_time = Timestamp(0) + UNIX_EPOCH.elapsed().unwrap();
+    let version_time = wall_time + Duration::from_hours(1000);
+    for replica in source.replicas() {
+        wait_until("the clocks are saved", || find_clock_file(replica).is_some());
+        replica.kill();
+        let path = find_clock_file(replica).unwrap();
+        let name = format!("{:x}-{:x}-0.clock", version_time.0, wall_time.0);
+        fs::rename(&path, path.with_file_name(name)).unwrap();
+    }
+    source.start_replicas().unwrap();
+    let receipt = run_line(&source, files.path(), "add ada old --id m --json").expect_json();
+    source.wait_until_converged();
+    run_line(&source, files.path(), "backup create full").expect_success();
+
+    let restored = restore_pair(files.path(), "full --keys keep");
+    restored.start_replicas().unwrap();
+    let (path, token) = ("/v1/assistants/ada/memories/m", receipt["token"].as_str().unwrap());
+    let put = restored["r2-1"].build_request("PUT", path).with_body(json!({"text": "new"}));
+    let response = put.with_header("recall-token", token).send();
+    assert!(response.get_header("recall-time").unwrap().parse::<u64>().unwrap() > version_time.0);
+    response.expect_ok();
+    let memory = send_request(&restored, "GET", path).expect_ok();
+    assert_eq!(memory["text"], "new");
+    let date = DateTime::parse(memory["updated_at"].as_str().unwrap()).unwrap();
+    let tolerance = Duration::from_hours(1);
+    assert!(
+        (DateTime::from(wall_time - tolerance)..(wall_time + tolerance).into()).contains(&date)
+    );
 }
