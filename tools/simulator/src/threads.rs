@@ -137,6 +137,8 @@ impl Simulation {
         finish: impl FnOnce(&mut Self, T) + 'static,
     ) {
         let replica = self.get_process(node).replica.clone();
+        // A coroutine takes a closure of at most 1 KiB.
+        let call = Box::new(call);
         let task = Task::new(move || -> Event {
             let result = call(&replica);
             Box::new(move |this| finish(this, result))
