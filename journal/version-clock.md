@@ -37,7 +37,10 @@ The plan was to add the median downtime of the connected replicas to the own sav
 
 - If two of three replicas have been down for ten days, the third adds ten days to a reading that is a minute old. So each replica adds its *own* downtime, and the median of the *results* counts.
 - The log's greatest timestamp is up to 2 s later than the reading, so adding the downtime to it gains that much at every such start. The log's timestamp is now only a lower bound.
-- A peer's result is as old as its heartbeat, so each start would lose that much. A replica advances a report by the time since its arrival, and keeps its own result within 500 ms of the median.
+- A peer's result is as old as its heartbeat, so each start would lose that much. A replica advances a report by the time since its arrival.
+
+To save the message's delay too, a replica first kept its own result if that was within 500 ms of the median. One of 7,500 seeds (102685) then let a single clock that was 236 ms fast
+outvote a correct majority, since nothing tells a fast clock from a slow link. That rule is gone. Each start of the whole cluster can now lose one message delay, which changes no order.
 
 Of two middle values the earlier counts, because a clock that is behind is corrected at the heal and one that is ahead never is. A wall clock below its saved reading is known to be wrong, so it does not vote.
 With that, one wrong clock of two moves nothing in either direction, unless it went back by less than the downtime.

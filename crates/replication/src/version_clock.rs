@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use recallstore_model::{MAX_CLOCK_ERROR, Timestamp};
+use recallstore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
 /// Bounds how far wrong wall clocks can set the version clock forward at one start.
@@ -142,11 +142,7 @@ impl ClockSynchronizer {
         let best = reports.iter().map(get_reliability).max();
         reports.retain(|report| Some(get_reliability(report)) == best);
         reports.sort_by_key(|report| report.time);
-        let mut median = reports[(reports.len() - 1) / 2];
-        // Otherwise each such start would lose the delay of a heartbeat.
-        if own.time <= median.time + MAX_CLOCK_ERROR {
-            median.time = median.time.max(own.time);
-        }
+        let median = reports[(reports.len() - 1) / 2];
         tracing::info!(source = ?median.source, "starting the version clock without a ready peer");
         if median.is_behind {
             tracing::warn!("the wall clock is below its persisted reading");
