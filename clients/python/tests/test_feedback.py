@@ -133,3 +133,10 @@ def test_a_warming_replica_gets_the_share_of_assistants_that_it_asks_for():
     load = Load(lambda port, time: (0, warming if port == 1 and time < 1 else SUCCESS), 2)
     assert 120 < load.count_attempts(0, 1)[1] < 180
     assert load.count_attempts(1, 2)[1] > 460
+
+
+def test_a_warming_replica_gets_no_assistants_of_a_failed_one():
+    warming = Response(200, [(b"Recall-Warmup", b"99")], SUCCESS.body)
+    responses = {1: warming, 2: build_refusal(503, "catching_up")}
+    load = Load(lambda port, time: (0, responses.get(port, SUCCESS)), 1)
+    assert 450 < load.count_attempts()[1] < 520

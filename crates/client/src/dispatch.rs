@@ -228,10 +228,11 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         })
     }
 
-    fn get_availability(&self, endpoint: &Endpoint, now: Instant) -> Availability {
+    fn get_availability(&self, index: usize, now: Instant) -> Availability {
+        let (endpoint, is_preferred) = (self.get_endpoint(index), index == self.failover_order[0]);
         if !endpoint.lock_health(self.request.class).is_available(now) {
             Availability::Avoided
-        } else if endpoint.accepts_assistant(self.request.assistant_hash, now) {
+        } else if endpoint.accepts_assistant(self.request.assistant_hash, is_preferred, now) {
             Availability::Ready
         } else {
             Availability::Warming
@@ -242,12 +243,11 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
     fn select_endpoint(&self, now: Instant) -> Option<(usize, Availability)> {
         let mut selected = None;
         for index in self.iter_candidates() {
-            let endpoint = self.get_endpoint(index);
-            let limit = endpoint.get_concurrency_limit(self.request.class);
+            let limit = self.get_endpoint(index).get_concurrency_limit(self.request.class);
             if self.has_met_overload && self.is_retry_due && !limit.accepts_displaced_request() {
                 continue;
             }
-            let availability = self.get_availability(endpoint, now);
+            let availability = self.get_availability(index, now);
             if availability == Availability::Ready {
                 return Some((index, availability));
             }

@@ -55,10 +55,16 @@ impl Endpoint {
         &self.concurrency_limits[class as usize]
     }
 
-    /// Returns false while the replica warms its cache with other assistants.
-    pub fn accepts_assistant(&self, assistant_hash: usize, now: Instant) -> bool {
+    /// Returns false while the replica warms its cache with other assistants. It then takes only
+    /// those that prefer it, or the first replica to return would get the load of its whole region.
+    pub fn accepts_assistant(
+        &self,
+        assistant_hash: usize,
+        is_preferred: bool,
+        now: Instant,
+    ) -> bool {
         self.warmup_sample.lock().is_none_or(|(percent, received_at)| {
-            compute_percentile(assistant_hash) < percent
+            is_preferred && compute_percentile(assistant_hash) < percent
                 || now - received_at >= WARMUP_SAMPLE_LIFETIME
         })
     }

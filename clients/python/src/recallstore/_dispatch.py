@@ -143,13 +143,16 @@ class Dispatch:
         """Returns the first of the most suitable candidates, or `None` at the end of a round."""
         excluded = self._failed.union(endpoint for endpoint, _ in self._pending.values())
         selected, best = None, Availability.AVOIDED
-        for endpoint in iterate_failover_order(self._dispatcher.regions, self._assistant_hash):
+        order = iterate_failover_order(self._dispatcher.regions, self._assistant_hash)
+        for rank, endpoint in enumerate(order):
             is_displaced = self._has_met_overload and self._is_retry_due
             if endpoint in excluded or (
                 is_displaced and not endpoint.limits[self._class].has_capacity(True, now)
             ):
                 continue
-            availability = endpoint.get_availability(self._class, self._assistant_hash, now)
+            availability = endpoint.get_availability(
+                self._class, self._assistant_hash, rank == 0, now
+            )
             if availability is Availability.READY and not self._try_bypass_stall(endpoint, now):
                 return endpoint, availability
             if selected is None or availability < best:

@@ -66,12 +66,15 @@ class Endpoint:
         """The `Recall-Warmup` header of the last response, and its arrival."""
 
     def get_availability(
-        self, request_class: RequestClass, assistant_hash: int, now: float
+        self, request_class: RequestClass, assistant_hash: int, is_preferred: bool, now: float
     ) -> Availability:
         if not self.health[request_class].is_available(now):
             return Availability.AVOIDED
         percent, received_at = self.warmup_sample
-        if (assistant_hash * 100) >> 32 < percent or now - received_at >= WARMUP_SAMPLE_LIFETIME_S:
+        # A warming replica takes only assistants that prefer it. Otherwise the first one to return
+        # would get the load of its whole region.
+        percentile = (assistant_hash * 100) >> 32 if is_preferred else 99
+        if percentile < percent or now - received_at >= WARMUP_SAMPLE_LIFETIME_S:
             return Availability.READY
         return Availability.WARMING
 

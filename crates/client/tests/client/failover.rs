@@ -166,6 +166,21 @@ async fn a_warming_replica_gets_the_share_of_assistants_that_it_asks_for() {
     }
 }
 
+#[tokio::test]
+async fn a_warming_replica_gets_no_assistants_of_a_failed_one() {
+    let ([mut failed, mut warming, mut third], session) = start_replicas(build_untimed_options());
+    let search = spawn_search(&session);
+    failed.receive_request().await.send_error(ErrorCode::CatchingUp);
+    let mut request = warming.receive_request().await;
+    request.warmup_percent = Some(99);
+    request.send_success("a");
+    search.await.unwrap().unwrap();
+
+    let _search = spawn_search(&session);
+    third.receive_request().await;
+    assert_eq!(warming.count_requests(), 0);
+}
+
 /// The Python client's tests expect the same orders.
 #[tokio::test]
 async fn an_assistant_determines_the_order_within_each_region() {
