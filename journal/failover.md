@@ -48,7 +48,7 @@ and the scrub thread already did the second.
 ## What remains
 
 A restarted replica gets all its assistants back at once, with cold caches. That is the 35 ms after a kill. A gradual return was not tried.
-The Python client does not hedge, so a pause costs its requests 1 s.
+The Python client does not hedge, so a pause costs its requests 1 s. (`feedback-loops.md` later changed both.)
 
 With the final build on a slower AVX2 machine, twelve replicas at 40,000 a second met the goal in all nine runs. Four replicas at the peak load clearly met it in one of nine,
 with write p99s of 40 to 112 ms in the worst second. Without any failure, their write p99 over the whole run was already 39 to 49 ms there, against 25 to 39 on the machines above.

@@ -71,7 +71,7 @@ because the accepted writes double the data during such a run.
 
 ## The Python client
 
-It has no adaptive limit, but a call keeps one of its 32 slots while it backs off. One client sent reads for 6 s to two mock servers, which answered
+This section describes the client before `feedback-loops.md`. It has no adaptive limit, but a call keeps one of its 32 slots while it backs off. One client sent reads for 6 s to two mock servers, which answered
 after 50 ms and refused a fixed share as `overloaded`. One run each:
 
 | Attempts per second (most in flight) | No refusals | Half refused | All refused |

@@ -4,7 +4,7 @@
 
 Generating the blocking code from the asynchronous code would commit a second copy, and a hidden event loop in a thread does not survive a `fork`.
 So each operation is a generator that yields "send this attempt" or "sleep", and two short transports run it. The retry rule is then tested
-with a virtual clock. The cost is that attempts cannot overlap: there is no hedging.
+with a virtual clock. At first attempts could not overlap, so there was no hedging; `feedback-loops.md` adds it.
 
 httpx resolves dot segments, so deleting the id `..` would have erased the assistant. Its lower layer, httpcore2, sends a path as it is.
 
