@@ -62,6 +62,14 @@ The price is that ages start at zero on a new disk, which keeps dead entries for
 - **`If-Match` compared with the wrong timestamp.** A late or merging update raises the entry's timestamp and keeps the ETag, which would refuse a retry for good. The key is compared with the field revisions instead.
 - **The wall median counted unreachable members as agreeing,** which protected the order. It now gives only dates, so it is the median of the members that were heard from.
 
+## Results
+
+- On real processes, the void erase and the three faults after a wrong clock no longer reproduce.
+- The stall has only a simulator scenario and a checker. Pausing a replica for 0.8 s under 24 writers did not reproduce it on 0.2.0 either, in 22,545 writes.
+- 8,000 seeds passed after the last change, half of them with membership changes. The checkers caught all 14 planted bugs that this change added or rewrote.
+- Six replicas of 0.2.0 that held an entry dated two hours ahead were upgraded one at a time. After each step a put on each replica replaced the previous one.
+  The entry kept its ETag, the version clock continued two hours ahead, and new dates were right.
+
 ## Cost
 
 The hope was a smaller product, and that was wrong. The write path lost its special cases, but starting and persisting the clock and the checkpoints is new code:
