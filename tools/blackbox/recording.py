@@ -25,7 +25,7 @@ ROLES = ("read", "write", "admin")
 STATUS_NOT_SENT = -1
 STATUS_NO_RESPONSE = 0
 CLOCK_BOUND_NS = 500_000_000
-"""The documented distance by which a timestamp may exceed a replica's physical time."""
+"""The documented distance between a key's time and the version time that a replica accepts."""
 STEP_LIMIT_NS = 1_000_000
 """A timestamp that is "just above" a version exceeds it by at most this."""
 

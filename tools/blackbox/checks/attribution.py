@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from tools.blackbox.checks.clocks import Clocks
 from tools.blackbox.checks.events import Attempt, Entry, EntryId
 from tools.blackbox.checks.fields import Change, apply_operation
-from tools.blackbox.recording import CLOCK_BOUND_NS, Json, Outcome, get_replica_name
+from tools.blackbox.recording import Json, Outcome, get_replica_name
 
 Commit = list[Entry]
 
@@ -66,9 +66,8 @@ class AttemptIndex:
 
     def _allows_timestamps(self, attempt: Attempt, commit: Commit) -> bool:
         first = commit[0]
-        commit = [first] if first.op == "erase" else commit
         if (timestamp := attempt.fields.get("timestamp")) is None:
-            times = self._clocks.get_physical_times(
+            times = self._clocks.get_version_times(
                 attempt.replica, attempt.start, first.latest_time
             )
             return all(times.start <= entry.timestamp == first.timestamp for entry in commit)
@@ -80,13 +79,11 @@ class AttemptIndex:
         )
 
 
-def list_commits(
-    entries: dict[EntryId, Entry], attempts: AttemptIndex, clocks: Clocks
-) -> list[Commit]:
+def list_commits(entries: dict[EntryId, Entry], attempts: AttemptIndex) -> list[Commit]:
     """The log does not show where a request's entries end, so their timestamps and requests do."""
     groups: list[Commit] = []
     for _, entry in sorted(entries.items()):
-        if groups and not attempts.has_receipt(entry) and can_continue(groups[-1], entry, clocks):
+        if groups and not attempts.has_receipt(entry) and can_continue(groups[-1], entry):
             groups[-1].append(entry)
         else:
             groups.append([entry])
@@ -94,57 +91,22 @@ def list_commits(
     return sorted(commits, key=lambda commit: commit[0].latest_time)
 
 
-def can_continue(commit: Commit, entry: Entry, clocks: Clocks) -> bool:
+def can_continue(commit: Commit, entry: Entry) -> bool:
     first, (origin, sequence) = commit[0], commit[-1].entry_id
     if entry.entry_id != (origin, sequence + 1) or entry.assistant != first.assistant:
         return False
-    if first.op != "erase":
-        has_update = "update" in (commit[-1].op, entry.op)
-        return entry.op != "erase" and (has_update or entry.timestamp == commit[-1].timestamp)
-    # An erase also deletes the future-dated memories, which its timestamp does not hide.
-    replica = get_replica_name(origin)
-    times = clocks.get_physical_times(replica, first.earliest_time, first.latest_time)
-    # Without a wrong clock, the replica's time was about that of the erase.
-    is_behind = times.start < clocks.get_true_time(first.earliest_time) - CLOCK_BOUND_NS
-    now = (
-        times.start if is_behind else min(first.timestamp, clocks.get_true_time(first.latest_time))
-    )
-    return entry.op == "delete" and entry.timestamp >= max(
-        first.timestamp, now + CLOCK_BOUND_NS // 2
+    has_update = "update" in (commit[-1].op, entry.op)
+    return "erase" not in (first.op, entry.op) and (
+        has_update or entry.timestamp == commit[-1].timestamp
     )
 
 
 def split_group(group: Commit, attempts: AttemptIndex) -> Iterator[Commit]:
     """A group can hold several requests, since their timestamps can be equal."""
-    if group[0].op == "erase":
-        yield from split_erase(group, attempts)
-        return
     while group:
         length = find_explained_length(group, attempts) or len(group)
         yield group[:length]
         group = group[length:]
-
-
-def split_erase(group: Commit, attempts: AttemptIndex) -> list[Commit]:
-    """The last deletes after an erase can be those of other requests, which have no receipt."""
-    commits: list[Commit] = []
-    used: set[Attempt] = set()
-    while True:
-        suffixes = (
-            group[i:] for i in range(1, len(group)) if group[i].timestamp == group[-1].timestamp
-        )
-        # An attempt with neither a timestamp nor a response would match the deletes of any erase.
-        matches = (
-            (suffix, attempt)
-            for suffix in suffixes
-            for attempt in attempts.find_candidates(suffix)
-            if attempt not in used and ("timestamp" in attempt.fields or attempt.status == 200)
-        )
-        if not (match := next(matches, None)):
-            return [group, *commits]
-        commits.insert(0, match[0])
-        used.add(match[1])
-        group = group[: -len(match[0])]
 
 
 def find_explained_length(group: Commit, attempts: AttemptIndex) -> int:
@@ -190,13 +152,17 @@ def attribute_commits(
 
 def rank_candidates(commit: Commit, candidates: list[Attempt], clocks: Clocks) -> list[Attempt]:
     """The most likely attempt has the logged values, and was sent nearest to the commit."""
-    commit_time = min(commit[0].timestamp, clocks.get_true_time(commit[0].latest_time))
+
+    def measure_distance(attempt: Attempt) -> int:
+        times = clocks.get_version_times(attempt.replica, attempt.start, attempt.start)
+        return min(abs(commit[0].timestamp - each) for each in (times.start, times.stop))
+
     return sorted(
         candidates,
         key=lambda each: (
             -sum(map(has_logged_values, commit, each.fields["operations"])),
             each.fields.get("timestamp") != commit[0].timestamp,
-            abs(commit_time - clocks.get_true_time(each.start)),
+            measure_distance(each),
         ),
     )
 
@@ -207,8 +173,6 @@ def matches_request(attempt: Attempt, commit: Commit) -> bool:
     if attempt.kind == "delete_by_filter":
         deleted_count = attempt.fields["response"].get("deleted_count", len(commit))
         return deleted_count == len(commit) and all(entry.op == "delete" for entry in commit)
-    if attempt.kind == "erase":
-        commit = commit[:1]
     operations = attempt.fields["operations"]
     return len(operations) == len(commit) and all(
         matches_operation(attempt, *each) for each in zip(commit, operations, strict=True)

@@ -1,38 +1,124 @@
-"""Relates the history's monotonic times to the replicas' clocks."""
+"""Relates the history's monotonic times to the replicas' version clocks and dates.
+
+A clock's *lead* is its reading less the true time. That of a version clock only grows within a
+process, so the readings before and after an event bound it.
+"""
 
 import bisect
+import itertools
 from collections import defaultdict
 
-from tools.blackbox.recording import CLOCK_BOUND_NS, Json
+from tools.blackbox.recording import Json
 
-# A replica can correct its clock by its peers' clocks, which it measures with an error.
-TOLERANCE_NS = CLOCK_BOUND_NS // 2
+SECOND_NS = 10**9
+# The host's wall and monotonic clocks drift, and are not read at one instant.
+LEAD_TOLERANCE_NS = 100_000_000
+# A replica corrects its date by its peers' wall clocks, which it measures with an error.
+DATE_TOLERANCE_NS = 250_000_000
+UNKNOWN_LAG_NS = 365 * 86_400 * SECOND_NS
+
+
+class ProcessClock:
+    """The bounds that the `Recall-Time` values of one process give."""
+
+    def __init__(self, readings: list[tuple[float, float, range]]) -> None:
+        """`readings` has the start, the end and the possible leads of each request."""
+        by_end = sorted((end, leads.start) for _, end, leads in readings)
+        by_start = sorted((start, leads.stop) for start, _, leads in readings)
+        self._ends = [end for end, _ in by_end]
+        self._starts = [start for start, _ in by_start]
+        self._minimums = list(itertools.accumulate((lead for _, lead in by_end), max))
+        self._maximums = list(itertools.accumulate((lead for _, lead in by_start[::-1]), min))[::-1]
+
+    def get_minimum_lead(self, time: float, default: int) -> int:
+        index = bisect.bisect(self._ends, time)
+        return self._minimums[index - 1] if index else default
+
+    def get_maximum_lead(self, time: float, default: int) -> int:
+        index = bisect.bisect(self._starts, time)
+        return self._maximums[index] if index < len(self._maximums) else default
 
 
 class Clocks:
     """The harness sets the offset of a replica's wall clock when it starts the process."""
 
-    def __init__(self, wall_clock_offset_s: float, starts: list[Json]) -> None:
-        self._wall_clock_offset_s = wall_clock_offset_s
+    def __init__(self, events: dict[str, list[Json]]) -> None:
+        self._wall_clock_offset_s: float = events["cluster"][0]["wall_clock_offset"]
         self._start_times: dict[str, list[float]] = defaultdict(list)
         self._offsets_ns: dict[str, list[int]] = defaultdict(list)
-        for event in starts:
+        for event in events["start"]:
             self._start_times[event["replica"]].append(event["time"])
-            self._offsets_ns[event["replica"]].append(event.get("clock_offset_s", 0) * 10**9)
+            self._offsets_ns[event["replica"]].append(event.get("clock_offset_s", 0) * SECOND_NS)
+        self._lead_limits = list_lead_limits(events["start"] + events["exit"])
+        readings = defaultdict(list)
+        for event in events["clock"]:
+            replica, start, end = event["replica"], event["start"], event["time"]
+            first, last = self._get_process_numbers(replica, start, end)
+            if first == last:
+                leads = self.compute_leads(event["server_time"], start, end)
+                readings[replica, first].append((start, end, leads))
+        self._processes = {process: ProcessClock(each) for process, each in readings.items()}
 
     def get_true_time(self, time: float) -> int:
         """Converts a monotonic time to nanoseconds since the Unix epoch."""
-        return int((time + self._wall_clock_offset_s) * 1e9)
+        return int(time * 1e9) + int(self._wall_clock_offset_s * 1e9)
 
-    def get_physical_times(self, replica: str, start: float, end: float) -> range:
-        """Returns what the clock of `replica`, corrected or not, can show from `start` to `end`."""
-        first, last = (bisect.bisect(self._start_times[replica], each) for each in (start, end))
-        offsets = [0, *self._offsets_ns[replica][max(0, first - 1) : last]]
-        return range(
-            self.get_true_time(start) + min(offsets) - TOLERANCE_NS,
-            self.get_true_time(end) + max(offsets) + TOLERANCE_NS,
-        )
+    def compute_leads(self, reading: int, start: float, end: float) -> range:
+        """Returns the possible leads of a clock that showed `reading` between `start` and `end`."""
+        return range(reading - self.get_true_time(end), reading - self.get_true_time(start) + 1)
 
-    def get_latest_time(self, start: float, end: float) -> int:
-        """Returns the most that any replica's clock can show from `start` to `end`."""
-        return max(self.get_physical_times(each, start, end).stop for each in self._start_times)
+    def get_leads(self, replica: str, start: float, end: float) -> range:
+        """Returns the leads that the version clock of `replica` can have from `start` to `end`."""
+        index = bisect.bisect(self._lead_limits, end, key=lambda each: each[0])
+        minimum = -UNKNOWN_LAG_NS if index else -LEAD_TOLERANCE_NS
+        maximum = LEAD_TOLERANCE_NS + (self._lead_limits[index - 1][1] if index else 0)
+        first, last = self._get_process_numbers(replica, start, end)
+        if first == last and (clock := self._processes.get((replica, first))):
+            minimum = max(minimum, clock.get_minimum_lead(start, minimum))
+            maximum = min(maximum, clock.get_maximum_lead(end, maximum))
+        return range(minimum, maximum)
+
+    def get_version_times(self, replica: str, start: float, end: float) -> range:
+        leads = self.get_leads(replica, start, end)
+        return range(self.get_true_time(start) + leads.start, self.get_true_time(end) + leads.stop)
+
+    def list_dates(self, timestamp: int, replica: str, start: float, end: float) -> list[range]:
+        """Returns the default dates that `replica` can give `timestamp` from `start` to `end`."""
+        first, last = self._get_process_numbers(replica, start, end)
+        leads, dates = self.get_leads(replica, start, end), []
+        for offset in {0, *self._offsets_ns[replica][max(0, first - 1) : last]}:
+            minimum = leads.start - offset - DATE_TOLERANCE_NS
+            maximum = leads.stop - offset + DATE_TOLERANCE_NS
+            # A difference of less than a second between the two clocks counts as zero.
+            if minimum < SECOND_NS and maximum > -SECOND_NS:
+                dates.append(range(timestamp, timestamp + 1))
+            if minimum <= -SECOND_NS or maximum >= SECOND_NS:
+                dates.append(range(timestamp - maximum, timestamp - minimum))
+        return dates
+
+    def _get_process_numbers(self, replica: str, start: float, end: float) -> tuple[int, int]:
+        times = self._start_times[replica]
+        return bisect.bisect(times, start), bisect.bisect(times, end)
+
+
+def list_lead_limits(starts_and_exits: list[Json]) -> list[tuple[float, int]]:
+    """Returns the greatest allowed lead after each start, from the first wrong clock on.
+
+    Only a replica without a ready peer adds its downtime, which includes a jump of its wall clock.
+    """
+    limit = 0
+    limits: list[tuple[float, int]] = []
+    offsets: dict[str, int] = {}
+    saved_differences: dict[str, int] = defaultdict(int)
+    for event in sorted(starts_and_exits, key=lambda each: each["time"]):
+        replica = event["replica"]
+        if replica in offsets:
+            difference = limit - offsets.pop(replica)
+            saved_differences[replica] = max(saved_differences[replica], difference)
+        if event["type"] == "start":
+            offset_s = 0 if event.get("has_ready_peer") else event.get("clock_offset_s", 0)
+            offsets[replica] = offset_s * SECOND_NS
+            limit = max(limit, saved_differences[replica] + offsets[replica])
+            if offset_s or limits:
+                limits.append((event["time"], limit))
+    return limits

@@ -16,7 +16,7 @@ from tools.blackbox.checks.events import Attempt, Entry, Read, Sequences
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.inference import get_held_watermark
 from tools.blackbox.checks.model import get_recorded_watermark
-from tools.blackbox.recording import CLOCK_BOUND_NS, Json
+from tools.blackbox.recording import Json
 
 
 def have_common_key(left: Json, right: Json) -> bool:
@@ -190,18 +190,6 @@ def verify_conflict(
         winner.op != "update" or winner.version[0] <= loser.version[0]
     ):
         return "which does not override it"
-    # A clock that was ahead lets compaction remove the entries between the two early.
-    cluster = history.cluster
-    age_s = (cluster.clocks.get_true_time(read.end) - loser.timestamp) / 1e9
-    if age_s < cluster.events["cluster"][0]["retention_s"] and cluster.is_past_retention(
-        loser, read.end
-    ):
-        return None
-    # The named write can stand for a concurrent version with a later timestamp that it followed.
-    versions = history.list_versions(loser.assistant, loser.id)
-    earlier = (each for each in versions if each.earliest_time < winner.latest_time)
-    if all(model.has_seen(each, loser) for each in overriders):
-        overriders = [each for each in earlier if can_override(each, loser)]
     if all(model.has_seen(each, loser) for each in overriders):
         return "but no write that overrode it until then was concurrent"
     return None
@@ -213,12 +201,8 @@ def list_expected_conflicts(
     if read.details.get("is_truncated") or read.details.get("next_cursor"):
         return
     [assistant] = read.assistants
-    now = history.cluster.clocks.get_physical_times(read.replica, read.start, read.end).start
     for memory_id in [read.query["id"]] if read.kind == "trace" else history.list_ids(assistant):
         for conflict in model.list_required(assistant, memory_id):
-            # The report of a future-dated write ends at a compaction, which no history shows.
-            if conflict[0].timestamp > now + CLOCK_BOUND_NS:
-                continue
             if all(
                 history.origins.is_covered(each.entry_id, read.watermark)
                 and not history.cluster.is_past_retention(each, read.end)

@@ -12,7 +12,7 @@ from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.inference import get_expected_body, get_held_watermark
 from tools.blackbox.checks.model import build_models, get_recorded_watermark, list_entries_at
 from tools.blackbox.checks.ordering import find_erase_survivors, verify_supersession
-from tools.blackbox.recording import CLOCK_BOUND_NS, Outcome
+from tools.blackbox.recording import Outcome
 
 
 class VersionIndex:
@@ -43,27 +43,23 @@ def iterate_commits(history: TenantHistory) -> Iterator[tuple[Attempt, Sequences
 
 
 def check_held_versions(history: TenantHistory) -> Iterator[str]:
-    """A retry keeps its timestamp, so it need only supersede the future-dated versions."""
+    """A retry keeps its timestamp instead; `check_superseded_receipts` covers it."""
     index = VersionIndex(history)
     for attempt, held in iterate_commits(history):
         first, assistant = attempt.commit[0], attempt.fields["assistant"]
-        threshold = 0
         if attempt.is_retry or ("timestamp" in attempt.fields and not attempt.is_identified):
-            threshold = history.get_commit_times(first).stop + CLOCK_BOUND_NS
+            continue
         if first.op == "erase":
             held = get_arrival_watermark(history, first)
             winners = (
                 index.find_winner(assistant, each, held) for each in history.list_ids(assistant)
             )
-            versions = [each for each in winners if each and each.creation_timestamp > threshold]
+            versions = list(filter(None, winners))
             for survivor in find_erase_survivors(history, first, versions):
                 yield f"{attempt}: {first} misses {survivor}, which its process held"
             continue
         for entry in attempt.commit:
-            winners = (index.find_winner(assistant, each, held) for each in (entry.id, ""))
-            previous, erase = (
-                each if each and each.timestamp > threshold else None for each in winners
-            )
+            previous, erase = (index.find_winner(assistant, each, held) for each in (entry.id, ""))
             if problem := verify_supersession(entry, previous, erase):
                 yield f"{attempt}: {problem}, which its process held"
 
@@ -144,13 +140,11 @@ def check_erased_counts(history: TenantHistory) -> Iterator[str]:
             for each in model.iterate_unapplied_entries(next_read.watermark)
             if each.earliest_time < attempt.end and each.attempt is not attempt
         ]
-        # A retry leaves the memories that are later than its key, unless they are future-dated.
+        # A retry leaves the memories that are later than its key.
         timestamp = attempt.fields["timestamp"] if attempt.is_retry else math.inf
         later = [each for each in model.live.values() if each.state.creation_timestamp >= timestamp]
-        now = history.cluster.clocks.get_physical_times(attempt.replica, attempt.start, attempt.end)
         actual, expected = attempt.fields["response"]["erased_count"], len(model.live) - len(later)
         tolerance = len(unsettled) + len(model.ambiguous)
-        tolerance += sum(each.entry.timestamp > now.start + CLOCK_BOUND_NS for each in later)
         if abs(actual - expected) > tolerance and all(each.op != "erase" for each in unsettled):
             yield f"{attempt} has erased_count {actual}, expected {expected} ± {tolerance}"
 

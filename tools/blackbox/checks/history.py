@@ -29,7 +29,6 @@ from tools.blackbox.recording import (
 )
 
 DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding", "fields")
-RETENTION_TOLERANCE_S = 0.75
 
 RequestFields = tuple[str, str, str, float | None, float, float, int]
 
@@ -50,7 +49,7 @@ class ClusterHistory:
         """The final number of live memories in the models of all tenants."""
         self.regions: dict[str, str] = self.events["cluster"][0]["regions"]
         self.dimension: int = self.events["cluster"][0]["dimension"]
-        self.clocks = Clocks(self.events["cluster"][0]["wall_clock_offset"], self.events["start"])
+        self.clocks = Clocks(self.events)
         self.destroyed_entry_ids = set(map(parse_entry_id, self.events["destroyed_entry"]))
         """The acknowledged entries of which a fault destroyed every copy."""
         self._start_times: dict[str, list[float]] = defaultdict(list)
@@ -80,8 +79,7 @@ class ClusterHistory:
 
     def is_past_retention(self, entry: Entry, time: float) -> bool:
         """Whether a replica may have dropped the key of `entry`, or all of it if it is dead."""
-        age_s = (self.clocks.get_latest_time(entry.earliest_time, time) - entry.timestamp) / 1e9
-        return bool(age_s + RETENTION_TOLERANCE_S > self.events["cluster"][0]["retention_s"])
+        return bool(time - entry.earliest_time >= self.events["cluster"][0]["retention_s"])
 
 
 class TenantHistory:
@@ -123,7 +121,7 @@ class TenantHistory:
         self._assign_held_watermarks()
         attempts = AttemptIndex(self.attempts, cluster.clocks)
         attempts.assign_earliest_times(self.entries)
-        self.commits = list_commits(self.entries, attempts, cluster.clocks)
+        self.commits = list_commits(self.entries, attempts)
         self.unexplained_commits = attribute_commits(
             self.commits, attempts, self.entries, cluster.clocks
         )
@@ -148,9 +146,9 @@ class TenantHistory:
         return versions[start:end]
 
     def get_commit_times(self, entry: Entry) -> range:
-        """Returns the physical times at which the replica of `entry` can have committed it."""
+        """Returns the version times at which the replica of `entry` can have committed it."""
         replica = get_replica_name(entry.entry_id[0])
-        return self.cluster.clocks.get_physical_times(
+        return self.cluster.clocks.get_version_times(
             replica, entry.earliest_time, entry.latest_time
         )
 
@@ -229,6 +227,8 @@ class TenantHistory:
         if "vector_id" in response:
             rows = [response]
         details = {name: response[name] for name in DETAIL_FIELDS if name in response}
+        if "server_time" in event:
+            details["server_time"] = event["server_time"]
         if "history" in response:
             entries = list(filter(None, [response["current"], *response["history"]]))
             details["trace"] = list(map(parse_entry_id, entries))

@@ -96,9 +96,8 @@ def iterate_session_writes(
                     versions[entry.assistant, entry.id] = entry
         elif isinstance(request, Attempt):
             key = request.session, request.fields["key"]
-            # These attempts have a timestamp that was not chosen for the session's current token.
-            is_repeat = key in acknowledged_keys or request.fields.get("has_external_timestamp")
-            if not (is_repeat and (request.is_retry or request.is_replayed)):
+            # The session can have seen later versions since the first receipt.
+            if not (key in acknowledged_keys and request.is_replayed):
                 entries = request.commit or get_receipt_entries(history, request)
                 yield request, entries, versions
             if request.status == 200:
@@ -132,7 +131,7 @@ def verify_supersession(entry: Entry, previous: Entry | None, erase: Entry | Non
 def find_erase_survivors(
     history: TenantHistory, erase: Entry, versions: list[Entry]
 ) -> Iterator[Entry]:
-    """Yields the `versions` that `erase`, its deletes and all earlier requests leave live."""
+    """Yields the `versions` that `erase` and all earlier requests leave live."""
     for entry in versions:
         creation = min(each.timestamp for each in history.list_generation(entry))
         if not entry.states or creation < erase.timestamp:

@@ -48,7 +48,7 @@ PROMISES = [
         [cluster.check_refusals],
     ),
     Promise(
-        "W5",
+        "R5",
         "A replica that cannot apply its peers' entries stops answering",
         [disks.check_stalled_replicas],
         [disks.check_stall_readiness],
@@ -85,23 +85,27 @@ PROMISES = [
         "S6", "Damage is never served (text and metadata: R2)", [versions.check_returned_embeddings]
     ),
     Promise(
-        "S6",
+        "S7",
         "An entry without an intact copy is reported until accepted",
         [],
         [disks.check_loss_reports],
     ),
     Promise(
-        "C1", "An update keeps the latest value of every other field", [writes.check_stored_updates]
+        "C4", "An update keeps the latest value of every other field", [writes.check_stored_updates]
     ),
     Promise(
-        "C1",
+        "C5",
         "A write that lost to a concurrent one is marked and listed",
         [conflicts.check_conflicts],
     ),
     Promise(
         "C2",
         "A write supersedes what its replica or session had seen",
-        [ordering.check_causal_order, held_versions.check_held_versions],
+        [
+            ordering.check_causal_order,
+            timestamps.check_token_order,
+            held_versions.check_held_versions,
+        ],
     ),
     Promise("C3", "A delete or erase beats concurrent updates", [writes.check_version_fields]),
     Promise(
@@ -115,13 +119,15 @@ PROMISES = [
         [writes.check_attempt_versions],
     ),
     Promise(
-        "time",
-        "No request or entry moves a clock, and timestamps are bounded",
+        "C6",
+        "No client moves a clock, and no timestamp is ahead of one",
         [
             timestamps.check_server_times,
             timestamps.check_timestamp_bounds,
+            timestamps.check_held_timestamps,
             timestamps.check_timestamp_refusals,
         ],
+        [timestamps.check_final_clocks],
     ),
     Promise(
         "E2",

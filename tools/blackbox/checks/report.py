@@ -85,9 +85,13 @@ def check_key_progress(counts: Counter[tuple[str, str]]) -> Iterator[str]:
             yield f"no {kind} had the result {code}"
 
 
+@functools.lru_cache(maxsize=1)
+def load_control_events(directory: Path) -> ClusterHistory:
+    return ClusterHistory(read_events(directory, CONTROL_STREAM))
+
+
 def check_tenant(directory: Path, tenant: str) -> Report:
-    cluster = ClusterHistory(read_events(directory, CONTROL_STREAM))
-    history = TenantHistory(cluster, read_events(directory, tenant))
+    history = TenantHistory(load_control_events(directory), read_events(directory, tenant))
     report = Report(counts=history.counts)
     for promise in PROMISES:
         for checker in promise.tenant_checkers:

@@ -1,62 +1,84 @@
-"""Checks that no client and no entry moves a clock, and that timestamps stay near the clocks."""
+"""Checks the version clocks, and the rules for the time of a key."""
 
 import bisect
+import itertools
 from collections import defaultdict
 from collections.abc import Iterator
 
+import numpy as np
+
 from tools.blackbox.checks.events import Attempt, Entry
-from tools.blackbox.checks.history import TenantHistory
+from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.recording import CLOCK_BOUND_NS, Outcome, parse_token_timestamp
 
 MIN_KEY_LIFETIME_S = 3600
-# A write follows a future-dated version by at most this.
-FUTURE_STEP_LIMIT_NS = 17_000_000
+AGREEMENT_TOLERANCE_NS = 250_000_000
 
 
 def check_server_times(history: TenantHistory) -> Iterator[str]:
+    """No clock falls back, and only a start without a ready peer moves the fastest one."""
     for replica, start, end, server_time in history.server_times:
-        if server_time not in history.cluster.clocks.get_physical_times(replica, start, end):
-            offset_s = (server_time - history.cluster.clocks.get_true_time(end)) / 1e9
-            yield f"the Recall-Time of {replica} at {end:.6f} is off by {offset_s:.3f} s"
+        expected = history.cluster.clocks.get_version_times(replica, start, end)
+        if server_time not in expected:
+            yield f"{replica} had the Recall-Time {server_time} at {end:.6f}, expected {expected}"
+
+
+def check_final_clocks(history: ClusterHistory) -> Iterator[str]:
+    """Connected replicas agree on the version time."""
+    readings = {event["replica"]: event for event in history.events["clock"]}
+    leads = {
+        each["replica"]: history.clocks.compute_leads(
+            each["server_time"], each["start"], each["time"]
+        )
+        for final in history.events["final"]
+        if (each := readings.get(final["replica"]))
+    }
+    for replica, own in leads.items():
+        if any(other.start > own.stop + AGREEMENT_TOLERANCE_NS for other in leads.values()):
+            yield f"the clock of {replica} ends behind another; the leads are {leads}"
+
+
+def check_held_timestamps(history: TenantHistory) -> Iterator[str]:
+    """No entry at or below the watermark of a response is ahead of its `Recall-Time`."""
+    reads = [read for read in history.reads if "server_time" in read.details]
+    watermarks = np.array([read.watermark for read in reads]).reshape(-1, history.origins.capacity)
+    times = np.array([read.details["server_time"] for read in reads], np.int64)
+    for origin, items in itertools.groupby(
+        sorted(history.entries.items()), lambda each: each[0][0]
+    ):
+        entries = [entry for _, entry in items]
+        greatest = np.maximum.accumulate([0, *(entry.timestamp for entry in entries)])
+        sequences = watermarks[:, history.origins.get_index(origin)]
+        counts = np.searchsorted([entry.entry_id[1] for entry in entries], sequences, "right")
+        for index in np.flatnonzero(greatest[counts] > times):
+            yield f"{reads[index]} reflects an entry of {origin} that is ahead of {times[index]}"
 
 
 def check_timestamp_bounds(history: TenantHistory) -> Iterator[str]:
-    """A timestamp is beyond the clock bound only to supersede a future-dated version or erase."""
-    for commit in history.commits:
-        first, physical = commit[0], history.get_commit_times(commit[0])
-        if first.attempt and first.attempt.is_identified:
-            age_ns = physical.start - first.timestamp
-            if age_ns > get_maximum_age(history, first.attempt):
-                yield f"{first.attempt} wrote {first} with a timestamp {age_ns / 1e9:.3f} s old"
-        # Each delete that follows an erase has its own timestamp.
-        for entries in [[each] for each in commit] if first.op == "erase" else [commit]:
-            is_ahead = entries[0].timestamp > physical.stop + CLOCK_BOUND_NS
-            if (is_ahead or entries[0].timestamp > first.timestamp) and not has_predecessor(
-                history, entries
-            ):
-                offset_s = (entries[0].timestamp - physical.stop) / 1e9
-                yield f"{entries[0]} is {offset_s:.3f} s ahead, and follows no such version"
+    """A timestamp is neither ahead of the clock of its origin, nor older than its key allows."""
+    for entry in history.entries.values():
+        times = history.get_commit_times(entry)
+        limit = times.stop
+        if (attempt := entry.attempt) and attempt.is_identified:
+            limit = attempt.fields.get("server_time", limit) if attempt.status == 200 else limit
+            if (age_ns := times.start - entry.timestamp) > get_maximum_age(history, attempt):
+                yield f"{attempt} wrote {entry} with a timestamp {age_ns / 1e9:.3f} s old"
+        if entry.timestamp > limit:
+            yield f"{entry} is {(entry.timestamp - limit) / 1e9:.6f} s ahead of its clock"
+
+
+def check_token_order(history: TenantHistory) -> Iterator[str]:
+    """With any key and headers, a write is later than all that its token covers."""
+    for attempt in history.attempts:
+        seen = parse_token_timestamp(attempt.fields.get("token", ""))
+        for entry in attempt.commit if attempt.is_identified else []:
+            if entry.write_timestamp <= seen:
+                yield f"{attempt} wrote {entry} at {entry.write_timestamp}, with a token at {seen}"
 
 
 def get_maximum_age(history: TenantHistory, attempt: Attempt) -> int:
     retention_s: int = history.cluster.events["cluster"][0]["retention_s"]
-    # A session whose token is future-dated sends every attempt as a first one.
-    can_be_old = attempt.is_retry or is_below_token(attempt)
-    return max(retention_s, MIN_KEY_LIFETIME_S) * 10**9 if can_be_old else CLOCK_BOUND_NS
-
-
-def is_below_token(attempt: Attempt) -> bool:
-    seen = parse_token_timestamp(attempt.fields.get("token", ""))
-    return "timestamp" in attempt.fields and attempt.fields["timestamp"] <= seen
-
-
-def has_predecessor(history: TenantHistory, entries: list[Entry]) -> bool:
-    first = entries[0]
-    return first.op != "erase" and any(
-        0 < first.timestamp - other.timestamp <= FUTURE_STEP_LIMIT_NS
-        for memory_id in {"", *(entry.id for entry in entries)}
-        for other in reversed(history.list_versions(first.assistant, memory_id))
-    )
+    return max(retention_s, MIN_KEY_LIFETIME_S) * 10**9 if attempt.is_retry else CLOCK_BOUND_NS
 
 
 def check_timestamp_refusals(history: TenantHistory) -> Iterator[str]:
@@ -78,25 +100,10 @@ def check_timestamp_refusals(history: TenantHistory) -> Iterator[str]:
         is_recorded = bisect.bisect(starts, attempt.start - 1) == bisect.bisect(starts, attempt.end)
         if is_recorded and not can_refuse(history, attempt, entries):
             yield f"{attempt} with the valid timestamp {attempt.fields['timestamp']} got {error}"
-        if attempt.kind not in ("erase", "delete_by_filter"):
-            # A delete need not follow an erase.
-            has_content = any(each["op"] != "delete" for each in attempt.fields["operations"])
-            for entry in (each for each in entries if has_content or each.op != "erase"):
-                is_later = entry.op != "add" and entry.timestamp >= int(error["timestamp"])
-                if is_later and is_held_winner(history, attempt, entry):
-                    yield f"{attempt} got {error}, although its process held the later {entry}"
-
-
-def is_held_winner(history: TenantHistory, attempt: Attempt, entry: Entry) -> bool:
-    """A put that has just arrived can beat a future-dated update with an earlier timestamp."""
-    versions = reversed(history.list_versions(entry.assistant, entry.id))
-    rivals = (
-        each
-        for each in versions
-        if history.origins.is_covered(each.entry_id, attempt.held)
-        or (each.earliest_time < attempt.end and each.timestamp < entry.timestamp)
-    )
-    return next(rivals, None) is entry
+        held = (e for e in entries if history.origins.is_covered(e.entry_id, attempt.held))
+        seen = parse_token_timestamp(attempt.fields.get("token", ""))
+        if int(error["timestamp"]) <= (minimum := max([seen, *(each.timestamp for each in held)])):
+            yield f"{attempt} got {error}, although its process or its token had {minimum}"
 
 
 def list_affected_entries(history: TenantHistory, attempt: Attempt) -> list[Entry]:
@@ -114,13 +121,12 @@ def list_affected_entries(history: TenantHistory, attempt: Attempt) -> list[Entr
 
 def can_refuse(history: TenantHistory, attempt: Attempt, entries: list[Entry]) -> bool:
     timestamp: int = attempt.fields["timestamp"]
-    physical = history.cluster.clocks.get_physical_times(
-        attempt.replica, attempt.start, attempt.end
+    times = history.cluster.clocks.get_version_times(attempt.replica, attempt.start, attempt.end)
+    minimum = max(
+        times.stop - get_maximum_age(history, attempt),
+        parse_token_timestamp(attempt.fields.get("token", "")) + 1,
     )
-    future = physical.start + CLOCK_BOUND_NS
-    if not physical.stop - get_maximum_age(history, attempt) <= timestamp <= future:
-        return True
-    if not attempt.is_retry and is_below_token(attempt):
+    if not minimum <= timestamp <= times.start + CLOCK_BOUND_NS:
         return True
     must_be_latest = not attempt.is_retry or "base" in attempt.fields
-    return any(entry.timestamp >= (timestamp if must_be_latest else future) for entry in entries)
+    return must_be_latest and any(entry.timestamp >= timestamp for entry in entries)

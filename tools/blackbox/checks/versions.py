@@ -13,7 +13,7 @@ from tools.blackbox.checks.inference import get_held_watermark
 from tools.blackbox.checks.model import Version, replay_reads
 from tools.blackbox.checks.writes import group_attempts
 from tools.blackbox.embeddings import generate_embedding
-from tools.blackbox.recording import CLOCK_BOUND_NS
+from tools.blackbox.recording import get_replica_name
 
 
 @functools.lru_cache(maxsize=1)
@@ -41,16 +41,17 @@ def resolve_memories(history: TenantHistory) -> list[tuple[Read, Memory, list[Ve
 
 
 def list_default_times(history: TenantHistory, entries: Iterable[Entry]) -> list[range]:
-    """Returns ranges of microseconds: each timestamp, or the physical time if it is far ahead."""
-    ranges = []
-    for entry in entries:
-        physical, timestamp = history.get_commit_times(entry), entry.write_timestamp
-        if timestamp <= physical.stop + CLOCK_BOUND_NS:
-            ranges.append(range(timestamp // 1000, timestamp // 1000 + 1))
-        if timestamp > physical.start + CLOCK_BOUND_NS:
-            end = min(physical.stop, timestamp - CLOCK_BOUND_NS)
-            ranges.append(range(physical.start // 1000, end // 1000 + 1))
-    return ranges
+    """Returns the possible default dates of `entries`, as ranges of microseconds."""
+    return [
+        range(dates.start // 1000, (dates.stop - 1) // 1000 + 1)
+        for entry in entries
+        for dates in history.cluster.clocks.list_dates(
+            entry.write_timestamp,
+            get_replica_name(entry.entry_id[0]),
+            entry.earliest_time,
+            entry.latest_time,
+        )
+    ]
 
 
 @functools.lru_cache(maxsize=50_000)

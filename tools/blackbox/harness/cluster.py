@@ -90,9 +90,12 @@ class Cluster:
             await asyncio.sleep(0.05)
 
     async def fetch_status(self, replica: Replica) -> Json:
-        """Returns an empty object if `replica` does not answer."""
-        status, response = await self.transport.send_request(replica.name, "GET", "/v1/status")
-        return response if status == 200 else {}
+        """Records the clock of `replica`. Returns an empty object if it does not answer."""
+        name, start = replica.name, time.monotonic()
+        result = await self.transport.exchange_request(name, "GET", "/v1/status", None, None)
+        if reading := result.get("server_time"):
+            self.recorder.record_control("clock", replica=name, start=start, server_time=reading)
+        return dict(result["response"]) if result["status"] == 200 else {}
 
     async def fetch_statuses(self, replicas: Iterable[Replica] | None = None) -> list[Json]:
         return await asyncio.gather(*map(self.fetch_status, replicas or self.replicas))
@@ -254,9 +257,10 @@ class Cluster:
         await self.restart_replica(replica)
 
     async def restart_with_clocks(self, replicas: list[Replica], offset_s: int) -> None:
+        """For a single replica, all others must be ready."""
         await asyncio.gather(*(replica.kill() for replica in replicas))
         for replica in replicas:
-            replica.clock_offset_s = offset_s
+            replica.clock_offset_s, replica.has_ready_peer = offset_s, len(replicas) == 1
             await self.restart_replica(replica)
 
     async def restart_in_turn(self) -> None:

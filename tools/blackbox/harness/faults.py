@@ -17,7 +17,7 @@ from typing import TypeVar
 from tools.blackbox.harness.cluster import Cluster
 from tools.blackbox.harness.disk import BLOCK_BYTES
 from tools.blackbox.harness.network import Link
-from tools.blackbox.harness.probes import wait_for_write, write_large_batch
+from tools.blackbox.harness.probes import measure_date_offset, wait_for_write, write_large_batch
 from tools.blackbox.harness.read_errors import inject_read_error
 from tools.blackbox.harness.replica import Replica
 
@@ -83,6 +83,7 @@ class FaultInjector:
             "slow_link": self._heal_over_slow_link,
             "clocks_ahead": functools.partial(self._shift_clocks, 1),
             "clocks_behind": functools.partial(self._shift_clocks, -1),
+            "clocks_one_wrong": self._shift_one_clock,
             "kill": self._kill_replicas,
             "pause": self._pause_replica,
             "compact": self._compact_logs,
@@ -112,7 +113,7 @@ class FaultInjector:
         if len(cluster.replicas) < 3:
             self.skip_reasons |= dict.fromkeys(("flip_log", "read_error"), "needs 3 replicas")
         if min(cluster.options.region_count, cluster.options.replicas_per_region) < 2:
-            for name in ("slow_link", "clocks_ahead", "clocks_behind"):
+            for name in ("slow_link", "clocks_ahead", "clocks_behind", "clocks_one_wrong"):
                 self.skip_reasons[name] = "needs 2 x 2 replicas"
 
     def add_operations(self, operations: dict[str, Fault]) -> None:
@@ -255,13 +256,30 @@ class FaultInjector:
         await self.wait_for_repairs()
         with partition_links(cluster, cluster.get_boundary_links(region), is_reset=True):
             await cluster.restart_with_clocks(region, offset_s)
-            event = await wait_for_write(cluster, self.target)
-            has_fired = (event["server_time"] / 1e9 - time.time()) / offset_s > 0.5
+            has_fired = await measure_date_offset(cluster, self.target) / offset_s > 0.5
             await self.sleep_interval(1.0)
         await cluster.wait_until_replicated()
         await self.sleep_interval(1.0)
         await cluster.restart_with_clocks(region, 0)
-        return bool(has_fired)
+        return has_fired
+
+    async def _shift_one_clock(self) -> bool:
+        """Restarts one replica with a wrong clock beside ready peers, which affects no order."""
+        cluster, offset_s = (
+            self.cluster,
+            self.rng.choice([1, -1]) * self.rng.choice(CLOCK_OFFSETS_S),
+        )
+        await self.wait_for_repairs()
+        await cluster.restart_with_clocks([self.target], offset_s)
+        await wait_for_write(cluster, self.target)
+        await self.sleep_interval(1.0)
+        await cluster.wait_for_status(
+            self.target,
+            "wrong clock",
+            lambda status: status["clock_offset_seconds"] / offset_s > 0.5,
+        )
+        await cluster.restart_with_clocks([self.target], 0)
+        return True
 
     async def _kill_replicas(self) -> bool:
         replicas = self.cluster.replicas

@@ -1,6 +1,8 @@
 """Recorded requests that a fault or an operation sends to one replica."""
 
+import time
 import uuid
+from datetime import datetime
 
 from tools.blackbox.harness.cluster import Cluster
 from tools.blackbox.harness.replica import Replica
@@ -42,6 +44,14 @@ async def wait_for_write(
 
     await cluster.wait_until(f"acknowledged write on {replica.name}", is_acknowledged)
     return event
+
+
+async def measure_date_offset(cluster: Cluster, replica: Replica) -> float:
+    """Returns the seconds by which the default date of a write on `replica` is ahead."""
+    await wait_for_write(cluster, replica)
+    path = f"/v1/assistants/{ASSISTANT}/memories/m0"
+    memory = await cluster.send_until_accepted(replica, "GET", path)
+    return datetime.fromisoformat(memory["updated_at"]).timestamp() - time.time()
 
 
 async def write_large_batch(cluster: Cluster, replica: Replica, byte_count: int) -> None:

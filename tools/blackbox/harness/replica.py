@@ -31,6 +31,8 @@ class Replica:
         self.disk: LoopDisk | None = None
         self.clock_offset_s = 0
         """The error of the wall clock, from the next start on."""
+        self.has_ready_peer = False
+        """Whether it starts with that error beside a ready peer, so that no clock may move."""
         self._binary = binary
         self._copy_directory = directory / "old-data"
         self.output_path = directory.parent.parent / f"{self.name}.log"
@@ -56,7 +58,10 @@ class Replica:
         assert self._process is None, f"{self.name} is already running"
         self._is_killed = False
         self._recorder.record_control(
-            "start", replica=self.name, clock_offset_s=self.clock_offset_s
+            "start",
+            replica=self.name,
+            clock_offset_s=self.clock_offset_s,
+            has_ready_peer=self.has_ready_peer,
         )
         command = build_clock_prefix(self.directory.parent, self.clock_offset_s)
         command += [str(self._binary), "serve", "--config", str(self.config_path)]

@@ -11,7 +11,6 @@ from urllib.parse import quote, urlencode
 from tools.blackbox.embeddings import encode_embedding
 from tools.blackbox.harness.transport import Transport
 from tools.blackbox.recording import (
-    CLOCK_BOUND_NS,
     Json,
     Outcome,
     Recorder,
@@ -22,7 +21,6 @@ from tools.blackbox.recording import (
 )
 
 TIMESTAMPED_KEY_PREFIX = "recallstore-v2."
-TIMESTAMP_STEP_NS = 1000
 RETRY_BACKOFF_S = 0.02
 OPTION_HEADERS = {
     # Replicas must ignore this header, which older clients send.
@@ -82,9 +80,8 @@ class Session:
     token: str | None = None
 
     def choose_timestamp(self) -> int:
-        now = self.transport.get_cluster_time_ns()
         seen = parse_token_timestamp(self.token or "")
-        return seen + TIMESTAMP_STEP_NS if now <= seen <= now + CLOCK_BOUND_NS else now
+        return max(self.transport.get_cluster_time_ns(), seen + 1)
 
     async def send_write(
         self, write: Write, replicas: Iterable[str], is_in_doubt: bool = False
@@ -96,7 +93,7 @@ class Session:
         event: Json = {}
         for replica in replicas:
             if write.timestamp is None or is_in_doubt:
-                event = await self._send_retry(write, replica)
+                event = await self.send_attempt(write, replica, {})
             else:
                 event = await self._send_first_attempt(write, replica)
             outcome = classify_outcome(event["status"], event["response"])
@@ -117,15 +114,8 @@ class Session:
         event = await self.send_attempt(write, replica, {"is_first_attempt": True})
         if timestamp := event["response"].get("error", {}).get("timestamp"):
             write.timestamp = int(timestamp)
-            event = await self._send_retry(write, replica)
+            event = await self.send_attempt(write, replica, {})
         return event
-
-    async def _send_retry(self, write: Write, replica: str) -> Json:
-        """With wrong clocks, only the checks of a first attempt order it after the session."""
-        seen = parse_token_timestamp(self.token or "")
-        is_unordered = write.timestamp is not None and write.timestamp <= seen
-        needs_header = is_unordered and not write.has_external_timestamp
-        return await self.send_attempt(write, replica, {"is_first_attempt": needs_header})
 
     async def send_attempt(self, write: Write, replica: str, options: Json) -> Json:
         body: Json | None = None

@@ -1,6 +1,8 @@
 """Faults in a history's clocks and timestamped keys."""
 
-from tools.blackbox.checks import held_versions, reads, timestamps, versions, writes
+import base64
+
+from tools.blackbox.checks import held_versions, ordering, reads, timestamps, versions, writes
 from tools.blackbox.tests.planted_faults.registry import detected_by
 from tools.blackbox.tests.sample_history import SECOND, SECOND_NS, create_operation
 
@@ -8,22 +10,25 @@ DAY_S = 86_400
 DAY_NS = DAY_S * SECOND_NS
 
 
-def add_future_dated_put(history):
-    """r2-1, whose clock is a day ahead, writes "f", and r1-1 then holds it."""
+def create_token(timestamp):
+    groups = [timestamp >> shift & 0x7F | 0x80 for shift in range(0, 63, 7)]
+    return base64.urlsafe_b64encode(bytes([*groups, 0])).decode().rstrip("=")
+
+
+def add_put_after_clock_jump(history):
+    """r2-1 starts alone with a clock that is a day ahead and writes "f", which r1-1 then holds."""
     history.get_last_control("start")["clock_offset_s"] = DAY_S
     operations = [create_operation("put", "f", 20)]
-    history.add_write("future", "put", operations, SECOND, timestamp=DAY_NS, session="other")
+    history.add_write("jumped", "put", operations, SECOND, timestamp=DAY_NS, session="other")
     history.add_read("held", "get", {"id": "absent"}, {})
+    history.requests["held"]["server_time"] = DAY_NS
+    history.include_in_final_state(row_count=5)
 
 
-def add_erase_of_future_dated_put(history):
-    add_future_dated_put(history)
-    history.add_write("last erase", "erase", [{"op": "erase"}, {"op": "delete", "id": "f"}])
-    del history.requests["last erase"]["operations"][1]
-    del history.get_response("last erase")["receipts"][1]
-    version = dict.fromkeys(("timestamp", "generation", "revision"), DAY_NS + 1000)
-    history.commits["last erase"][1].update(version)
-    history.include_in_final_state(row_count=0)
+def add_clock_reading(history, replica, lead_s):
+    history.add_control("clock", replica=replica)
+    event = history.get_last_control("clock")
+    event.update(start=event["time"], server_time=(event["time"] + lead_s) * SECOND_NS)
 
 
 def add_late_put(history):
@@ -47,28 +52,47 @@ def accept_first_attempt_below_a_held_version(history):
     history.requests["late"]["is_first_attempt"] = True
 
 
-@detected_by(held_versions.check_held_versions)
-def accept_retry_below_a_future_dated_version(history):
-    add_future_dated_put(history)
-    history.add_write("late", "delete", [{"op": "delete", "id": "f"}], timestamp=60 * SECOND_NS)
+@detected_by(timestamps.check_held_timestamps)
+def hold_timestamp_ahead_of_the_clock(history):
+    add_put_after_clock_jump(history)
+    history.requests["held"]["server_time"] -= 1
 
 
-@detected_by(held_versions.check_held_versions)
-def miss_future_dated_memory_in_an_erase(history):
-    add_erase_of_future_dated_put(history)
-    del history.commits["last erase"][1]
+@detected_by(timestamps.check_server_times, timestamps.check_timestamp_bounds)
+def follow_wrong_wall_clock_beside_a_ready_peer(history):
+    add_put_after_clock_jump(history)
+    history.get_last_control("start")["has_ready_peer"] = True
 
 
-@detected_by(timestamps.check_timestamp_bounds)
-def take_timestamp_from_another_memory(history):
-    add_future_dated_put(history)
-    history.add_write("dragged", "put", [create_operation("put", "g", 21)], timestamp=DAY_NS + 1)
+@detected_by(timestamps.check_server_times, timestamps.check_timestamp_bounds)
+def follow_the_time_of_a_key(history):
+    add_put_after_clock_jump(history)
+    history.get_last_control("start")["clock_offset_s"] = 0
 
 
 @detected_by(timestamps.check_server_times)
-def follow_the_clock_of_another_region(history):
-    add_future_dated_put(history)
-    history.requests["held"]["server_time"] = DAY_NS
+def set_clock_back(history):
+    add_clock_reading(history, "r1-1", DAY_S)
+    add_put_after_clock_jump(history)
+
+
+@detected_by(timestamps.check_final_clocks)
+def ignore_the_clock_of_a_peer(history):
+    add_clock_reading(history, "r1-1", 0)
+    add_clock_reading(history, "r2-1", 1)
+
+
+@detected_by(held_versions.check_held_versions)
+def miss_memory_in_an_erase_after_a_clock_jump(history):
+    add_put_after_clock_jump(history)
+    history.add_write("last erase", "erase", [{"op": "erase"}])
+
+
+@detected_by(timestamps.check_token_order, ordering.check_causal_order)
+def accept_key_below_the_token(history):
+    add_late_put(history)
+    token = create_token(history.commits["batch"][1]["timestamp"])
+    history.requests["late"].update(session="s", token=token, has_external_timestamp=True)
 
 
 @detected_by(timestamps.check_timestamp_refusals)
