@@ -47,3 +47,32 @@ No replica was killed in these runs. Greatest anonymous memory, in MiB:
 | 4 million | 1,317 | | | | 795 |
 | 1 million, and 3 million assistants of one memory | 1,317 | | 899, with the audit after it | | |
 | 10 million | 3,148 | 975 | 1,399 | 544 | |
+
+## One limit, with a cache that shrinks
+
+The fixed sizes above failed in two ways. Other parts grew beside a cache that did not shrink, and a search loaded its whole assistant before the cache could refuse it.
+An assistant that the cache refused was loaded again by each search.
+
+**The rest is measured, not summed.** A sum of counters would miss stacks, fragmentation and any structure that is added later, so it was not built. A thread reads the
+anonymous resident memory every 20 ms, and sets the capacity to the cache's size plus the distance to a target. The counters only explain the total in the metrics.
+Freed memory stays resident for about 2 s, so evicting the whole excess at each check would pay for it a hundred times. A small excess is therefore evicted over
+100 checks. Beyond a quarter of the reserve, the allocator is purged, and what then remains is evicted at once.
+
+**A large load makes room first.** The run directories give a view's size before any read. Above 2 MiB, the cache evicts before it loads. Views that are in use are not
+evicted, since that would free nothing. `quick_cache` was replaced by a sharded table that evicts the least recently used of 16 samples. The hit rates were not compared.
+
+**An assistant that does not fit is read in ranges of ids.** Each run holds an assistant's chunks in id order, so all ids up to the lowest last id of the loaded chunks
+are complete. They form an ordinary view, and searches, lists, exports and audits visit these parts in turn. The cluster audit now compares sums of record hashes, which needs no lookup by id.
+
+Four concurrent searches of one assistant with 200,000 memories, three times in a row. Each row is one run on a busy 32-core machine, and each answer was compared with a second replica's.
+
+| Build | cgroup limit; `memory_budget_mb` | Greatest anonymous memory | First searches | Later searches |
+|---|---|---|---|---|
+| 0.2.0 | 157 MiB; 30 | **Killed** at 155 MiB | | |
+| With parts | 157 MiB; 30 | 25 MiB | 131 to 223 ms | 92 to 183 ms |
+| 0.2.0 | 300 MiB; 280 | 167 MiB | 172 to 276 ms | 99 to 223 ms |
+| With parts; the view fits in the cache | 300 MiB; 280 | 123 MiB | 148 to 163 ms | 13 to 40 ms |
+
+The last row gains from the division of the cache: index data now gets four fifths instead of half.
+
+**Not done.** The cache of entries keeps its fixed fifth, and does not shrink. The resizing was not measured under sustained load.
