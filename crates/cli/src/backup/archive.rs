@@ -65,9 +65,10 @@ impl ArchiveWriter {
         self.file.path().parent().expect("the file was created in a directory")
     }
 
+    /// The frames that follow must have the format version of `header.source`.
     pub fn write_header(&mut self, kind: ArchiveKind, header: &Header) -> Result<()> {
         let (kind, json) = (kind.as_str(), serde_json::to_string(header)?);
-        self.write_bytes(format!("{kind} {BACKUP_FORMAT_VERSION}\n{json}\n").as_bytes())
+        self.write_bytes(format!("{kind} {}\n{json}\n", header.source.format_version).as_bytes())
     }
 
     pub fn write_frames(&mut self, frames: &Entries) -> Result<()> {

@@ -31,13 +31,14 @@ pub struct ExportArguments {
 pub struct DeletionEncoder {
     origin: Origin,
     last_sequence: Sequence,
+    format_version: u32,
 }
 
 impl DeletionEncoder {
-    pub fn new() -> Self {
+    pub fn new(format_version: u32) -> Self {
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let replica = "restore".parse().expect("the name is valid");
-        Self { origin: Origin { incarnation, replica }, last_sequence: Sequence(0) }
+        Self { origin: Origin { incarnation, replica }, last_sequence: Sequence(0), format_version }
     }
 
     pub fn entry_count(&self) -> u64 {
@@ -79,7 +80,13 @@ impl DeletionEncoder {
         let mut builder = FrameBuilder::new(self.origin, None);
         builder.push_entry(draft);
         self.last_sequence = self.last_sequence.next();
-        builder.finish_frame(Stamp { cluster_id, first_sequence: self.last_sequence, timestamp })
+        let frame = builder.finish_frame(Stamp {
+            cluster_id,
+            first_sequence: self.last_sequence,
+            timestamp,
+        });
+        // The entry has no sections, so only format 1 encodes it differently.
+        if self.format_version == 1 { frame.to_format_1_deletion() } else { frame }
     }
 }
 
@@ -138,11 +145,13 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     let mut watermark = exported.clone();
     watermark.extend(source.watermark.0);
     source.watermark = watermark.iter().collect();
+    // A rollback restores both files with the release that wrote the backup.
+    source.format_version = backup.header.source.format_version;
+    let mut encoder = DeletionEncoder::new(source.format_version);
     let (start, end) = (backup.header.source.created_at, source.created_at);
     let since = Some(backup.header.source.watermark);
     writer.write_header(ArchiveKind::Deletions, &Header { source, since })?;
 
-    let mut encoder = DeletionEncoder::new();
     if let Some(mut previous) = previous {
         previous
             .read_frames(|frames| writer.write_frames(&encoder.copy_entries(frames.iter())))

@@ -113,7 +113,7 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
     let replica_directory = create_staging_directory(&options.directory)?;
     let directory = &replica_directory.path().join("data");
     let mut log = StagedLog::create(directory, cluster_id)?;
-    let mut encoder = DeletionEncoder::new();
+    let mut encoder = DeletionEncoder::new(source.format_version);
     if let Some(mut deletions) = deletions {
         deletions
             .read_frames(|frames| log.append_frames(&encoder.copy_entries(frames.iter())))

@@ -1,60 +1,74 @@
-//! Files that `scripts/generate-fixture` wrote in format 1, which every later version must read.
+//! Files that `scripts/generate-fixture` wrote in each released format, which later ones must read.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use recallstore_model::DISK_FORMAT_VERSION;
+use recallstore_model::{DISK_FORMAT_VERSION, Entries};
 use recallstore_testkit::Cluster;
 use serde_json::Value;
 
 use crate::backup::restore_pair;
 use crate::support::*;
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
+const FORMAT_VERSIONS: [u32; 2] = [1, 2];
 
-fn read_text(name: &str) -> String {
-    fs::read_to_string(Path::new(FIXTURE).join(name)).unwrap()
+fn locate_fixture(version: u32) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
 }
 
-fn read_json(name: &str) -> Value {
-    read_text(name).parse().unwrap()
+fn read_text(fixture: &Path, name: &str) -> String {
+    fs::read_to_string(fixture.join(name)).unwrap()
 }
 
-fn check_answers(cluster: &Cluster) {
+fn read_json(fixture: &Path, name: &str) -> Value {
+    read_text(fixture, name).parse().unwrap()
+}
+
+fn check_answers(cluster: &Cluster, fixture: &Path) {
     let run_with_key = |key: &str, arguments: &[&str]| {
         let mut command = build_command(BINARY, cluster.directory(), arguments);
         CommandOutput::capture(command.args(["--replica", "r1-1"]).env("RECALLSTORE_API_KEY", key))
     };
     let search = ["search", "ada", "green tea", "--filter", r#"{"round": 2}"#, "--json"];
-    let response = run_with_key(&read_text("active.key"), &search).expect_json();
-    assert_eq!(response["results"], read_json("search.json")["results"]);
-    run_with_key(&read_text("revoked.key"), &search).expect_failure(1, "was revoked");
+    let response = run_with_key(&read_text(fixture, "active.key"), &search).expect_json();
+    assert_eq!(response["results"], read_json(fixture, "search.json")["results"]);
+    run_with_key(&read_text(fixture, "revoked.key"), &search).expect_failure(1, "was revoked");
     assert_eq!(
         run_with_key(cluster.admin_key(), &["export"]).expect_success(),
-        read_text("export.jsonl")
+        read_text(fixture, "export.jsonl")
     );
 }
 
-#[test]
-fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
+/// Starts `r1-1` with the data directory of `fixture`, and `r2-1` with an empty one.
+fn start_upgraded_pair(fixture: &Path) -> Cluster {
     let cluster = build_pair().with_dimension(16).create_stopped().unwrap();
-    let cluster_id = read_text("cluster-id");
+    let cluster_id = read_text(fixture, "cluster-id");
     for replica in cluster.replicas() {
         replica.edit_config(|config| config["cluster_id"] = cluster_id.trim().into());
     }
     for subdirectory in ["data/log", "data/rows", "data/index"] {
         let target = cluster["r1-1"].directory.join(subdirectory);
         fs::create_dir_all(&target).unwrap();
-        for file in Path::new(FIXTURE).join(subdirectory).read_dir().unwrap().map(Result::unwrap) {
+        for file in fixture.join(subdirectory).read_dir().unwrap().map(Result::unwrap) {
             fs::copy(file.path(), target.join(file.file_name())).unwrap();
         }
     }
     cluster.start_replicas().unwrap();
+    cluster
+}
 
-    check_answers(&cluster);
+#[test]
+fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
+    FORMAT_VERSIONS.into_iter().for_each(check_data_directory);
+}
+
+fn check_data_directory(version: u32) {
+    let fixture = &locate_fixture(version);
+    let cluster = start_upgraded_pair(fixture);
+    check_answers(&cluster, fixture);
     let members = run_command(cluster.directory(), &["cluster", "members", "--json"]).expect_json();
     assert_eq!(members["removed"][0], "r3-1");
-    let expected = read_json("audit.json");
+    let expected = read_json(fixture, "audit.json");
     for replica in cluster.replicas() {
         let audit = replica.build_request("POST", "/v1/audit").send().expect_ok();
         for field in ["ok", "digest", "watermark", "row_count"] {
@@ -65,15 +79,56 @@ fn the_data_directory_opens_without_a_repair_and_fills_an_empty_peer() {
     for message in ["unusable run", "truncating", "damaged", "corrupt"] {
         assert!(!output.contains(message), "{output}");
     }
-    assert!(output.contains("discarding a run of another format version"), "{output}");
-    // Release 0.1.0 refuses a log in which any file with a segment's name has another version.
+    let has_discarded_rows = output.contains(r#"another format version directory="rows""#);
+    assert_eq!(has_discarded_rows, version == 1, "{output}");
+    // Older releases refuse a log in which any file with a segment's name has a newer version.
     let guard = fs::read(cluster["r1-1"].directory.join("data/log/0-0.log")).unwrap();
     assert_eq!(guard[16..20], DISK_FORMAT_VERSION.to_le_bytes());
 }
 
 #[test]
 fn the_backup_and_its_deletions_restore_to_the_same_answers() {
-    let cluster = restore_pair(Path::new(FIXTURE), "backup --deletions deletions --keys keep");
-    cluster.start_replicas().unwrap();
-    check_answers(&cluster);
+    for fixture in &FORMAT_VERSIONS.map(locate_fixture) {
+        let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");
+        cluster.start_replicas().unwrap();
+        check_answers(&cluster, fixture);
+    }
+}
+
+/// The older release refused a converted file, so a rollback returned erased data and revoked keys.
+#[test]
+fn exported_deletions_keep_the_format_of_their_backup() {
+    for version in FORMAT_VERSIONS {
+        let fixture = &locate_fixture(version);
+        let cluster = start_upgraded_pair(fixture);
+        let directory = cluster.directory();
+        for name in ["backup", "deletions"] {
+            fs::copy(fixture.join(name), directory.join(name)).unwrap();
+        }
+        run_command(directory, &["delete", "ada", "--all"]).expect_success();
+        let arguments = ["backup", "export-deletions", "deletions", "--since", "backup"];
+        CommandOutput::capture(build_command(BINARY, directory, &arguments).current_dir(directory))
+            .expect_success();
+
+        let bytes = fs::read(directory.join("deletions")).unwrap();
+        let parts = Vec::from_iter(bytes.splitn(3, |byte| *byte == b'\n'));
+        assert_eq!(parts[0], format!("recallstore deletions {version}").as_bytes());
+        let (frames, _) = Entries::parse_frames(parts[2].to_vec().into());
+        assert!(frames.iter().any(|entry| (entry.assistant(), entry.id()) == ("ada", "")));
+        assert!(frames.iter().all(|entry| entry.is_format_1() == (version == 1)));
+    }
+}
+
+#[test]
+fn a_future_dated_memory_of_format_2_can_be_erased_and_changes_no_later_date() {
+    let cluster = start_upgraded_pair(&locate_fixture(2));
+    let get_memory = |path| cluster["r2-1"].build_request("GET", path).send();
+    let future = get_memory("/v1/assistants/future/memories/dated").expect_ok();
+    for arguments in [&["delete", "future", "--all"][..], &["add", "ada", "New", "--id", "new"]] {
+        run_command(cluster.directory(), arguments).expect_success();
+    }
+    cluster.wait_until_converged();
+    assert_eq!(get_memory("/v1/assistants/future/memories/dated").status, 404);
+    let added = get_memory("/v1/assistants/ada/memories/new").expect_ok();
+    assert!(added["created_at"].as_str() < future["created_at"].as_str(), "{added}");
 }

@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use bytemuck::Zeroable;
 
-use super::header::{CHECKSUM_BYTES, FLAG_ENDS_FRAME, Field, HEADER_BYTES, Header, write_checksum};
+use super::header::{
+    CHECKSUM_BYTES, FLAG_ENDS_FRAME, FLAG_FORMAT_2, Field, HEADER_BYTES, Header, write_checksum,
+};
 use super::{Entries, Entry, OperationKind};
 use crate::{ClusterId, Incarnation, LostOperation, RequestKey, Sequence};
 
@@ -41,6 +43,19 @@ impl<'a> Entry<'a> {
         };
         write_checksum(&mut bytes);
         Entries::from_verified(bytes)
+    }
+}
+
+impl Entries {
+    /// Encodes this frame as release 0.1.0 did. It must be one delete, erase or key revocation
+    /// without sections.
+    pub fn to_format_1_deletion(&self) -> Self {
+        let mut bytes = self.as_bytes().to_vec();
+        let header: &mut Header = bytemuck::from_bytes_mut(&mut bytes[..HEADER_BYTES]);
+        assert_eq!(header.locate_field(Field::Extension).start, self.byte_count());
+        header.flags &= !FLAG_FORMAT_2;
+        write_checksum(&mut bytes);
+        Self::from_verified(bytes)
     }
 }
 
