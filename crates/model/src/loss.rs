@@ -125,13 +125,20 @@ struct LossState {
 
 /// The losses of a cluster. It is a function of the set of records.
 #[derive(Clone, Default)]
-pub struct LossTable(imbl::OrdMap<LossId, LossState>);
+pub struct LossTable {
+    states: imbl::OrdMap<LossId, LossState>,
+    /// The entries that follow a declaration in its frame.
+    successors: imbl::OrdSet<(Incarnation, Sequence)>,
+}
 
 impl LossTable {
     /// Ignores an entry that is no loss record.
     #[inline]
     pub fn apply_entry(&mut self, entry: Entry<'_>) {
         let Some(record) = LossRecord::from_entry(entry) else { return };
+        if matches!(record, LossRecord::Declared(_)) && !entry.ends_frame() {
+            self.successors.insert((entry.incarnation(), entry.sequence().next()));
+        }
         let empty = LossState::default();
         let (id, state) = match record {
             LossRecord::Declared(loss) => (loss.id, LossState { loss: Some(loss), ..empty }),
@@ -142,32 +149,45 @@ impl LossTable {
     }
 
     pub fn merge_table(&mut self, other: Self) {
-        other.0.into_iter().for_each(|(id, state)| self.merge_state(id, state));
+        self.successors.extend(other.successors);
+        other.states.into_iter().for_each(|(id, state)| self.merge_state(id, state));
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.states.is_empty()
     }
 
-    pub fn is_declared(&self, id: LossId) -> bool {
-        self.0.contains_key(&id)
+    /// Returns the id under which `id` was declared. They differ after a partial recovery.
+    pub fn find_declared_id(&self, id: LossId) -> Option<LossId> {
+        let mut candidates = self.states.range(..=id).rev().map(|(declared, _)| *declared);
+        candidates.find(|declared| (declared.origin, declared.last) == (id.origin, id.last))
+    }
+
+    /// Whether a repair wrote the entry to supersede a lost one.
+    pub fn is_successor(&self, entry: (Incarnation, Sequence)) -> bool {
+        self.successors.contains(&entry)
     }
 
     /// Returns the loss that includes the entry, unless the entry was recovered.
     pub fn find_loss(&self, origin: Origin, sequence: Sequence) -> Option<LossId> {
         let bound = LossId { origin, first: sequence, last: Sequence(u64::MAX) };
-        let (id, state) = self.0.get_prev(&bound)?;
+        let (id, state) = self.states.get_prev(&bound)?;
         let is_lost = id.origin == origin && state.last_recovered < sequence && sequence <= id.last;
         is_lost.then_some(*id)
     }
 
-    pub fn iter_unaccepted(&self) -> impl Iterator<Item = &Loss> {
-        self.0.values().filter(|state| !state.is_accepted).filter_map(|state| state.loss.as_ref())
+    /// Yields the part of each unaccepted loss that was not recovered.
+    pub fn iter_unaccepted(&self) -> impl Iterator<Item = Loss> {
+        self.states.values().filter(|state| !state.is_accepted).filter_map(|state| {
+            let mut loss = state.loss.clone().filter(|loss| state.last_recovered < loss.id.last)?;
+            loss.id.first = loss.id.first.max(state.last_recovered.next());
+            Some(loss)
+        })
     }
 
     /// Yields each loss with the last of its sequences that was recovered, or zero.
     pub fn iter_losses(&self) -> impl Iterator<Item = (&Loss, Sequence)> {
-        self.0.values().filter_map(|state| Some((state.loss.as_ref()?, state.last_recovered)))
+        self.states.values().filter_map(|state| Some((state.loss.as_ref()?, state.last_recovered)))
     }
 
     /// The part of `iter_losses` that belongs to `origin`.
@@ -176,12 +196,12 @@ impl LossTable {
         origin: Origin,
     ) -> impl Iterator<Item = (&Loss, Sequence)> {
         let build_bound = |sequence| LossId { origin, first: sequence, last: sequence };
-        (self.0.range(build_bound(Sequence(0))..=build_bound(Sequence(u64::MAX))))
+        (self.states.range(build_bound(Sequence(0))..=build_bound(Sequence(u64::MAX))))
             .filter_map(|(_, state)| Some((state.loss.as_ref()?, state.last_recovered)))
     }
 
     fn merge_state(&mut self, id: LossId, other: LossState) {
-        let state = self.0.entry(id).or_default();
+        let state = self.states.entry(id).or_default();
         state.is_accepted |= other.is_accepted;
         state.last_recovered = state.last_recovered.max(other.last_recovered);
         // Several replicas can declare one loss. The one that knew most about it counts.

@@ -6,10 +6,10 @@ use base64_simd::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use self::write_summary::{EarlierWrites, WriteSummary};
+use self::write_summary::{BloomFilter, WriteSummary};
 use crate::{
-    DateTime, Entry, ErrorCode, Incarnation, LossId, LossTable, Sequence, StoreError, Timestamp,
-    Version, VersionVector,
+    DateTime, Entry, ErrorCode, Incarnation, Loss, LossId, LossTable, Sequence, StoreError,
+    Timestamp, Version, VersionVector,
 };
 
 const SIGNATURE_BYTES: usize = 16;
@@ -82,23 +82,22 @@ impl ReadPosition {
 
 impl Token {
     pub fn record_write(&mut self, incarnation: Incarnation, sequence: Sequence) {
-        let earlier = EarlierWrites { first_sequence: sequence, reported_loss_count: 0 };
-        self.insert_write((incarnation, sequence), earlier);
+        self.insert_write((incarnation, sequence), sequence);
     }
 
-    fn insert_write(&mut self, mut write: (Incarnation, Sequence), mut earlier: EarlierWrites) {
+    fn insert_write(&mut self, mut write: (Incarnation, Sequence), mut first: Sequence) {
         if let Some(index) = self.writes.iter().position(|own| own.0 == write.0) {
             write.1 = write.1.max(self.writes[index].1);
-            earlier = earlier.merge_with(self.summary.origins[index]);
+            first = first.min(self.summary.first_sequences[index]);
             self.remove_write(index);
         }
         self.writes.push(write);
-        self.summary.origins.push(earlier);
+        self.summary.first_sequences.push(first);
     }
 
     fn remove_write(&mut self, index: usize) {
         self.writes.remove(index);
-        self.summary.origins.remove(index);
+        self.summary.first_sequences.remove(index);
     }
 
     /// Removes the session's writes on `incarnation` after the sequence `surviving`.
@@ -118,34 +117,47 @@ impl Token {
         let restored: Vec<_> =
             self.omitted.extract_if(.., |omitted| is_lost(omitted.dependent)).collect();
         for OmittedWrite { write, .. } in restored {
-            self.insert_write(write, EarlierWrites::default());
+            self.insert_write(write, Sequence(0));
         }
     }
 
-    /// Returns the losses that can include a write of the session, unless they were reported to it,
+    /// Returns the losses that can include a write of the session, unless all were reported to it,
     /// and marks them as reported. `watermark` supplies the names of the origins.
     pub fn take_unreported_losses(
         &mut self,
         losses: &LossTable,
         watermark: &VersionVector,
     ) -> Vec<LossId> {
-        let mut unreported = Vec::new();
-        for (index, &(incarnation, last)) in self.writes.iter().enumerate() {
+        let mut matching = Vec::new();
+        for ((incarnation, last), first) in self.iter_write_ranges() {
             let Some(origin) = watermark.find_origin(incarnation) else { continue };
-            let mut matching = Vec::from_iter(
-                (losses.iter_origin_losses(origin))
-                    .filter(|(loss, _)| self.summary.may_include_loss(index, last, loss)),
-            );
-            // Recovered losses stay in the count, so that it never falls.
-            let reported_count = &mut self.summary.origins[index].reported_loss_count;
-            if matching.len() > *reported_count {
-                *reported_count = matching.len();
-                matching.retain(|(loss, last_recovered)| *last_recovered < loss.id.last.min(last));
-                unreported.extend(matching.iter().map(|(loss, _)| loss.id));
-            }
+            let candidates = losses.iter_origin_losses(origin);
+            matching.extend(candidates.filter(|(loss, _)| {
+                loss.id.contains((incarnation, last))
+                    || (first..last).contains(&loss.id.last)
+                        && self.may_have_written_assistant(loss)
+            }));
         }
+        if self.summary.has_omitted_origins {
+            matching.retain(|(loss, _)| !self.may_have_written_assistant(loss));
+            matching.extend(
+                losses.iter_losses().filter(|(loss, _)| self.may_have_written_assistant(loss)),
+            );
+        }
+        // Recovered losses stay in the count, so that it never falls.
+        if matching.len() <= self.summary.reported_loss_count {
+            return Vec::new();
+        }
+        self.summary.reported_loss_count = matching.len();
+        matching.retain(|(loss, last_recovered)| *last_recovered < loss.id.last);
+        let unreported = Vec::from_iter(matching.iter().map(|(loss, _)| loss.id));
         self.restore_omitted_writes(|entry| unreported.iter().any(|id| id.contains(entry)));
         unreported
+    }
+
+    fn may_have_written_assistant(&self, loss: &Loss) -> bool {
+        let assistant = loss.find_intact_assistant();
+        assistant.is_none_or(|name| self.summary.assistants.may_contain(name.as_bytes()))
     }
 
     pub fn record_read(&mut self, read: ReadPosition) {
@@ -201,32 +213,30 @@ impl Token {
         self.timestamp = self.timestamp.max(other.timestamp);
         self.known_member_count = self.known_member_count.max(other.known_member_count);
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
-        other.iter_write_ranges().for_each(|(write, earlier)| self.insert_write(write, earlier));
-        self.summary.merge_assistants(&other.summary);
+        other.iter_write_ranges().for_each(|(write, first)| self.insert_write(write, first));
+        self.summary.merge_summary(&other.summary);
         other.reads.iter().for_each(|read| self.record_read(*read));
         other.observations.iter().for_each(|observation| self.record_observation(*observation));
     }
 
     /// Whether merging `other` into this token would add nothing.
     pub fn includes_token(&self, other: &Self) -> bool {
-        let includes_write = |(write, earlier): ((Incarnation, Sequence), EarlierWrites)| {
-            self.iter_write_ranges().any(|(own, own_earlier)| {
-                own.0 == write.0
-                    && own.1 >= write.1
-                    && own_earlier.merge_with(earlier) == own_earlier
-            })
+        let includes_write = |(write, first): ((Incarnation, Sequence), Sequence)| {
+            (self.iter_write_ranges())
+                .any(|(own, own_first)| own.0 == write.0 && own.1 >= write.1 && own_first <= first)
         };
         self.timestamp >= other.timestamp
             && self.known_member_count >= other.known_member_count
             && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
             && other.iter_write_ranges().all(includes_write)
-            && self.summary.includes_assistants(&other.summary)
+            && self.summary.includes_summary(&other.summary)
             && other.reads.iter().all(|read| self.includes_read(read))
             && other.observations.iter().all(|other| other.is_covered_by(self.iter_entry_ids()))
     }
 
-    fn iter_write_ranges(&self) -> impl Iterator<Item = ((Incarnation, Sequence), EarlierWrites)> {
-        self.writes.iter().copied().zip(self.summary.origins.iter().copied())
+    /// Yields each listed write with the session's first sequence on its origin.
+    fn iter_write_ranges(&self) -> impl Iterator<Item = ((Incarnation, Sequence), Sequence)> {
+        self.writes.iter().copied().zip(self.summary.first_sequences.iter().copied())
     }
 
     /// Returns a write of the session that `watermark` lacks.
@@ -243,10 +253,11 @@ impl Token {
     pub fn record_entry(&mut self, entry: Entry<'_>) {
         let dependent = (entry.incarnation(), entry.sequence());
         self.record_write(dependent.0, dependent.1);
-        self.summary.add_assistant(entry.assistant());
+        self.summary.assistants.add_all(BloomFilter::from_item(entry.assistant().as_bytes()));
         for write in entry.iter_dependencies() {
             if let Some(index) = self.writes.iter().position(|own| *own == write) {
                 self.remove_write(index);
+                self.summary.has_omitted_origins = true;
                 self.record_omitted_write(OmittedWrite { write, dependent });
             }
         }

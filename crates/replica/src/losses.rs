@@ -1,5 +1,6 @@
 //! Reports the entries that were declared lost, until an operator accepts their loss.
 
+use std::fmt;
 use std::sync::Arc;
 
 use recallstore_model::limits::{MAX_BATCH_OPERATIONS, check_range};
@@ -42,11 +43,12 @@ impl Replica {
         let snapshot = self.load_ready_snapshot()?;
         snapshot.keys.check_loaded()?;
         // An acceptance in advance would hide a later loss.
-        if let Some(id) = ids.iter().find(|id| !snapshot.keys.losses.is_declared(**id)) {
-            return Err(
-                StoreError::new(ErrorCode::NotFound, format!("loss {id} is not known")).into()
-            );
-        }
+        let find_declared_id = |id: &LossId| {
+            (snapshot.keys.losses.find_declared_id(*id)).ok_or_else(|| {
+                StoreError::new(ErrorCode::NotFound, format!("loss {id} is not known"))
+            })
+        };
+        let ids = ids.iter().map(find_declared_id).collect::<Result<Vec<_>, _>>()?;
         let build_put = |id: &LossId| {
             let (id, text) = LossRecord::Accepted(*id).encode();
             let embedding = EmbeddingInput::None;
@@ -67,17 +69,29 @@ pub(crate) fn iter_loss_reports(
     snapshot.keys.losses.iter_unaccepted().map(|loss| {
         let operation = loss.operation.as_ref();
         let is_superseded = operation.map_or(Ok(false), |lost| is_superseded(snapshot, lost))?;
-        Ok(LossReport { loss: loss.clone(), is_superseded })
+        Ok(LossReport { loss, is_superseded })
     })
 }
 
-/// Returns a loss that can include a write of `token`, and that was not reported to its session,
+/// Returns the losses that can include a write of `token`, unless all were reported to its session,
 /// with the token that the session continues with.
-pub(crate) fn find_session_loss(snapshot: &Snapshot, token: &Token) -> Option<(LossId, Token)> {
+pub(crate) fn find_session_loss(snapshot: &Snapshot, token: &Token) -> Option<(LossIds, Token)> {
     let losses = Some(&snapshot.keys.losses).filter(|losses| !losses.is_empty())?;
     let mut next_token = token.clone();
-    let id = next_token.take_unreported_losses(losses, &snapshot.watermark).pop()?;
-    Some((id, next_token))
+    let ids = next_token.take_unreported_losses(losses, &snapshot.watermark);
+    (!ids.is_empty()).then_some((LossIds(ids), next_token))
+}
+
+/// At least one loss, displayed for an error message.
+pub(crate) struct LossIds(pub Vec<LossId>);
+
+impl fmt::Display for LossIds {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.0.len() - 1 {
+            0 => write!(formatter, "{}", self.0[0]),
+            other_count => write!(formatter, "{} and {other_count} other ranges", self.0[0]),
+        }
+    }
 }
 
 fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<bool> {

@@ -29,14 +29,15 @@ impl Replica {
 
     /// It is pending for about two heartbeat intervals and one round trip to the farthest member.
     pub fn poll_loss_check(&self, check: LossCheck, token: &Token) -> Poll<Option<SessionLoss>> {
-        if let Some((id, token)) = find_session_loss(&self.snapshot.load(), token) {
-            let write = LostWrite {
+        if let Some((ids, token)) = find_session_loss(&self.snapshot.load(), token) {
+            let writes = ids.0.iter().map(|id| LostWrite {
                 incarnation: id.origin.incarnation,
                 sequence: id.last,
                 surviving_sequence: self.snapshot.load().watermark.get(id.origin.incarnation),
-            };
-            let cause = format!("Recall-Token covers {id}, but every copy of that write is lost");
-            return Poll::Ready(Some(self.build_session_loss(vec![write], &cause, &token)));
+            });
+            let cause =
+                format!("Recall-Token covers the entries {ids}, of which every copy is lost");
+            return Poll::Ready(Some(self.build_session_loss(writes.collect(), &cause, &token)));
         }
         let mut token = token.clone();
         let result = self.update_core(|core, _| core.replicator.poll_loss_check(check, &mut token));

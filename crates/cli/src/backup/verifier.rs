@@ -178,7 +178,7 @@ impl Verifier {
         Ok(Contents {
             memory_count,
             digest: format!("{hash_sum:032x}"),
-            losses: self.losses.iter_unaccepted().map(ToString::to_string).collect(),
+            losses: self.losses.iter_unaccepted().map(|loss| loss.to_string()).collect(),
         })
     }
 }

@@ -242,24 +242,91 @@ fn a_lost_erase_is_written_again_with_its_own_timestamp() {
     assert_eq!(list_missing_memories(&cluster["r2-1"]), Vec::from_iter(1..MEMORY_COUNT));
 }
 
-#[test]
-fn a_restored_replica_returns_a_lost_entry_to_all_members() {
-    let cluster = start_filled_pair(8);
-    run_line(&cluster, "backup create full").expect_success();
-    cluster["r1-1"].kill();
-    fs::remove_dir_all(cluster["r1-1"].directory.join("data/rows")).unwrap();
-    destroy_last_copy(&cluster, "note-10");
-    assert_eq!(list_missing_memories(&cluster["r1-1"]), [10]);
-
-    cluster["r2-1"].kill();
+fn restore_second_replica(cluster: &Cluster) {
     cluster["r2-1"].wipe_data();
-    run_line(&cluster, "restore replica full --config r2-1/replica.toml").expect_success();
+    run_line(cluster, "restore replica full --config r2-1/replica.toml").expect_success();
     cluster["r2-1"].start();
-    wait_until("the entry is recovered", || list_missing_memories(&cluster["r1-1"]).is_empty());
-    cluster.wait_until_connected();
-    run_line(&cluster, "losses accept --all").expect_success();
     cluster.wait_until_converged();
-    run_line(&cluster, "audit").expect_success();
+}
+
+#[test]
+fn a_restored_replica_returns_a_lost_entry_to_all_members_and_ends_its_report() {
+    for is_verified in [false, true] {
+        let cluster = start_filled_pair(8);
+        for line in ["backup create full", "compact --wait"] {
+            run_line(&cluster, line).expect_success();
+        }
+        if !is_verified {
+            cluster["r1-1"].kill();
+            fs::remove_dir_all(cluster["r1-1"].directory.join("data/rows")).unwrap();
+        }
+        destroy_last_copy(&cluster, "note-10");
+        assert_eq!(list_missing_memories(&cluster["r1-1"]), [10]);
+        assert_eq!(list_losses(&cluster)[0]["verified"], is_verified);
+
+        restore_second_replica(&cluster);
+        wait_until("the report ends", || list_losses(&cluster).is_empty());
+        cluster.wait_until_converged();
+        assert!(cluster.replicas().iter().all(|replica| list_missing_memories(replica).is_empty()));
+        assert_lost_entry_count(&cluster, 0);
+        run_line(&cluster, "audit --cluster").expect_success();
+    }
+}
+
+#[test]
+fn a_restored_replica_undoes_no_write_that_followed_the_loss() {
+    let cluster = start_filled_pair(8);
+    let lost_writes =
+        ["add ada lost-0 --id m0", "add ada lost-1 --id m1", "update ada m2 --text lost-2"];
+    for line in lost_writes.into_iter().chain(["backup create full"]) {
+        run_line(&cluster, &format!("{line} --replica r1-1")).expect_success();
+    }
+    // With a small tail, the next start writes the rows and keeps the previous versions.
+    cluster["r1-1"].edit_config(|config| {
+        config["tuning"].as_table_mut().unwrap().insert("tail_bytes".into(), 1024.into());
+    });
+    cluster["r1-1"].restart();
+    cluster.wait_until_converged();
+    cluster.replicas().iter().for_each(ReplicaProcess::kill);
+    flip_bit(&cluster["r1-1"], "lost-0");
+    flip_bit(&cluster["r1-1"], "lost-1");
+    destroy_last_copy(&cluster, "lost-2");
+    assert_eq!((list_losses(&cluster).len(), list_missing_memories(&cluster["r1-1"])), (3, vec![]));
+    for line in ["delete ada m0", "update ada m1 --text later"] {
+        run_line(&cluster, line).expect_success();
+    }
+
+    restore_second_replica(&cluster);
+    wait_until("one entry is recovered", || list_losses(&cluster).len() == 2);
+    cluster.wait_until_converged();
+    for (id, expected) in [("m0", Value::Null), ("m1", json!("later")), ("m2", json!("lost-2"))] {
+        let path = format!("/v1/assistants/ada/memories/{id}");
+        assert_eq!(cluster["r1-1"].build_request("GET", &path).send().json["text"], expected);
+    }
+}
+
+#[test]
+fn a_backup_that_ends_within_a_loss_leaves_the_rest_reported() {
+    let cluster = start_filled_pair(1);
+    for line in ["backup create full", "add ada unsaved --id m30 --replica r1-1"] {
+        run_line(&cluster, line).expect_success();
+    }
+    cluster.replicas().iter().for_each(ReplicaProcess::kill);
+    for directory in ["data/rows", "data/index"] {
+        fs::remove_dir_all(cluster["r1-1"].directory.join(directory)).unwrap();
+    }
+    flip_bit(&cluster["r1-1"], "note-29");
+    destroy_last_copy(&cluster, "unsaved");
+    wait_until("the loss is declared", || !list_losses(&cluster).is_empty());
+
+    restore_second_replica(&cluster);
+    wait_until("one entry is recovered", || list_losses(&cluster)[0]["first_sequence"] == 31);
+    cluster.wait_until_converged();
+    assert!(list_missing_memories(&cluster["r1-1"]).is_empty());
+    assert_lost_entry_count(&cluster, 1);
+    let id = list_losses(&cluster)[0]["id"].as_str().unwrap().to_owned();
+    run_line(&cluster, &format!("losses accept {id}")).expect_success();
+    assert_lost_entry_count(&cluster, 0);
 }
 
 /// A token named only the last write on each origin, so the session got 404.

@@ -70,12 +70,24 @@ impl RepairOrigin {
         loss: Option<Loss>,
         successor: Option<Successor<'_>>,
     ) -> (Incarnation, Sequence) {
+        if let Some(loss) = &loss {
+            tracing::error!(id = %loss.id, "entries are lost: no member has an intact copy");
+        }
+        self.commit_record(replica, loss.map(LossRecord::Declared), successor)
+    }
+
+    /// The same for any kind of `record`.
+    pub fn commit_record(
+        &self,
+        replica: &Replica,
+        record: Option<LossRecord>,
+        successor: Option<Successor<'_>>,
+    ) -> (Incarnation, Sequence) {
         let own = replica.config.origin;
         let incarnation = Self::derive_incarnation(replica);
         let mut builder = FrameBuilder::new(Origin { incarnation, ..own }, None);
-        if let Some(loss) = loss {
-            tracing::error!(id = %loss.id, "entries are lost: no member has an intact copy");
-            push_loss_record(&mut builder, &LossRecord::Declared(loss));
+        if let Some(record) = record {
+            push_loss_record(&mut builder, &record);
         }
         let mut timestamp = replica.read_version_clock();
         if let Some(successor) = successor {

@@ -1,7 +1,7 @@
 //! S3: a read with a token reflects every acknowledged write of its session.
 
 use recallstore_model::{ErrorCode, MemberChange, VersionVector};
-use recallstore_replica::SessionLoss;
+use recallstore_replica::{Replica, SessionLoss};
 
 use crate::Simulation;
 use crate::clients::Session;
@@ -56,10 +56,20 @@ pub fn check_session_loss(
     session.token = loss.context.token.clone();
 }
 
-/// A converged replica must serve every session.
+/// A converged replica must serve every session, after telling it of its lost writes.
 pub fn check_tokens_are_served(simulation: &mut Simulation, node: usize) {
+    let reports =
+        simulation.call_replica(node, Replica::list_losses).expect("the replica is ready");
     for session in 0..simulation.clients.sessions.len() {
         let mut result = simulation.get_text_in_session(session, node, "absent");
+        let entries = &mut simulation.clients.sessions[session].acknowledged_entries;
+        for id in entries.clone() {
+            if reports.iter().any(|report| report.loss.id.contains(id)) {
+                let is_reported = result == Err(ErrorCode::SessionWriteLost);
+                require!("S3", is_reported, "session {session} lost {id:?}, but got {result:?}");
+                entries.remove(&id);
+            }
+        }
         for _ in 0..simulation.observations.losses.abandoned.len() {
             if result == Err(ErrorCode::SessionWriteLost) {
                 result = simulation.get_text_in_session(session, node, "absent");

@@ -17,6 +17,7 @@ pub use workload::parse_write_index;
 pub use write::{Attempt, AttemptIndex, Write, WriteIndex, WriteInput};
 
 use crate::Simulation;
+use crate::model::EntryId;
 use crate::random::Draw;
 
 #[derive(Default)]
@@ -35,6 +36,8 @@ pub struct Session {
     pub token: Token,
     /// The session's acknowledged writes, recorded apart from the token.
     pub acknowledged: VersionVector,
+    /// Each entry of those writes, until the session is told of its loss.
+    pub acknowledged_entries: imbl::OrdSet<EntryId>,
     /// The greatest version that the session wrote or read, for each assistant and id.
     pub seen_versions: imbl::OrdMap<(String, String), Version>,
     time_sample: Option<TimeSample>,

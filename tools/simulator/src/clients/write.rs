@@ -157,6 +157,8 @@ impl Simulation {
             });
             let entries = frame.into_iter().flat_map(Entries::iter);
             session.record_answer(&write.session.token, &response.token, entries);
+            let entries = frame.into_iter().flat_map(Entries::iter);
+            session.acknowledged_entries.extend(entries.map(|entry| entry.version().entry_id()));
             let last = frame.map(get_last_entry);
             session.acknowledged.extend(last.map(|last| (last.origin(), last.sequence())));
             self.finish_write(index.write, "acknowledged");
