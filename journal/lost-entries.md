@@ -93,3 +93,12 @@ An empty update would lose to that one, but would serve a memory that nobody wro
 
 Syncing the file of synced sequences once a second was rejected too. It would shorten the time in which corruption can pass for a torn write, but under load the last entry, which is
 the one at risk, would still be within it.
+
+## Faults of release 0.2.0
+
+| Fault | Cause | Correction |
+|---|---|---|
+| `restore replica` did not return a verified loss. | The successor hid the restored entry. | The entry is written again one generation above the successor, if no client has written the memory since. A merge within the successor's generation was rejected on paper, because the fields of a put have no revisions. |
+| A returned write was still reported. | The reports ignored the record of the recovery. | They show only the range that is still lost. |
+| One unreadable sector with 2 entries lost 22. | The page cache reads whole pages. | A failed read is repeated with `O_DIRECT` on only its sectors. |
+| Deletes failed on XFS with 20 MiB free and a segment of 35 MB. | XFS needs free space for the whole range of `fallocate`. | Only the increment is reserved. On a loop device, 12,000 deletes then succeeded. The simulated disk follows the same rule. |

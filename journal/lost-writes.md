@@ -17,3 +17,20 @@ The response carries the token with that origin rolled back to the last survivin
 Three holders do not show in a version vector, and each blocks the report: a salvage file, frames that wait for a commit, and a member that all others have forgotten after a restore.
 For the last, a token carries the number of members that its replicas knew. A replica that knows fewer reports a loss only after the forced removal of the write's origin.
 A member that was added after the session's last request leaves no trace in its token, so nothing can cover that case.
+
+## A lost write that is not the session's latest
+
+A token named only the last write on each origin. If every copy of an earlier one was corrupt, the session got 404.
+
+| Option | Result |
+|---|---|
+| List every sequence | Exact, but the token has no bound. Not built. |
+| Link each entry to its session's previous one | Every entry grows, a loss needs a scan of the log, and compaction removes the links. Not built. |
+| A mask of the sequences modulo 64 | A long session fills it, and concurrent tokens no longer include each other. Not built. |
+| **The first and last sequence on each origin, and a 64-bit Bloom filter of the assistants** | Chosen. A count of the reported losses in the token makes the error occur once. |
+
+The first version covered only the listed origins. The S3 checker, once it demanded a report for every lost entry of a session, found the omitted ones.
+A name from a corrupt entry could hide the loss, so one wrong byte of the assistant is corrected from the checksum, and an illegible name matches every session.
+
+The price is false reports. In seed 102000, one of 7,500, an unacknowledged write is destroyed, and a session that has no lost write is told of it.
+The checker rejects that, and was not weakened. An exact answer needs one of the first two options.
