@@ -86,14 +86,15 @@ class Clocks:
         """Returns the default dates that `replica` can give `timestamp` from `start` to `end`."""
         first, last = self._get_process_numbers(replica, start, end)
         leads, dates = self.get_leads(replica, start, end), []
-        for offset in {0, *self._offsets_ns[replica][max(0, first - 1) : last]}:
-            minimum = leads.start - offset - DATE_TOLERANCE_NS
-            maximum = leads.stop - offset + DATE_TOLERANCE_NS
-            # A difference of less than a second between the two clocks counts as zero.
-            if minimum < SECOND_NS and maximum > -SECOND_NS:
-                dates.append(range(timestamp, timestamp + 1))
-            if minimum <= -SECOND_NS or maximum >= SECOND_NS:
-                dates.append(range(timestamp - maximum, timestamp - minimum))
+        # A replica with a wrong clock corrects its date only as far as its measurements prove.
+        offsets = [0, *self._offsets_ns[replica][max(0, first - 1) : last]]
+        minimum = leads.start - max(offsets) - DATE_TOLERANCE_NS
+        maximum = leads.stop - min(offsets) + DATE_TOLERANCE_NS
+        # A difference of less than a second between the two clocks counts as zero.
+        if minimum < SECOND_NS and maximum > -SECOND_NS:
+            dates.append(range(timestamp, timestamp + 1))
+        if minimum <= -SECOND_NS or maximum >= SECOND_NS:
+            dates.append(range(timestamp - maximum, timestamp - minimum))
         return dates
 
     def _get_process_numbers(self, replica: str, start: float, end: float) -> tuple[int, int]:
