@@ -52,6 +52,7 @@ HTTP/2 costs the replicas 6% to 14% and the client 3% to 9% at the lower rate. I
 - A stream runs on its connection's event loop unless 16 are queued there, since another loop would cost two wake-ups. Always spreading them was not timed.
 - h2 closes a connection on which over 20 unaccepted streams are reset, which is what cancelling during a stall would do. That is one more reason not to cancel.
 - A tenant's share was half as many streams as connections, and the excess was reset. Traefik reported that as 500. There are now four times as many, and the excess gets 429.
+  Of 600 concurrent writes through Traefik, 83 to 88 got 500 before, and none does now (three runs each).
   A repeated write is still reset, because a refusal would be wrong if the replica holds its first attempt.
 
 ## A region fails
@@ -74,11 +75,21 @@ The percentiles leave out the last two columns, and there was no other error. Th
 
 ## Overload: what remains
 
-Two replicas with one event loop each and 5% writes, for 6 s, at a load average of 18. Offered 20,000 a second, they completed 19,400. Offered 60,000, they completed 16,400 over HTTP/2 and 16,900 over HTTP/1.1, which is 85% and 87%.
-Only 5% of the searches on the wire were refusals. The rate includes a tail of 0.4 s of backoffs, and writes, which cost more, were 17% of what completed.
+Two replicas with one event loop each, in steps of 6 s. Each row is one run, at a load average of 5 to 24.
 
-A noisier series of 3 s steps fell from 16,000 to 10,400 at three times the capacity, and to 7,200 at six times. 0.2.0, run right after it, fell from 23,900 to 21,900 at twice its capacity and to 15,400 at four times.
-The machine's load differed between the two, so they need a repeat on a quiet one. Throttling by the rate of refusals instead of by attempts in flight was not built.
+| Completed per second, when offered | 24,000 | 48,000 | 96,000 |
+|---|---|---|---|
+| Only searches | 21,800 | 20,800 | 20,800 |
+| 5% writes | 16,800 | 13,200 | 8,700 |
+| 5% writes, on the quieter machine | 16,700 | | 14,300, 13,800 |
+| 5% writes, 0.2.0 | 15,400 | 12,800 | 10,700 |
+| 5% writes, 0.2.0 | 12,000 | 16,300 | 12,800 |
+
+Searches alone keep 95% of the capacity. **With writes, the goal of 90% is missed.** Reads and writes have separate limits on attempts in flight, so nearly all writes got through and displaced the cheaper searches.
+One limit for both was not built. A following step at 8,000 had no refusal.
+
+A series of 3 s steps at a load average of 22 was worse: 14,600, 10,400 and 7,200, against 23,900, 21,900 and 15,400 for 0.2.0 right after it.
+One further run completed 5,900 of 24,000 and then ended. Its error was not captured.
 
 ## Python
 
