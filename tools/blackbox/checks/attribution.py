@@ -12,6 +12,9 @@ from tools.blackbox.checks.events import Attempt, Entry, EntryId
 from tools.blackbox.checks.fields import Change, apply_operation
 from tools.blackbox.recording import Json, Outcome, get_replica_name
 
+# A delete by filter that has an opaque key and no match logs a delete of this id.
+NO_MATCH_ID = "$no-match-5f0c1b7e9a3d4c62"
+
 Commit = list[Entry]
 
 
@@ -171,6 +174,9 @@ def matches_request(attempt: Attempt, commit: Commit) -> bool:
     if any(entry.assistant != attempt.fields["assistant"] for entry in commit):
         return False
     if attempt.kind == "delete_by_filter":
+        if [(entry.op, entry.id) for entry in commit] == [("delete", NO_MATCH_ID)]:
+            has_opaque_key = attempt.fields.get("has_key") and "timestamp" not in attempt.fields
+            return bool(has_opaque_key) and not attempt.fields["response"].get("deleted_count")
         deleted_count = attempt.fields["response"].get("deleted_count", len(commit))
         return deleted_count == len(commit) and all(entry.op == "delete" for entry in commit)
     operations = attempt.fields["operations"]
