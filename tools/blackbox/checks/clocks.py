@@ -15,6 +15,8 @@ SECOND_NS = 10**9
 LEAD_TOLERANCE_NS = 100_000_000
 # A replica corrects its date by its peers' wall clocks, which it measures with an error.
 DATE_TOLERANCE_NS = 250_000_000
+# A starting replica takes the time of a heartbeat, which can be as old as the peer timeout.
+START_LAG_NS = 2 * SECOND_NS
 UNKNOWN_LAG_NS = 365 * 86_400 * SECOND_NS
 
 
@@ -70,11 +72,11 @@ class Clocks:
     def get_leads(self, replica: str, start: float, end: float) -> range:
         """Returns the leads that the version clock of `replica` can have from `start` to `end`."""
         index = bisect.bisect(self._lead_limits, end, key=lambda each: each[0])
-        minimum = -UNKNOWN_LAG_NS if index else -LEAD_TOLERANCE_NS
+        minimum = -UNKNOWN_LAG_NS if index else -START_LAG_NS
         maximum = LEAD_TOLERANCE_NS + (self._lead_limits[index - 1][1] if index else 0)
         first, last = self._get_process_numbers(replica, start, end)
         if first == last and (clock := self._processes.get((replica, first))):
-            minimum = max(minimum, clock.get_minimum_lead(start, minimum))
+            minimum = clock.get_minimum_lead(start, minimum)
             maximum = min(maximum, clock.get_maximum_lead(end, maximum))
         return range(minimum, maximum)
 
