@@ -56,11 +56,12 @@ def check_held_timestamps(history: TenantHistory) -> Iterator[str]:
 
 def check_timestamp_bounds(history: TenantHistory) -> Iterator[str]:
     """A timestamp is neither ahead of the clock of its origin, nor older than its key allows."""
+    clocks = history.cluster.clocks
     for entry in history.entries.values():
-        times = history.get_commit_times(entry)
-        limit = times.stop
+        limit = history.get_commit_times(entry).stop
         if (attempt := entry.attempt) and attempt.is_identified:
             limit = attempt.fields.get("server_time", limit) if attempt.status == 200 else limit
+            times = clocks.get_version_times(attempt.replica, attempt.start, attempt.end)
             if (age_ns := times.start - entry.timestamp) > get_maximum_age(history, attempt):
                 yield f"{attempt} wrote {entry} with a timestamp {age_ns / 1e9:.3f} s old"
         if entry.timestamp > limit:
