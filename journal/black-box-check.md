@@ -367,3 +367,28 @@ the shut-down file system alive, and `mount` reuses it. With the harness in its 
 
 A test of a lost write failed in 3 of 6 runs on a 32-core machine, because the write survived. Its partition lasted 20 to 45 ms, and the proxies poll for a reset every
 50 ms, so they delivered the held bytes after the heal. They now count resets, and 12 of 12 runs pass.
+
+## The version clock
+
+A timestamp no longer follows the true time. The harness therefore records `Recall-Time` with every status request. A clock's lead over the true time only grows
+within a process, so the readings before and after a write bound its timestamp and its default date. Ages count from the commit. Every exemption for future-dated versions is gone.
+
+Four of the new rules were wrong, and were corrected after they had failed.
+
+| Wrong assumption | Observation |
+|---|---|
+| A date follows either the own wall clock or the median. | For 0.2 s after a heal, replicas that were 40 s ahead wrote dates that were 2.4 s ahead. A replica with a wrong clock may now use any date between the two. |
+| A version clock lags the true time by at most 100 ms. | At a load average of 60, starting replicas lagged by up to 170 ms. The guarantee is a message's delay. |
+| A first attempt is at most 500 ms old at its commit. | Two were 502 ms old. The age now counts at the attempt's start. |
+| The sample history needs no clock readings. | Without them the dates have a tolerance of 2 s, which hid a planted fault. |
+
+Runs on 12 replicas, with an optimized build of 008bb83. That build has the version clock, but not the exact conflict reports.
+
+| Seed and options | Verified reads | Entries | Violations |
+|---|---|---|---|
+| 701 | 131,381 | 67,628 | C5: missing reports |
+| 702 `--keys` | 143,258 | 76,576 | C5: a reported winner that was not concurrent |
+| 703 `--operations --keys` | 279,865 | 205,369 | C5: a reported winner that does not override the loser. S3: one `session_write_lost` for a session that had lost nothing. |
+
+Log pages of that build also omit the entry of a delete by filter without a match, which `check_logs` reports as a gap.
+Seed 711 on d64bb5d timed out while it waited for the complete log, probably because such an entry ended an origin.

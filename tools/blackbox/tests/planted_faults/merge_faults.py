@@ -2,6 +2,7 @@
 
 from tools.blackbox.checks import conflicts, held_versions, reads, versions, writes
 from tools.blackbox.tests.planted_faults.registry import detected_by
+from tools.blackbox.tests.planted_faults.time_faults import add_clock_reading
 from tools.blackbox.tests.sample_history import FIRST, SECOND, create_operation
 
 
@@ -91,6 +92,7 @@ def reset_created_at_in_an_update(history):
 
 @detected_by(versions.check_memory_times)
 def report_created_at_of_a_later_add_attempt(history):
+    add_clock_reading(history, "r1-1", 0)
     operations = [create_operation("add", "y", 40)]
     history.add_write("earlier", "add", operations, key="repeated")
     history.add_write("later", "add", operations, SECOND, key="repeated", session="other")
