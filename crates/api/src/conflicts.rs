@@ -23,6 +23,23 @@ pub struct Conflict {
     pub id: String,
     pub lost: ConflictEntry,
     pub winner: ConflictEntry,
+    #[serde(default)]
+    #[schema(required)]
+    pub fields: Vec<ConflictField>,
+    /// The lost top-level keys, unless `fields` has `metadata`. Null for a name that is not shown.
+    #[serde(default)]
+    #[schema(required)]
+    pub metadata_keys: Vec<Option<String>>,
+}
+
+/// A field in which a write lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictField {
+    Text,
+    Embedding,
+    Metadata,
+    CreatedAt,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]

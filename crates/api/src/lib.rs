@@ -31,7 +31,7 @@ pub use cluster::{
     ClusterResponse, DEFAULT_AUDIT_BYTES_PER_SECOND, DEFAULT_MEMBER_TIMEOUT_SECONDS, MemberReport,
     MemberStatus, ReplicaGroup, RequestTotals, ResourceStatus, SkippedMember,
 };
-pub use conflicts::{Conflict, ConflictEntry, ConflictsResponse};
+pub use conflicts::{Conflict, ConflictEntry, ConflictField, ConflictsResponse};
 pub use embedding::Embedding;
 pub use error::{ErrorDetail, ErrorResponse, Outcome};
 pub use keys::{

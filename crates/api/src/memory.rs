@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 
 use crate::embedding::Embedding;
 use crate::schema::Metadata;
-use crate::serde_adapters::{deserialize_present, text};
+use crate::serde_adapters::{deserialize_present, is_false, text};
 
 /// The current version of a memory.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -73,6 +73,9 @@ pub struct LogEntry<'a> {
     /// In a trace: the concurrent write that has overridden this one, or a field that it wrote.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_to: Option<EntryId>,
+    /// Whether an erasure wrote this update, which stores a merged state and changes no field.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub merged: bool,
 }
 
 /// The identity of a log entry.
@@ -83,12 +86,12 @@ pub struct EntryId {
     pub sequence: Sequence,
 }
 
-/// The entry that supplies each field of a live memory.
+/// The entry that wrote each field of a live memory.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FieldSources {
     pub text: EntryId,
     pub embedding: EntryId,
-    /// It supplies the keys that are not in `metadata_keys`.
+    /// It wrote the keys that are not in `metadata_keys`.
     pub metadata: EntryId,
     /// The keys that a `metadata_patch` has set.
     pub metadata_keys: BTreeMap<String, EntryId>,
@@ -110,6 +113,7 @@ impl<'a> From<Entry<'a>> for LogEntry<'a> {
             text: has_content.then(|| entry.text().into()),
             metadata: has_content.then(|| borrow_metadata(entry)),
             lost_to: None,
+            merged: entry.is_merging_update(),
         }
     }
 }

@@ -238,6 +238,9 @@ pub struct TraceResponse<'a> {
     pub history: Vec<LogEntry<'a>>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub history_truncated: bool,
+    #[serde(default)]
+    #[schema(required)]
+    pub conflicts: Vec<crate::Conflict>,
     pub held_by: Vec<ReplicaName>,
     #[serde(flatten)]
     pub read: ReadFields,

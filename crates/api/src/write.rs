@@ -141,6 +141,9 @@ pub struct Receipt<'a> {
     pub token: Cow<'a, str>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub replayed: bool,
+    /// Whether the write arrived after a later one, and so had no effect, wholly or in one field.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub superseded: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use recallstore_client::DateTime;
-use recallstore_client::api::ConflictEntry;
+use recallstore_client::api::{Conflict, ConflictEntry, ConflictField};
 
 use crate::connection::ClientArguments;
 use crate::output::{print_json, print_table};
@@ -38,17 +38,31 @@ pub async fn run_conflicts(arguments: ConflictsArguments) -> Result<()> {
     }
     warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     let rows = response.conflicts.into_iter().map(|conflict| {
+        let fields = describe_fields(&conflict);
         [
             conflict.assistant,
             conflict.id,
             format!("{:.3}", DateTime::from(conflict.lost.timestamp)),
             describe_entry(conflict.lost),
             describe_entry(conflict.winner),
+            fields,
         ]
     });
-    print_table(["ASSISTANT", "ID", "TIMESTAMP", "LOST", "WINNER"], rows)?;
+    print_table(["ASSISTANT", "ID", "TIMESTAMP", "LOST", "WINNER", "FIELDS"], rows)?;
     print_cursor(response.next_cursor);
     Ok(())
+}
+
+fn describe_fields(conflict: &Conflict) -> String {
+    let fields = conflict.fields.iter().map(|field| match field {
+        ConflictField::Text => "text",
+        ConflictField::Embedding => "embedding",
+        ConflictField::Metadata => "metadata",
+        ConflictField::CreatedAt => "created_at",
+    });
+    let keys = conflict.metadata_keys.iter();
+    let keys = keys.map(|key| format!("metadata.{}", key.as_deref().unwrap_or("(removed key)")));
+    Vec::from_iter(fields.map(str::to_owned).chain(keys)).join(", ")
 }
 
 fn describe_entry(ConflictEntry { op, origin, sequence, .. }: ConflictEntry) -> String {

@@ -227,6 +227,12 @@ fn print_receipt(result: Result<Receipt<'_>, Error>, client: &ClientArguments) -
             "warning: the replica's clock is behind; repeat the erase when all members are reachable",
         );
     }
+    if receipt.superseded {
+        print_diagnostic(
+            "warning: a later write had already superseded this one, wholly or in one field; \
+             `recallstore trace` names it",
+        );
+    }
     if client.json {
         return print_json(receipt);
     }
@@ -236,6 +242,7 @@ fn print_receipt(result: Result<Receipt<'_>, Error>, client: &ClientArguments) -
         ("origin", Some(receipt.origin.to_string())),
         ("sequence", Some(receipt.sequence.to_string())),
         ("token", Some(receipt.token.to_string())),
+        ("superseded", receipt.superseded.then(|| "true".to_owned())),
         ("replayed", receipt.replayed.then(|| "true".to_owned())),
     ];
     print_fields(fields.into_iter().filter_map(|(name, value)| Some((name, value?))))

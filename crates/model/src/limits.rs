@@ -35,8 +35,8 @@ pub const MAX_FILTER_VALUES: usize = 10_000;
 pub const MAX_FILTER_DEPTH: usize = 16;
 pub const MAX_DIMENSION: usize = 4096;
 
-/// A field revision takes 24 bytes, and a parent 16.
-const MAX_EXTENSION_BYTES: usize = 24 * MAX_MERGED_PATCHED_KEYS + 16 * MAX_PARENT_COUNT;
+/// A field takes 24 bytes for its revision and up to 56 for its provenance. A parent takes 16.
+const MAX_EXTENSION_BYTES: usize = 80 * MAX_MERGED_PATCHED_KEYS + 16 * MAX_PARENT_COUNT;
 /// Upper bound of one encoded entry; 2 KiB covers the fixed parts, the assistant and the id.
 pub const MAX_ENTRY_BYTES: usize =
     MAX_EXTENSION_BYTES + MAX_TEXT_BYTES + MAX_MERGED_METADATA_BYTES + 4 * MAX_DIMENSION + 2048;

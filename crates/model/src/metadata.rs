@@ -73,6 +73,11 @@ pub(crate) fn split_members(metadata: &str) -> Vec<(String, &str)> {
     serde_json::Deserializer::from_str(metadata).deserialize_map(MembersVisitor).unwrap_or_default()
 }
 
+/// Returns the top-level keys of the JSON object `metadata`.
+pub fn list_keys(metadata: &str) -> Vec<String> {
+    split_members(metadata).into_iter().map(|(key, _)| key).collect()
+}
+
 pub(crate) fn join_members<'a>(members: impl Iterator<Item = (String, &'a str)>) -> String {
     let members = members.map(|(key, value)| format!("{}:{value}", Value::String(key)));
     format!("{{{}}}", Vec::from_iter(members).join(","))

@@ -44,7 +44,7 @@ impl SetHash {
     fn insert_row(&mut self, row: &Row, snapshot: &Snapshot) {
         let Row { key, version, creation, position, .. } = row;
         match snapshot.log.get_stored_form(row) {
-            StoredForm::Whole => self.insert(bytes_of(row)),
+            StoredForm::Whole => self.insert(bytes_of(&row.to_format_2())),
             StoredForm::Bare => self.insert(
                 &[bytes_of(key), bytes_of(version), bytes_of(creation), bytes_of(position)]
                     .concat(),

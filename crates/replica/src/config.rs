@@ -55,6 +55,8 @@ pub struct Settings {
     pub garbage_percent: u64,
     /// Memory for the dead entries that one scan of the rows lists. More garbage takes more scans.
     pub compaction_plan_bytes: u64,
+    /// The memories with concurrent writes that are remembered. With more, a list scans the rows.
+    pub conflict_index_capacity: usize,
     /// How long a dead version stays in the trace, and its idempotency key in force.
     pub history_retention: Duration,
     /// The time within which the content of a dead version leaves every file.
@@ -88,6 +90,7 @@ impl Settings {
             scrub_bytes_per_second: 4 << 20,
             garbage_percent: 20,
             compaction_plan_bytes: get_share(32, 1 << 20, 4 << 30),
+            conflict_index_capacity: get_share(16 << 10, 4096, 1 << 22) as usize,
             history_retention: Duration::from_hours(1),
             erasure_deadline: Duration::from_hours(7 * 24),
             clock_save_interval: Duration::from_secs(2),

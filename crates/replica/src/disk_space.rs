@@ -100,6 +100,7 @@ pub(crate) fn may_use_reserve(request: &WriteRequest) -> bool {
 
 fn is_removal(entry: Entry<'_>) -> bool {
     matches!(entry.operation(), OperationKind::Delete | OperationKind::Erase)
+        || entry.is_merging_update()
         || is_revocation(entry.assistant(), entry.id())
 }
 

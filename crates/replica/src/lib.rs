@@ -32,7 +32,7 @@ mod write;
 pub use audit::AuditReport;
 pub use backup::PinnedLog;
 pub use config::{ReplicaConfig, Settings};
-pub use conflicts::{ConflictCursor, ConflictPage};
+pub use conflicts::{Conflict, ConflictCursor, ConflictPage, LostKey};
 pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};

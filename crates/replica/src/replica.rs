@@ -15,7 +15,7 @@ use recallstore_replication::{
 use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
 
 use crate::clock::StallDetector;
-use crate::conflicts::ConflictCounter;
+use crate::conflicts::ConflictTracker;
 use crate::disk_space::DiskSpace;
 use crate::error::Failure;
 use crate::maintenance::Maintenance;
@@ -48,7 +48,7 @@ pub struct Replica {
     /// Used by the commit worker alone, also during I/O.
     pub(crate) log_writer: Mutex<LogWriter>,
     pub(crate) views: AssistantCache,
-    conflicts: ConflictCounter,
+    pub(crate) conflicts: ConflictTracker,
     pub(crate) stalls: StallDetector,
     pub(crate) version_clock: Arc<VersionClock>,
     /// Used by the checkpoint worker alone, also during I/O.
@@ -133,7 +133,7 @@ impl Replica {
                 CacheSettings::default(),
                 config.hash_seed(),
             ),
-            conflicts: ConflictCounter::new(end),
+            conflicts: ConflictTracker::new(&snapshot, settings.conflict_index_capacity),
             stalls: StallDetector::new(now),
             version_clock,
             time_recorder: Mutex::new(time_recorder),
@@ -208,24 +208,16 @@ impl Replica {
             Worker::Merge => Ok(self.tolerate_failure(worker, self.merge_runs())),
             Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
             Worker::Compact => Ok(self.repair_log()? | self.compact_log()?),
-            Worker::Conflicts => Ok(self.tolerate_failure(worker, self.count_conflicts())),
+            Worker::Conflicts => Ok(self.tolerate_failure(worker, self.track_conflicts())),
             Worker::Checkpoint => Ok(self.tolerate_failure(worker, self.record_checkpoint())),
             Worker::Scrub => Ok(self.scrub_and_salvage()),
         }
     }
 
-    fn count_conflicts(&self) -> StorageResult<bool> {
-        if let Ok(snapshot) = self.load_ready_snapshot() {
-            let (missing_count, now) =
-                self.update_core(|core, now| (core.replicator.count_missing_entries(), now));
-            self.conflicts.scan_new_entries(
-                &snapshot,
-                missing_count,
-                self.read_version_clock() - self.config.settings.history_retention,
-                now,
-            )?;
-        }
-        Ok(false)
+    fn track_conflicts(&self) -> StorageResult<bool> {
+        let reports = self.update_core(|core, _| core.replicator.list_reported_vectors());
+        let is_catching_up = self.is_replaying() || self.check_ready().is_err();
+        self.conflicts.run_step(&self.snapshot.load_full(), &reports, is_catching_up)
     }
 
     /// Returns how many writes this process has seen lose to a concurrent one.

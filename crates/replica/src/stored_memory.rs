@@ -47,6 +47,19 @@ impl StoredMemory {
         self.heads.winner().map(Row::timestamp).unwrap_or_default()
     }
 
+    /// Reads the heads, of which there must be one, without the removed siblings.
+    pub fn read_heads(
+        &self,
+        snapshot: &Snapshot,
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        let siblings = self.heads[1..].iter().filter(|row| snapshot.has_entry(row));
+        let rows = self.heads[..1].iter().chain(siblings);
+        let locations = Vec::from_iter(rows.clone().map(Row::location));
+        let entries = snapshot.entries.read_entries(&snapshot.log, &locations, mode)?;
+        entries.into_iter().zip(rows).map(|(entry, row)| check_row_entry(row, entry)).collect()
+    }
+
     /// Reads the entries that supply the memory's content. There are none unless it is live.
     pub fn read_sources(
         &self,
@@ -56,12 +69,7 @@ impl StoredMemory {
         if !self.is_live() {
             return Ok(Vec::new());
         }
-        let siblings = self.heads[1..].iter().filter(|row| snapshot.has_entry(row));
-        let rows = self.heads[..1].iter().chain(siblings);
-        let locations = Vec::from_iter(rows.clone().map(Row::location));
-        let entries = snapshot.entries.read_entries(&snapshot.log, &locations, mode)?;
-        let entries = entries.into_iter().zip(rows).map(|(entry, row)| check_row_entry(row, entry));
-        let sources = select_content_sources(entries.collect::<StorageResult<_>>()?);
+        let sources = select_content_sources(self.read_heads(snapshot, mode)?);
         if sources.len() > 1 {
             tracing::debug!("merging concurrent updates");
         }

@@ -37,6 +37,8 @@ pub(crate) struct Connection {
 /// The content of the latest heartbeat.
 pub(crate) struct Report {
     pub incarnation: Incarnation,
+    /// What the peer held at one moment. Acknowledgements advance `Peer::durable` only in parts.
+    pub durable: VersionVector,
     pub state: ReplicaState,
     pub version_clock: VersionReport,
     pub is_filling: bool,

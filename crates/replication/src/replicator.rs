@@ -253,6 +253,17 @@ impl Replicator {
         self.peers.iter().filter_map(Peer::link).collect()
     }
 
+    /// Lists this process and the connected ones, each with all that it held at one moment.
+    pub fn list_reported_vectors(&self) -> Vec<(Origin, VersionVector)> {
+        let get_vector =
+            |peer: &Peer| Some((peer.current_origin()?, peer.report()?.durable.clone()));
+        self.peers
+            .iter()
+            .filter_map(get_vector)
+            .chain([(self.origin, self.durable.clone())])
+            .collect()
+    }
+
     pub(crate) fn find_linked_peer(&self, link: Link) -> Option<&Peer> {
         self.peers.iter().find(|peer| peer.link() == Some(link))
     }
@@ -330,7 +341,11 @@ impl Replicator {
         let version_clock = (heartbeat.version_clock)
             .unwrap_or_else(|| VersionReport::from_wall_time(heartbeat.clock.wall_time));
         self.synchronizer.handle_report(version_clock, now);
+        let previous = connection.report.as_ref().map(|report| report.durable.clone());
+        let mut reported = previous.unwrap_or_default();
+        reported.extend(heartbeat.durable.iter().copied());
         let report = Report {
+            durable: reported,
             incarnation,
             state,
             version_clock,

@@ -168,7 +168,11 @@ fn draw_settings(rng: &mut Rng) -> Settings {
 /// Has a generator of its own, so that a new setting does not change the rest of a seed's run.
 fn draw_compaction_settings(settings: Settings, seed: u64) -> Settings {
     let rng = &mut Rng::with_seed(seed ^ u64::from_be_bytes(*b"compacts")).fork();
-    Settings { compaction_plan_bytes: rng.draw_item(&[64, 512, 1 << 20]), ..settings }
+    Settings {
+        compaction_plan_bytes: rng.draw_item(&[64, 512, 1 << 20]),
+        conflict_index_capacity: Rng::with_seed(!seed).fork().draw_item(&[2, 1000, 1000]),
+        ..settings
+    }
 }
 
 fn draw_clock_settings(settings: Settings, seed: u64) -> Settings {

@@ -52,6 +52,8 @@ class EraseReceipt(BaseReceipt, frozen=True, kw_only=True):
 class Receipt(BaseReceipt, frozen=True, kw_only=True):
     id: str
     etag: str
+    superseded: bool = False
+    """Whether the write arrived after a later one, and had no effect, wholly or in one field."""
 
 
 class Deletion(Struct, frozen=True):
@@ -79,24 +81,17 @@ class Entry(Struct, frozen=True):
     metadata: dict[str, Any] | None = None
     lost_to: EntryId | None = None
     """The concurrent write that overrode this one, or one of its fields."""
+    merged: bool = False
+    """Whether an erasure wrote this update, which stores a merged state and changes no field."""
 
 
 class FieldSources(Struct, frozen=True):
-    """The entry that supplies each field of a memory."""
+    """The entry that wrote each field of a memory."""
 
     text: EntryId
     embedding: EntryId
     metadata: EntryId
     metadata_keys: dict[str, EntryId] = field(default_factory=dict)
-
-
-class Trace(Struct, frozen=True):
-    current: Entry
-    history: list[Entry]
-    held_by: list[str]
-    history_truncated: bool = False
-    fields: FieldSources | None = None
-    """`None` unless the memory is live."""
 
 
 class ConflictingWrite(EntryId, frozen=True):
@@ -109,6 +104,20 @@ class Conflict(Struct, frozen=True):
     id: str
     lost: ConflictingWrite
     winner: ConflictingWrite
+    fields: list[str] = field(default_factory=list)
+    """The lost ones of "text", "embedding", "metadata" and "created_at"."""
+    metadata_keys: list[str | None] = field(default_factory=list)
+    """The lost top-level keys, unless `fields` has "metadata". `None` for a removed key."""
+
+
+class Trace(Struct, frozen=True):
+    current: Entry
+    history: list[Entry]
+    held_by: list[str]
+    history_truncated: bool = False
+    fields: FieldSources | None = None
+    """`None` unless the memory is live."""
+    conflicts: list[Conflict] = field(default_factory=list)
 
 
 class ConflictPage(Struct):

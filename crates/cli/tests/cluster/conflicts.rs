@@ -3,6 +3,7 @@
 use recallstore_testkit::{ReplicaProcess, wait_until};
 use serde_json::{Value, json};
 
+use crate::keys::create_key;
 use crate::support::*;
 
 /// Returns the origin and sequence of the update.
@@ -50,11 +51,14 @@ fn updates_of_different_fields_survive_and_a_lost_update_is_reported() {
             .map(|id| replica.send_empty(&format!("GET A/memories/{id}/trace")).expect_ok());
         assert_eq!(whole["fields"]["text"], text_update);
         assert_eq!(whole["fields"]["metadata"], metadata_update);
+        assert_eq!(keys["fields"]["text"], get_entry_id(&keys["history"][1]));
         assert_eq!(keys["fields"]["metadata_keys"]["a"], key_update);
         assert_eq!(collect_field(&lost["history"], "lost_to"), json!([winner, null]));
 
         let conflicts = replica.send_empty("GET /v1/conflicts").expect_ok()["conflicts"].take();
         assert_eq!(collect_field(&conflicts, "id"), json!(["lost"]));
+        assert_eq!(conflicts[0]["fields"], json!(["text", "embedding"]));
+        assert_eq!(lost["conflicts"], conflicts);
         assert_eq!(get_entry_id(&conflicts[0]["lost"]), loser);
         assert_eq!(get_entry_id(&conflicts[0]["winner"]), winner);
         wait_until("the metric counts the conflict", || {
@@ -69,9 +73,36 @@ fn updates_of_different_fields_survive_and_a_lost_update_is_reported() {
             .arg(cluster.directory())
             .output();
         let table = String::from_utf8(output.unwrap().stdout).unwrap();
+        assert_eq!(table.matches("text, embedding").count(), row_count, "{table}");
         assert_eq!(table.lines().count(), 1 + row_count, "{table}");
         assert_eq!(table.matches(get_string(&winner, "origin")).count(), row_count, "{table}");
     }
+}
+
+#[test]
+fn a_late_update_is_superseded_and_names_a_removed_key_only_to_an_admin() {
+    let cluster = start_pair();
+    let replica = &cluster["r1-1"];
+    let read_key = create_key(replica, json!({"role": "read", "assistant": "a"}));
+    replica
+        .send_json("PUT A/memories/m", json!({"text": "t", "metadata": {"gone": 0}}))
+        .expect_ok();
+    let status = replica.send_empty("GET /v1/status");
+    let key = format!("recallstore-v2.{}.n", status.get_header("recall-time").unwrap());
+    let winner = update_memory(replica, "m", json!({"metadata_patch": {"both": 2, "gone": null}}));
+
+    let patch = json!({"metadata_patch": {"both": 1, "gone": 1, "own": 1}});
+    for is_replayed in [Value::Null, json!(true)] {
+        let request = replica.build_route("PATCH A/memories/m").with_body(patch.clone());
+        let receipt = request.with_header("idempotency-key", &key).send().expect_ok();
+        assert_eq!([&receipt["superseded"], &receipt["replayed"]], [&json!(true), &is_replayed]);
+    }
+    let trace = read_key.build_route(replica, "GET A/memories/m/trace").send().expect_ok();
+    assert_eq!(trace["current"]["metadata"], json!({"both": 2, "own": 1}));
+    assert_eq!(trace["current"]["lost_to"], winner);
+    assert_eq!(trace["conflicts"][0]["metadata_keys"], json!([null, "both"]));
+    let conflicts = replica.send_empty("GET /v1/conflicts").expect_ok()["conflicts"].take();
+    assert_eq!(collect_field(&conflicts, "metadata_keys"), json!([["both", "gone"]]));
 }
 
 #[test]

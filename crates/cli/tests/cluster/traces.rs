@@ -32,7 +32,7 @@ fn only_an_admin_sees_deleted_erased_and_replaced_content() {
     };
     build_put("one").send().expect_ok();
     build_put("two").with_header("if-match", "*").send().expect_ok();
-    assert_visible(&["two", "one"], &[]);
+    assert_visible(&["two"], &["one"]);
     build_put("three").send().expect_ok();
     assert_visible(&["three"], &["two", "one"]);
     replica.send_empty("DELETE A/memories/m").expect_ok();
@@ -42,4 +42,9 @@ fn only_an_admin_sees_deleted_erased_and_replaced_content() {
     assert_visible(&[], &["four", "three", "two", "one"]);
     build_put("five").send().expect_ok();
     assert_visible(&["five"], &["four", "three", "two", "one"]);
+    let [six, seven] = ["six", "seven"]
+        .map(|word| json!({"op": "put", "id": "m", "text": word, "metadata": {"w": word}}));
+    let operations = json!([six, {"op": "delete", "id": "m"}, seven]);
+    replica.send_json("POST A/batch", json!({"operations": operations})).expect_ok();
+    assert_visible(&["seven"], &["six", "five", "four", "three", "two", "one"]);
 }

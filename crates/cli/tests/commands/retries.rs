@@ -48,6 +48,17 @@ fn second_call_with_the_printed_key_undoes_no_later_write() {
 }
 
 #[test]
+fn a_superseded_write_prints_a_warning() {
+    let cluster = build_pair().start().unwrap();
+    let key = run_command(cluster.directory(), &["idempotency-key"]).expect_success();
+    run_on(&cluster, "r1-1", &["add", "a", "later", "--id", "m"]).expect_success();
+    let late = ["add", "a", "earlier", "--id", "m", "--idempotency-key", key.trim()];
+    let output = run_on(&cluster, "r1-1", &late);
+    assert!(output.stderr.contains("had already superseded"), "{output:?}");
+    assert_eq!(output.expect_json()["superseded"], true);
+}
+
+#[test]
 fn delete_by_filter_needs_a_second_copy_and_names_the_members_that_it_does_not_cover() {
     let cluster = build_pair().with_topology(1, 3).with_proxies().start().unwrap();
     run_on(&cluster, "r1-1", &["add", "a", "x", "--id", "m", "--metadata", FILTER])

@@ -2,7 +2,7 @@
 
 use bytemuck::Zeroable;
 
-use super::extension::{SectionKind, count_section_bytes, write_sections};
+use super::extension::{NO_GENERATION, SectionKind, count_section_bytes, write_sections};
 use super::header::{
     DEPENDENCY_COUNT_SHIFT, EmbeddingKind, FLAG_ENDS_FRAME, FLAG_FORMAT_2, FLAG_HAS_MORE, Field,
     HEADER_BYTES, Header, OperationKind, PackedLengths, WORD_BYTES, write_checksum,
@@ -10,8 +10,8 @@ use super::header::{
 use super::{Dependencies, Entries, Entry, OwnedEntry};
 use crate::limits::MAX_PARENT_COUNT;
 use crate::{
-    ClusterId, DateTime, FieldRevision, FieldRevisions, Fields, Incarnation, Origin, RequestKey,
-    Sequence, Timestamp, Version,
+    ClusterId, DateTime, FieldRevision, FieldRevisions, Fields, Incarnation, Origin, Provenance,
+    RequestKey, Sequence, Timestamp, Version,
 };
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
@@ -74,6 +74,8 @@ pub struct EntryHistory<'a> {
     pub min_timestamp: Timestamp,
     /// Used only by an erase.
     pub erased_count: Option<u64>,
+    /// Without it, no write is reported as lost to this one, unless both are imports.
+    pub provenance: Option<&'a Provenance>,
 }
 
 /// What the committer assigns to a frame.
@@ -149,11 +151,20 @@ impl FrameBuilder {
         };
         let parents = history.parents.iter().take(MAX_PARENT_COUNT);
         let parents = Vec::from_iter(parents.map(|(origin, sequence)| [origin.0, sequence.0]));
+        let generation =
+            history.provenance.map(|each| each.replaced.generation.unwrap_or(NO_GENERATION));
+        let no_provenance = Provenance::default();
+        let provenance = history.provenance.unwrap_or(&no_provenance);
         // `finish_frame` expects the revisions first.
         let sections = [
             (SectionKind::FieldRevisions, history.revisions.as_bytes()),
             (SectionKind::Parents, bytemuck::cast_slice(&parents)),
             (SectionKind::ErasedCount, bytemuck::cast_slice(history.erased_count.as_slice())),
+            (SectionKind::ReplacedGeneration, bytemuck::cast_slice(generation.as_slice())),
+            (SectionKind::ReplacedRevisions, provenance.replaced.revisions.as_bytes()),
+            (SectionKind::LostFields, bytemuck::cast_slice(&provenance.lost_fields)),
+            (SectionKind::Writer, bytemuck::cast_slice(provenance.writer.as_slice())),
+            (SectionKind::FieldWriters, bytemuck::cast_slice(&provenance.field_writers)),
         ];
         self.last_entry_offset = self.bytes.len();
         let names = [self.origin.replica.as_str(), assistant, id];

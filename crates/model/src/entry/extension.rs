@@ -3,14 +3,23 @@
 //! Each section is a kind and a length, of 32 bits each, and then that many bytes, a multiple of
 //! eight. Empty sections are left out, so an add has none. A new kind of stored data, such as an
 //! expiry or a further embedding, becomes a new section and changes no other part of the entry.
+//!
+//! Format 2 refuses unknown kinds, but ignores further sections of the kind `ErasedCount`. So a later
+//! kind is stored as such a section, whose first word names it. That lets an upgrade roll.
 
 use bytemuck::{Pod, Zeroable};
 
 use super::header::{FLAG_FORMAT_2, Field, WORD_BYTES};
 use super::{Entry, OperationKind};
 use crate::{
-    FieldId, FieldRevision, FieldRevisions, Incarnation, Revision, Sequence, Version, WriterId,
+    Dependencies, FieldId, FieldRevision, FieldRevisions, FieldWriter, Incarnation, ReplacedState,
+    Revision, Sequence, Timestamp, Version, WriterId,
 };
+
+/// Set in the first word of a section that has a later kind than format 2 knows.
+const WRAPPED_KIND_BIT: u64 = 1 << 63;
+/// The stored generation of a [`ReplacedState`] that has none.
+pub(super) const NO_GENERATION: Timestamp = Timestamp(u64::MAX);
 
 /// The values are stored.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,15 +31,31 @@ pub(super) enum SectionKind {
     RevisionDigest = 4,
     /// Only in a merged entry: the versions of the other entries that supply a field.
     Siblings = 5,
+    /// This and the following kinds are the parts of a [`crate::Provenance`].
+    ReplacedGeneration = 6,
+    ReplacedRevisions = 7,
+    LostFields = 8,
+    Writer = 9,
+    FieldWriters = 10,
 }
 
 impl SectionKind {
+    /// Returns the first word of the section, if it needs one.
+    fn get_wrapped_kind(self) -> Option<u64> {
+        (self as u64 > Self::Siblings as u64).then_some(WRAPPED_KIND_BIT | self as u64)
+    }
+
     /// Returns the size of one item of a stored section, or `None` for any other `kind`.
     fn get_stored_item_bytes(kind: u32) -> Option<usize> {
         let sizes = [
             (Self::FieldRevisions, size_of::<FieldRevision>()),
             (Self::Parents, size_of::<[u64; 2]>()),
             (Self::ErasedCount, size_of::<u64>()),
+            (Self::ReplacedGeneration, size_of::<Timestamp>()),
+            (Self::ReplacedRevisions, size_of::<FieldRevision>()),
+            (Self::LostFields, size_of::<FieldId>()),
+            (Self::Writer, size_of::<WriterId>()),
+            (Self::FieldWriters, size_of::<FieldWriter>()),
         ];
         sizes.into_iter().find(|size| size.0 as u32 == kind).map(|size| size.1)
     }
@@ -46,15 +71,21 @@ struct SectionHeader {
 /// Appends the non-empty `sections` to `output`.
 pub(super) fn write_sections(sections: &[(SectionKind, &[u8])], output: &mut Vec<u8>) {
     for (kind, bytes) in sections.iter().filter(|(_, bytes)| !bytes.is_empty()) {
-        let header = SectionHeader { kind: *kind as u32, byte_count: bytes.len() as u32 };
+        let wrapped_kind = kind.get_wrapped_kind();
+        let prefix = bytemuck::cast_slice(wrapped_kind.as_slice());
+        let kind = wrapped_kind.map_or(*kind, |_| SectionKind::ErasedCount) as u32;
+        let header = SectionHeader { kind, byte_count: (prefix.len() + bytes.len()) as u32 };
         output.extend_from_slice(bytemuck::bytes_of(&header));
+        output.extend_from_slice(prefix);
         output.extend_from_slice(bytes);
     }
 }
 
 pub(super) fn count_section_bytes(sections: &[(SectionKind, &[u8])]) -> usize {
-    let lengths = sections.iter().map(|(_, bytes)| bytes.len()).filter(|length| *length > 0);
-    lengths.map(|length| size_of::<SectionHeader>() + length).sum()
+    let count_bytes = |(kind, bytes): &(SectionKind, &[u8])| {
+        size_of::<SectionHeader>() + size_of_val(kind.get_wrapped_kind().as_slice()) + bytes.len()
+    };
+    sections.iter().filter(|(_, bytes)| !bytes.is_empty()).map(count_bytes).sum()
 }
 
 /// Removes the first section from `bytes`, and returns its kind and content.
@@ -64,6 +95,12 @@ fn take_section<'a>(bytes: &mut &'a [u8]) -> Option<(u32, &'a [u8])> {
     let header: SectionHeader = bytemuck::cast(*header);
     let (content, remaining) = remaining.split_at_checked(header.byte_count as usize)?;
     *bytes = remaining;
+    if header.kind == SectionKind::ErasedCount as u32
+        && let Some((word, content)) = content.split_first_chunk()
+        && let word @ WRAPPED_KIND_BIT.. = u64::from_le_bytes(*word)
+    {
+        return Some((word as u32, content));
+    }
     Some((header.kind, content))
 }
 
@@ -105,6 +142,58 @@ impl<'a> Entry<'a> {
     pub fn iter_parents(self) -> impl Iterator<Item = (Incarnation, Sequence)> {
         (self.iter_section::<[u64; 2]>(SectionKind::Parents))
             .map(|[incarnation, sequence]| (Incarnation(incarnation), Sequence(sequence)))
+    }
+
+    /// Returns the parents, and the earlier entries of the same origin.
+    pub fn collect_seen_entries(self) -> Dependencies {
+        let previous = Sequence(self.sequence().0 - 1);
+        let mut seen = Dependencies::for_entry(self.incarnation(), previous);
+        seen.extend(self.iter_parents());
+        seen
+    }
+
+    /// Returns `None` for an older format, for a repair's entry, and for nearly every add.
+    pub(crate) fn replaced_state(self) -> Option<ReplacedState> {
+        let generation = self.iter_section(SectionKind::ReplacedGeneration).next()?;
+        let revisions =
+            FieldRevisions::from_bytes(self.find_section(SectionKind::ReplacedRevisions));
+        let generation = (generation != NO_GENERATION).then_some(generation);
+        // An earlier update of the same batch had no timestamp yet when this one was encoded.
+        let fill_timestamp = |(field, mut revision): (FieldId, Revision)| {
+            if revision.timestamp == super::FrameBuilder::COMMIT_TIMESTAMP {
+                revision.timestamp = self.timestamp();
+            }
+            (field, revision)
+        };
+        Some(ReplacedState {
+            generation,
+            revisions: revisions.iter().map(fill_timestamp).collect(),
+        })
+    }
+
+    pub(crate) fn iter_lost_fields(self) -> impl Iterator<Item = FieldId> {
+        self.iter_section(SectionKind::LostFields)
+    }
+
+    pub(crate) fn writer(self) -> Option<WriterId> {
+        self.iter_section(SectionKind::Writer).next()
+    }
+
+    pub(crate) fn field_writers(self) -> &'a [FieldWriter] {
+        bytemuck::cast_slice(self.find_section(SectionKind::FieldWriters))
+    }
+
+    /// Whether this write's replica already held a later write of one of its fields.
+    #[inline]
+    pub fn is_superseded(self) -> bool {
+        !self.find_section(SectionKind::LostFields).is_empty()
+    }
+
+    /// Whether a purge wrote this update, which stores a merged state and writes no field.
+    pub fn is_merging_update(self) -> bool {
+        self.operation() == OperationKind::Update
+            && self.writer().is_none()
+            && !self.find_section(SectionKind::ReplacedGeneration).is_empty()
     }
 
     /// Returns how many memories were live on the replica of this erase.

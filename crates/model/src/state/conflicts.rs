@@ -1,219 +1,202 @@
 //! Finds the writes that lost to a concurrent one.
 //!
-//! Each entry names its *parents*: the newest entries of its memory that its replica or session
-//! had seen. A write lost if the first entry that overrode it does not descend from it.
+//! The writes of each field are ordered by position. One has lost unless the next one records that
+//! it replaced that value or a later one. This reads no clock and follows no chain of parents, so
+//! it stays right when compaction has removed other entries (journal/conflict-reports.md).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
+use super::provenance::Position;
+use super::write_summary::WriteId;
+use super::{FieldId, WriteSummary, is_erased};
+use crate::{Incarnation, OperationKind, Sequence, Timestamp, Version, VersionVector};
 
-use super::revisions::Rank;
-use super::{FieldId, WriterId, is_erased};
-use crate::{
-    Dependencies, Entry, Incarnation, OperationKind, OwnedEntry, Sequence, Timestamp, Version,
-    VersionVector,
-};
+/// Maps the versions of a write that lost and of its winner to the lost fields, in ascending order.
+pub type LostFields = BTreeMap<(Version, Version), Vec<FieldId>>;
 
-/// The attempts of one request are adjacent in a history, as are a text and an embedding that it
-/// beat. Looking only this far for them keeps the cost linear for a contended memory.
-const NEIGHBOR_COUNT: usize = 64;
-
-/// A write that lost, wholly or in one field, and the write that beat it. Both are header-only.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Conflict {
-    pub lost: OwnedEntry,
-    pub winner: OwnedEntry,
-}
-
-/// What conflict detection keeps of one entry.
-#[derive(Clone, Debug)]
-pub struct WriteSummary {
-    version: Version,
-    creation: Timestamp,
-    operation: OperationKind,
-    /// Equal for the attempts of one request, and for imports of equal content.
-    request: Option<u128>,
-    /// The fields that this update wrote itself.
-    fields: SmallVec<[(FieldId, Rank); 2]>,
-    /// `None` for format 1, which did not record them.
-    parents: Option<SmallVec<[(Incarnation, Sequence); 1]>>,
-}
-
-impl From<Entry<'_>> for WriteSummary {
-    fn from(entry: Entry<'_>) -> Self {
-        let revisions = entry.field_revisions();
-        let writer = entry.request().map(|request| WriterId::new(&request.to_seed(), 0));
-        let latest = revisions.get_latest_revision();
-        // The entry of a late attempt has a greater timestamp than the fields that it wrote.
-        let written = revisions.iter().filter(|(field, revision)| {
-            entry.version().is_update()
-                && ![FieldId::ROOT, FieldId::UPDATED_AT].contains(field)
-                && (revision.timestamp == entry.timestamp()
-                    || *revision == latest && latest.is_from_import() && writer.is_none()
-                    || writer.is_some_and(|writer| writer.is_same_request(revision.writer)))
-        });
-        let request = match entry.operation() {
-            OperationKind::Add => Some(entry.entity_tag().0),
-            _ => entry.request().map(|request| {
-                u128::from_le_bytes(request.key.0) ^ u128::from(request.fingerprint)
-            }),
-        };
-        Self {
-            version: entry.version(),
-            creation: entry.creation(),
-            operation: entry.operation(),
-            request,
-            fields: written.map(|(field, _)| (field, revisions.get_rank(field))).collect(),
-            parents: (!entry.is_format_1()).then(|| entry.iter_parents().collect()),
-        }
-    }
-}
-
-impl WriteSummary {
-    /// Whether `other` replaces or hides this whole entry, whose memory dates from `creation`.
-    fn is_replaced_by(&self, other: &Self, creation: Timestamp) -> bool {
-        match other.operation {
-            OperationKind::Erase => is_erased(creation, other.version.revision),
-            _ if self.version.is_update() => other.version.generation > self.version.generation,
-            _ => other.version > self.version,
-        }
-    }
-
-    /// Yields the fields that both updates wrote, and in which `other` wins.
-    fn iter_overridden_fields(&self, other: &Self) -> impl Iterator<Item = FieldId> {
-        let is_same_generation = self.version.generation == other.version.generation;
-        let other_fields = if is_same_generation { &other.fields[..] } else { &[] };
-        self.fields.iter().flat_map(move |&(field, rank)| {
-            other_fields.iter().filter(move |other| other.1 > rank).filter_map(
-                move |&(other, _)| {
-                    if other == field || field.get_container() == Some(other) {
-                        Some(field)
-                    } else {
-                        // A batch can write a field again after its container.
-                        let has_own_rank = || self.fields.iter().any(|(own, _)| *own == other);
-                        (other.get_container() == Some(field) && !has_own_rank()).then_some(other)
-                    }
-                },
-            )
-        })
-    }
-}
-
-/// Returns the indexes of each write that lost and of the write that beat it.
+/// Finds the conflicts among the `writes` of one memory and the `erases` of its assistant. Both are
+/// in ascending version order.
 ///
-/// `history` has the entries of one memory and the erases of its assistant, in ascending version
-/// order. A write is not reported while `watermark` lacks an entry that could show it as seen.
-pub fn find_conflicts(history: &[WriteSummary], watermark: &VersionVector) -> Vec<(usize, usize)> {
-    let adds = history.iter().take_while(|write| write.version.generation == Timestamp(0));
-    let add_creation = adds.map(|write| write.creation).min().unwrap_or_default();
-    let ids = history.iter().map(|write| write.version.entry_id());
-    let (mut max_indexes, mut previous) = (BTreeMap::from_iter(ids.zip(0..)), None);
-    for ((origin, _), index) in &mut max_indexes {
-        previous = previous.max(Some((*origin, *index)));
-        *index = previous.map_or(0, |(_, max_index)| max_index);
+/// A write is not reported while `watermark` lacks an entry that could show it as seen.
+pub fn find_conflicts(
+    writes: &[WriteSummary],
+    erases: &[WriteSummary],
+    watermark: &VersionVector,
+) -> LostFields {
+    let by_id = writes.iter().map(|write| (write.version.entry_id(), write)).collect();
+    let history = History { writes, erases, watermark, by_id };
+    let mut fields = BTreeSet::from_iter(writes.iter().flat_map(WriteSummary::iter_updated_keys));
+    fields.extend([FieldId::TEXT, FieldId::EMBEDDING, FieldId::METADATA, FieldId::CREATED_AT]);
+    let mut conflicts = LostFields::new();
+    for field in fields {
+        let field_history = FieldHistory::new(&history, field);
+        for attempts in field_history.attempts.values() {
+            let Some((lost, winner)) = field_history.find_loss(attempts) else { continue };
+            let lost_fields = conflicts.entry((lost.version, winner.version)).or_default();
+            if !(field.is_metadata_key() && lost_fields.binary_search(&FieldId::METADATA).is_ok()) {
+                lost_fields.push(field);
+            }
+        }
     }
-    let history = History { writes: history, watermark, add_creation, max_indexes };
-    (0..history.writes.len())
-        .filter_map(|index| Some((index, history.find_winner(index)?)))
-        .collect()
+    conflicts
 }
 
 struct History<'a> {
     writes: &'a [WriteSummary],
+    erases: &'a [WriteSummary],
     watermark: &'a VersionVector,
-    /// The timestamp of the earliest add, which counts for all its attempts and their updates.
-    add_creation: Timestamp,
-    /// For each entry, the greatest index of it and the earlier entries of its origin.
-    max_indexes: BTreeMap<(Incarnation, Sequence), usize>,
+    by_id: BTreeMap<(Incarnation, Sequence), &'a WriteSummary>,
 }
 
-impl History<'_> {
-    /// Returns the concurrent write that beat the one at `index`.
-    fn find_winner(&self, index: usize) -> Option<usize> {
-        let write = &self.writes[index];
-        let is_empty_update = write.version.is_update() && write.fields.is_empty();
-        // The greatest attempt stands for the whole request.
-        if write.operation == OperationKind::Erase
-            || is_empty_update
-            || self.iter_attempts(index).last() != Some(index)
-        {
-            return None;
-        }
-        let mut settled_fields = Vec::new();
-        let is_settled = |settled: &[FieldId], field: FieldId| {
-            settled.iter().any(|other| *other == field || Some(*other) == field.get_container())
-        };
-        let is_add_generation = write.version.generation == Timestamp(0);
-        let creation = if is_add_generation { self.add_creation } else { write.creation };
-        // A text edit also beats an embedding with a greater version.
-        let start = index.saturating_sub(NEIGHBOR_COUNT);
-        for (other_index, other) in self.writes.iter().enumerate().skip(start) {
-            if write.is_replaced_by(other, creation) {
-                let is_own_update = other.version.is_update()
-                    && other.version.generation == write.version.generation;
-                let is_loss = write.operation.has_content() || other.operation.has_content();
-                return (is_loss && !is_own_update && self.is_concurrent(index, other_index))
-                    .then_some(other_index);
-            }
-            let settled_count = settled_fields.len();
-            for field in write.iter_overridden_fields(other) {
-                if !is_settled(&settled_fields, field) {
-                    settled_fields.push(field);
-                }
-            }
-            if settled_fields.len() > settled_count {
-                if self.is_concurrent(index, other_index) {
-                    return Some(other_index);
-                }
-                if write.fields.iter().all(|(field, _)| is_settled(&settled_fields, *field)) {
-                    break;
-                }
-            }
-        }
-        None
+impl<'a> History<'a> {
+    fn get_generation(&self, generation: Timestamp) -> &'a [WriteSummary] {
+        let start = self.writes.partition_point(|write| write.version.generation < generation);
+        let end = self.writes.partition_point(|write| write.version.generation <= generation);
+        &self.writes[start..end]
     }
 
-    /// Yields the indexes of all attempts of the request at `index`, in ascending order.
-    fn iter_attempts(&self, index: usize) -> impl Iterator<Item = usize> {
-        let request = self.writes[index].request;
-        (index.saturating_sub(NEIGHBOR_COUNT)..self.writes.len().min(index + NEIGHBOR_COUNT))
-            .filter(move |&other| {
-                other == index || request.is_some() && self.writes[other].request == request
-            })
+    /// Yields, for each origin, the last entry of this memory that `write` shows as seen.
+    fn iter_seen_entries(&self, write: &WriteSummary) -> impl Iterator<Item = &'a WriteSummary> {
+        write.seen.iter().filter_map(|(origin, sequence)| {
+            Some(*self.by_id.range((origin, Sequence(0))..=(origin, sequence)).next_back()?.1)
+        })
     }
 
-    /// Whether it is certain that no attempt at `winner_index` descends from one at `lost_index`.
-    fn is_concurrent(&self, lost_index: usize, winner_index: usize) -> bool {
-        let mut ancestors = Dependencies::default();
-        for attempt in self.iter_attempts(winner_index).map(|index| &self.writes[index]) {
-            let Some(parents) = &attempt.parents else { return false };
-            ancestors.extend(parents.iter().copied().chain([attempt.version.entry_id()]));
+    /// Returns the attempts of the first erase that hides `write`.
+    fn find_hiding_erases(&self, write: &WriteSummary) -> &'a [WriteSummary] {
+        if self.erases.is_empty() {
+            return &[];
         }
-        let is_ancestor = |ancestors: &Dependencies, index: usize| {
-            let Version { incarnation, sequence, .. } = self.writes[index].version;
-            ancestors.contains(incarnation, sequence)
+        // The earliest attempt of an add counts for the others too.
+        let creations = self.get_generation(write.version.generation).iter();
+        let creation = creations.map(|other| other.creation).fold(write.creation, Ord::min);
+        (self.erases.chunk_by(|left, right| left.creation == right.creation))
+            .find(|attempts| is_erased(creation, attempts[0].creation))
+            .unwrap_or_default()
+    }
+
+    /// Returns the import or put of `generation` from which the memory continued. There are several
+    /// after concurrent imports, or puts with equal timestamps. `next` is the write that followed.
+    fn find_surviving_root(
+        &self,
+        generation: Timestamp,
+        next: Option<&'a WriteSummary>,
+    ) -> Option<&'a WriteSummary> {
+        let entries = self.get_generation(generation);
+        let is_in_generation = |write: &&WriteSummary| write.version.generation == generation;
+        let find_replaced = || {
+            let seen = self.iter_seen_entries(next?).filter(is_in_generation);
+            seen.max_by_key(|write| write.version)
         };
-        let find_end = |(origin, sequence): (Incarnation, Sequence)| {
-            let mut earlier = self.max_indexes.range((origin, Sequence(0))..=(origin, sequence));
-            earlier.next_back().map_or(0, |(_, index)| *index + 1)
-        };
-        let mut end = ancestors.iter().map(find_end).fold(winner_index + 1, usize::max);
-        while end > lost_index.saturating_sub(NEIGHBOR_COUNT) {
-            if is_ancestor(&ancestors, lost_index) {
-                return false;
-            }
-            end -= 1;
-            if is_ancestor(&ancestors, end) {
-                for &(origin, sequence) in self.writes[end].parents.iter().flatten() {
-                    if !ancestors.contains(origin, sequence) {
-                        ancestors.add_entry(origin, sequence);
-                        // The parents of a late attempt have greater versions than it.
-                        end = end.max(find_end((origin, sequence)));
-                    }
-                }
+        let state = next.filter(is_in_generation).or_else(find_replaced).or(entries.last())?;
+        if !state.version.is_update() {
+            return Some(state);
+        }
+        let roots = entries.iter().take_while(|write| !write.version.is_update());
+        roots.filter(|root| root.get_root_revision() == state.get_root_revision()).last()
+    }
+}
+
+/// The writes of one field.
+struct FieldHistory<'a> {
+    history: &'a History<'a>,
+    field: FieldId,
+    attempts: BTreeMap<WriteId, Vec<&'a WriteSummary>>,
+    /// The attempts that raised the field's position on their replica, by ascending version.
+    overriders: BTreeMap<Position, Vec<&'a WriteSummary>>,
+}
+
+impl<'a> FieldHistory<'a> {
+    fn new(history: &'a History<'a>, field: FieldId) -> Self {
+        let mut result =
+            Self { history, field, attempts: BTreeMap::new(), overriders: BTreeMap::new() };
+        for write in history.writes.iter().filter(|write| write.writes_field(field)) {
+            result.attempts.entry(write.id).or_default().push(write);
+            let position = write.get_position(field);
+            if !write.is_late(field) && write.find_replaced_position(field) < Some(position) {
+                result.overriders.entry(position).or_default().push(write);
             }
         }
-        !self.iter_attempts(lost_index).any(|index| is_ancestor(&ancestors, index))
-            && ancestors.iter().all(|(origin, sequence)| self.watermark.contains(origin, sequence))
+        result
+    }
+
+    /// Returns the greatest of one write's `attempts` and its winner, if all of them lost.
+    fn find_loss(
+        &self,
+        attempts: &[&'a WriteSummary],
+    ) -> Option<(&'a WriteSummary, &'a WriteSummary)> {
+        // Of the entries at one position, the greatest stays. It is also the last of its batch.
+        let effective = attempts.iter().filter(|attempt| !attempt.is_late(self.field));
+        let effective =
+            BTreeMap::from_iter(effective.map(|each| (each.get_position(self.field), *each)));
+        let mut loss = None;
+        for attempt in effective.into_values() {
+            loss = Some((attempt, self.find_winner(attempt, attempts)?));
+        }
+        let greatest = *attempts.last()?;
+        loss.or_else(|| Some((greatest, self.find_superseder(greatest)?)))
+    }
+
+    /// Returns the write that overrode `write` without having seen it or one of its `attempts`.
+    fn find_winner(
+        &self,
+        write: &WriteSummary,
+        attempts: &[&WriteSummary],
+    ) -> Option<&'a WriteSummary> {
+        let position = write.get_position(self.field);
+        let next = self.overriders.range(position..).find(|(other, _)| **other > position);
+        let can_conflict = |winner: &&WriteSummary| {
+            (write.operation.has_content() || winner.operation.has_content())
+                && (winner.replaced.is_some() || winner.operation == OperationKind::Add)
+        };
+        if !write.version.is_update() {
+            let next = next.and_then(|(_, winners)| winners.last().copied());
+            let root = self.history.find_surviving_root(write.version.generation, next);
+            if root.is_some_and(|root| root.id != write.id) {
+                return root.filter(|root| can_conflict(root) && !self.may_list(root, attempts));
+            }
+        }
+        let winners = match next {
+            Some((_, winners)) => winners,
+            None => &Vec::from_iter(self.history.find_hiding_erases(write)),
+        };
+        let may_have_seen = |winner: &&WriteSummary| {
+            let replaced = winner.find_replaced_position(self.field);
+            let is_replaced =
+                |each: &&WriteSummary| replaced == Some(each.get_position(self.field));
+            // A session that has read an update has also seen the values which that one kept.
+            let has_value = |seen: &WriteSummary| seen.get_position(self.field) == position;
+            replaced >= Some(position)
+                || attempts.iter().filter(|each| !each.is_late(self.field)).any(is_replaced)
+                || self.may_list(winner, attempts)
+                || self.history.iter_seen_entries(winner).any(has_value)
+        };
+        let winner = winners.last().copied().filter(can_conflict)?;
+        (!winners.iter().any(may_have_seen)).then_some(winner)
+    }
+
+    /// Whether `winner` lists one of `attempts` as seen, or an entry that has not arrived.
+    fn may_list(&self, winner: &WriteSummary, attempts: &[&WriteSummary]) -> bool {
+        attempts.iter().any(|attempt| winner.has_seen_entry(attempt.version))
+            || !winner.is_past_held(self.history.watermark)
+    }
+
+    /// Returns the write that the replica of the `late` attempt already held.
+    fn find_superseder(&self, late: &WriteSummary) -> Option<&'a WriteSummary> {
+        let is_other = |write: &&WriteSummary| {
+            write.id != late.id
+                && !write.has_seen_entry(late.version)
+                && (late.version.is_update() || write.version > late.version)
+        };
+        let held = late.find_replaced_position(self.field);
+        let writer = held.filter(|held| *held >= late.get_position(self.field)).and_then(|held| {
+            let mut writers = self.overriders.get(&held).into_iter().flatten().copied();
+            // If compaction has removed the writer, an update that kept its value can remain.
+            let mut seen = self.history.iter_seen_entries(late).filter(is_other);
+            (writers.rfind(is_other))
+                .or_else(|| seen.find(|write| write.get_position(self.field) == held))
+        });
+        let mut erases = self.history.find_hiding_erases(late).iter();
+        writer.or_else(|| erases.rfind(|erase| !erase.has_seen_entry(late.version)))
     }
 }

@@ -47,13 +47,9 @@ impl<'a> Fields<'a> {
             |field| find_field_source(states.iter().map(|state| &state.revisions), field);
         let get_source = |field| &states[find_source(field)];
         let metadata_index = find_source(FieldId::METADATA);
-        let (mut revisions, mut has_mixed_metadata) = (Vec::new(), false);
-        for (index, state) in states.iter().enumerate() {
-            for item in state.revisions.iter().filter(|(field, _)| find_source(*field) == index) {
-                has_mixed_metadata |= item.0.is_metadata_key() && index != metadata_index;
-                revisions.push(item);
-            }
-        }
+        let revisions = FieldRevisions::merge_tables(states.iter().map(|state| &state.revisions));
+        let has_mixed_metadata = (revisions.iter())
+            .any(|(field, _)| field.is_metadata_key() && find_source(field) != metadata_index);
         let metadata = if has_mixed_metadata {
             let members = states.iter().enumerate().flat_map(|(index, state)| {
                 (split_members(&state.metadata).into_iter())
@@ -71,7 +67,7 @@ impl<'a> Fields<'a> {
             embedding_bytes: text_source.embedding_bytes.clone(),
             created_at: get_source(FieldId::CREATED_AT).created_at,
             updated_at: get_source(FieldId::UPDATED_AT).updated_at,
-            revisions: revisions.into_iter().collect(),
+            revisions,
         }
     }
 

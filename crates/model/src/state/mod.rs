@@ -8,14 +8,18 @@
 mod conflicts;
 mod fields;
 mod heads;
+mod provenance;
 mod revisions;
 mod siblings;
+mod write_summary;
 
-pub use conflicts::{Conflict, WriteSummary, find_conflicts};
+pub use conflicts::{LostFields, find_conflicts};
 pub use fields::Fields;
 pub use heads::{HasLineage, Heads, Lineage, is_erased};
+pub use provenance::{FieldWriter, Provenance, ReplacedState};
 pub use revisions::{FieldId, FieldRevision, FieldRevisions, Revision, WriterId};
 pub use siblings::{
-    FieldName, Sibling, SiblingRole, assign_roles, find_sibling_source, list_field_sources,
+    FieldName, Sibling, SiblingRole, assign_roles, find_sibling_source, list_field_writers,
     merge_entries, select_content_sources,
 };
+pub use write_summary::WriteSummary;

@@ -36,8 +36,13 @@ impl FieldId {
         self.0 & Self::METADATA_KEY_BIT != 0
     }
 
+    /// Whether a write can be reported as lost in this field.
+    pub fn can_conflict(self) -> bool {
+        self != Self::ROOT && self != Self::UPDATED_AT
+    }
+
     /// Returns the larger field whose write also sets this one.
-    pub(super) fn get_container(self) -> Option<Self> {
+    pub fn get_container(self) -> Option<Self> {
         match self {
             Self::EMBEDDING => Some(Self::TEXT),
             _ => self.is_metadata_key().then_some(Self::METADATA),
@@ -58,7 +63,12 @@ impl WriterId {
         Self(xxh3_64(request_seed) & !Self::INDEX_MASK | batch_index as u64)
     }
 
-    pub(super) fn is_same_request(self, other: Self) -> bool {
+    /// Returns one id for all operations of this one's request.
+    pub(super) fn to_whole_request(self) -> Self {
+        Self(!self.0 | Self::INDEX_MASK)
+    }
+
+    pub fn is_same_request(self, other: Self) -> bool {
         self.0 ^ other.0 <= Self::INDEX_MASK
     }
 }
@@ -72,6 +82,10 @@ pub struct Revision {
 }
 
 impl Revision {
+    pub fn get_greatest_at(timestamp: Timestamp) -> Self {
+        Self { timestamp, writer: WriterId(u64::MAX) }
+    }
+
     /// The revisions of imports count from zero. Those of all other writes are times, far above.
     pub fn is_from_import(self) -> bool {
         self.timestamp.0 <= u32::MAX.into()
@@ -112,6 +126,31 @@ impl<'a> FieldRevisions<'a> {
     pub fn get_revision(&self, field: FieldId) -> Revision {
         let index = self.0.binary_search_by_key(&field, |item| item.field);
         index.map(|index| self.0[index].revision).unwrap_or_default()
+    }
+
+    /// Returns `field` if it has a revision, or else its container if that has one, or else `ROOT`.
+    pub fn find_listed_field(&self, field: FieldId) -> FieldId {
+        let is_listed = |field: &FieldId| self.get_revision(*field) != Revision::default();
+        [field].into_iter().chain(field.get_container()).find(is_listed).unwrap_or(FieldId::ROOT)
+    }
+
+    pub fn select_fields(&self, predicate: impl Fn(FieldId) -> bool) -> FieldRevisions<'static> {
+        self.iter().filter(|(field, _)| predicate(*field)).collect()
+    }
+
+    /// Takes each field from the table that has its greatest revision, or from the first such one.
+    pub fn merge_tables<'b>(
+        tables: impl Iterator<Item = &'b Self> + Clone,
+    ) -> FieldRevisions<'static>
+    where
+        'a: 'b,
+    {
+        let mut items = Vec::new();
+        for (index, table) in tables.clone().enumerate() {
+            let is_source = |field| find_field_source(tables.clone(), field) == index;
+            items.extend(table.iter().filter(|(field, _)| is_source(*field)));
+        }
+        items.into_iter().collect()
     }
 
     pub fn get_latest_revision(&self) -> Revision {

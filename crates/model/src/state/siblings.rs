@@ -5,7 +5,7 @@ use smallvec::{SmallVec, smallvec};
 use super::revisions::find_field_source;
 use super::{FieldId, FieldRevisions, Fields, HasLineage, Lineage};
 use crate::metadata::split_members;
-use crate::{Entry, OwnedEntry};
+use crate::{Entry, Origin, OwnedEntry, Sequence, VersionVector};
 
 /// What the merge needs to know about one entry. A header-only entry still has all of it.
 #[derive(Clone, Debug)]
@@ -100,8 +100,11 @@ pub enum FieldName {
     MetadataKey(String),
 }
 
-/// Returns each field with the entry of `sources` that supplies it.
-pub fn list_field_sources(sources: &[OwnedEntry]) -> Vec<(FieldName, Entry<'_>)> {
+/// Returns each field of the memory that `sources` form, with the entry that wrote it.
+pub fn list_field_writers(
+    sources: &[OwnedEntry],
+    watermark: &VersionVector,
+) -> Vec<(FieldName, Origin, Sequence)> {
     let entries = sources.iter().map(OwnedEntry::as_entry);
     let tables = Vec::from_iter(entries.clone().map(Entry::field_revisions));
     let merged = Fields::from_entries(entries);
@@ -115,7 +118,14 @@ pub fn list_field_sources(sources: &[OwnedEntry]) -> Vec<(FieldName, Entry<'_>)>
         (FieldName::Embedding, FieldId::EMBEDDING),
         (FieldName::Metadata, FieldId::METADATA),
     ];
-    (fixed.into_iter().chain(keys))
-        .map(|(name, field)| (name, sources[find_field_source(&tables, field)].as_entry()))
-        .collect()
+    let find_writer = |(name, field)| {
+        let source = sources[find_field_source(&tables, field)].as_entry();
+        let (incarnation, sequence) = source.find_field_writer(field);
+        // An origin's name is known only once one of its entries has arrived.
+        match watermark.find_origin(incarnation) {
+            Some(origin) => (name, origin, sequence),
+            None => (name, source.origin(), source.sequence()),
+        }
+    };
+    fixed.into_iter().chain(keys).map(find_writer).collect()
 }

@@ -1,12 +1,12 @@
 //! Which writes are reported as lost to a concurrent one.
 
-use recallstore_model::{OwnedEntry, VersionVector, WriteSummary, find_conflicts};
+use recallstore_model::{FieldId, OwnedEntry, VersionVector, WriteSummary, find_conflicts};
 
 use crate::history::{Change, write_change};
 
 /// Each step has an origin, a change, and the indexes of the steps that its replica holds. Step 0
-/// is a put that all hold. Returns the indexes of each loser and its winner.
-fn list_conflicts(steps: &[(u64, Change, &[usize])]) -> Vec<(u64, u64)> {
+/// is a put that all hold. Returns the indexes of each loser and its winner, and the lost fields.
+fn list_lost_fields(steps: &[(u64, Change, &[usize])]) -> Vec<(u64, u64, Vec<FieldId>)> {
     let mut entries = vec![write_change(9, 1, &Change::Put, &[])];
     for (origin, change, held) in steps {
         let held = Vec::from_iter([0].iter().chain(*held).map(|index| entries[*index].clone()));
@@ -17,9 +17,14 @@ fn list_conflicts(steps: &[(u64, Change, &[usize])]) -> Vec<(u64, u64)> {
     let mut watermark = VersionVector::default();
     watermark.extend(entries.iter().map(|entry| (entry.origin(), entry.sequence())));
     let history = Vec::from_iter(entries.iter().copied().map(WriteSummary::from));
-    let get_step = |index: usize| entries[index].sequence().0 - 1;
-    let conflicts = find_conflicts(&history, &watermark).into_iter();
-    conflicts.map(|(lost, winner)| (get_step(lost), get_step(winner))).collect()
+    let conflicts = find_conflicts(&history, &[], &watermark).into_iter();
+    conflicts
+        .map(|((lost, winner), fields)| (lost.sequence.0 - 1, winner.sequence.0 - 1, fields))
+        .collect()
+}
+
+fn list_conflicts(steps: &[(u64, Change, &[usize])]) -> Vec<(u64, u64)> {
+    list_lost_fields(steps).into_iter().map(|(lost, winner, _)| (lost, winner)).collect()
 }
 
 fn build_text() -> Change {
@@ -55,6 +60,18 @@ fn a_later_write_can_lose_to_a_delete_or_to_a_text_edit() {
 #[test]
 fn whole_metadata_conflicts_with_any_key() {
     let whole = Change::Metadata("{}".to_owned());
-    assert_eq!(list_conflicts(&[(1, whole.clone(), &[]), (2, build_patch("a"), &[])]), [(1, 2)]);
-    assert_eq!(list_conflicts(&[(1, build_patch("a"), &[]), (2, whole, &[])]), [(1, 2)]);
+    for [first, second] in [[whole.clone(), build_patch("a")], [build_patch("a"), whole]] {
+        let expected = [(1, 2, vec![FieldId::for_metadata_key("a")])];
+        assert_eq!(list_lost_fields(&[(1, first, &[]), (2, second, &[])]), expected);
+    }
+}
+
+#[test]
+fn a_put_and_its_update_each_lose_their_own_fields() {
+    let steps = [(1, Change::Put, &[][..]), (1, build_text(), &[1]), (2, Change::Put, &[])];
+    let expected = [
+        (1, 3, vec![FieldId::METADATA, FieldId::CREATED_AT]),
+        (2, 3, vec![FieldId::TEXT, FieldId::EMBEDDING]),
+    ];
+    assert_eq!(list_lost_fields(&steps), expected);
 }

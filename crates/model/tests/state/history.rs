@@ -2,9 +2,9 @@
 
 use recallstore_model::metadata::apply_patch;
 use recallstore_model::{
-    Ancestor, ClusterId, EmbeddingKind, Entry, EntryDraft, EntryHistory, FieldId, Fields,
-    FrameBuilder, Heads, Incarnation, OperationKind, Origin, OwnedEntry, Revision, Sequence, Stamp,
-    Timestamp, select_content_sources,
+    Ancestor, ClusterId, EmbeddingKind, Entry, EntryDraft, EntryHistory, FieldId, FieldRevisions,
+    Fields, FrameBuilder, Heads, Incarnation, OperationKind, Origin, OwnedEntry, Provenance,
+    ReplacedState, Revision, Sequence, Stamp, Timestamp, WriterId, select_content_sources,
 };
 
 #[derive(Clone, Debug)]
@@ -56,16 +56,28 @@ pub fn write_change(origin: u64, time: u64, change: &Change, held: &[OwnedEntry]
             keys.iter().map(|key| FieldId::for_metadata_key(key)).collect()
         }
     };
-    fields.revisions.record_write(written, Revision { timestamp, ..Revision::default() });
+    let writer = WriterId::new(&time.to_le_bytes(), 0);
+    fields.revisions.record_write(written, Revision { timestamp, writer });
     let heads: Heads<Entry<'_>> = held.iter().map(OwnedEntry::as_entry).collect();
     let parents = &Vec::from_iter(heads.iter().map(|head| head.version().entry_id()));
     let ancestor = (heads.winner())
         .map(|head| Ancestor { generation: head.version().generation, creation: head.creation() });
+    let tables = Vec::from_iter(heads.iter().map(|head| head.field_revisions()));
+    let replaced = ReplacedState {
+        generation: ancestor.map(|ancestor| ancestor.generation),
+        revisions: FieldRevisions::merge_tables(tables.iter()),
+    };
+    let provenance = Some(&Provenance { writer: Some(writer), ..replaced.into() });
     let origin = Origin { incarnation: Incarnation(origin), replica: "r1-1".parse().unwrap() };
     let mut builder = FrameBuilder::new(origin, None);
     builder.push_entry_with_history(
         EntryDraft { operation, assistant: "a", id: "m", content: fields.as_content(), ancestor },
-        &EntryHistory { revisions: fields.revisions.clone(), parents, ..EntryHistory::default() },
+        &EntryHistory {
+            revisions: fields.revisions.clone(),
+            parents,
+            provenance,
+            ..EntryHistory::default()
+        },
     );
     let stamp = Stamp { cluster_id: ClusterId(1), first_sequence: Sequence(time), timestamp };
     OwnedEntry::parse(builder.finish_frame(stamp).as_bytes().clone()).unwrap()

@@ -1,145 +1,62 @@
-//! Counts conflicts in the background, by scanning only the part of the log that can have new ones.
+//! Counts the lost writes among the memories in which the index finds concurrent ones.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use parking_lot::Mutex;
-use recallstore_model::{LogPosition, Timestamp, VersionVector};
-use recallstore_storage::{ReadMode, Row, RowTable, Run, StorageResult};
+use itertools::Itertools;
+use recallstore_model::Version;
+use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
 
-use super::{MemoryHistory, RemovalBounds, group_histories};
+use super::index::NewCandidates;
+use super::{HistoryReader, MemoryHistory};
 use crate::snapshot::Snapshot;
 
-const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(2);
-/// The pause after a scan grows with its work, which keeps it near 3% of one core and of the disk.
-const PAUSE_PER_ROW: Duration = Duration::from_micros(2);
-const PAUSE_PER_ENTRY: Duration = Duration::from_micros(500);
-
-pub(crate) struct ConflictCounter {
-    conflict_count: AtomicU64,
-    /// Used by the worker alone, also during I/O.
-    state: Mutex<ScanState>,
-}
+/// Beyond this many waiting memories, further ones are counted with the entries at hand.
+const MAX_WAITING_COUNT: usize = 1024;
+/// Bounds the reads of a step while an entry stays missing, as during a partition.
+const RETRIES_PER_STEP: usize = 16;
 
 #[derive(Default)]
-struct ScanState {
-    /// The conflicts between entries before this position are counted, or precede this process.
-    counted_end: LogPosition,
-    /// No entry that is still to arrive is concurrent with one before this position.
-    stable_end: LogPosition,
-    /// Becomes `stable_end` once the entries that have arrived so far are counted.
-    next_stable_end: LogPosition,
-    checkpoint: Option<Checkpoint>,
-    next_scan_at: Duration,
+pub(super) struct ConflictCounter {
+    /// The memories whose writers had seen entries that have not arrived.
+    waiting: VecDeque<Candidate>,
 }
 
-/// The next value of `next_stable_end`.
-struct Checkpoint {
-    log_end: LogPosition,
-    watermark: VersionVector,
-    /// Set once all members hold `watermark`: the number of entries that they then had together.
-    required_entry_count: Option<u64>,
+struct Candidate {
+    key: RowKey,
+    least_version: Version,
+    /// A conflict counts if the later of its two entries is in this range, so each counts once.
+    range: LogRange,
 }
 
 impl ConflictCounter {
-    pub fn new(log_end: LogPosition) -> Self {
-        let state = ScanState { counted_end: log_end, ..ScanState::default() };
-        Self { conflict_count: 0.into(), state: Mutex::new(state) }
-    }
-
-    pub fn get_count(&self) -> u64 {
-        self.conflict_count.load(Ordering::Relaxed)
-    }
-
-    /// Counts the new conflicts if a scan is due. Peers hold `missing_entry_count` further entries.
-    pub fn scan_new_entries(
-        &self,
-        snapshot: &Snapshot,
-        missing_entry_count: u64,
-        retention_start: Timestamp,
-        now: Duration,
-    ) -> StorageResult<()> {
-        let state = &mut *self.state.lock();
-        state.advance_checkpoint(snapshot, missing_entry_count);
-        if state.counted_end < snapshot.log.end() {
-            if now < state.next_scan_at {
-                return Ok(());
-            }
-            state.next_scan_at = now + MIN_SCAN_INTERVAL;
-            let result = state.count_conflicts(snapshot, retention_start);
-            // Also after an error, because an unreadable entry must not stop the counter for good.
-            state.counted_end = snapshot.log.end();
-            self.conflict_count.fetch_add(result?, Ordering::Relaxed);
-        }
-        state.stable_end = state.next_stable_end;
-        Ok(())
-    }
-}
-
-impl ScanState {
-    fn count_conflicts(
+    /// Returns the number of writes that have newly lost.
+    pub fn count_lost_writes(
         &mut self,
         snapshot: &Snapshot,
-        retention_start: Timestamp,
-    ) -> StorageResult<u64> {
-        let table = snapshot.rows();
-        let old_runs = table.runs.iter().take_while(|run| {
-            let end = run.file().range().end;
-            end <= self.stable_end
-                || end <= self.counted_end && run.summary().max_timestamp() <= retention_start
-        });
-        let recent_table = RowTable { runs: &table.runs[old_runs.count()..], ..table };
-        let is_new = |row: &Row| row.position >= self.counted_end;
-        let (mut conflict_count, mut pause) = (0, Duration::ZERO);
-        for history in group_histories(recent_table.scan_recent_rows(self.stable_end)) {
-            let history = history?;
-            pause += PAUSE_PER_ROW * history.0.len() as u32;
-            let (key, mut rows) = (history.0[0].key, history.0);
-            rows.retain(|row| row.position >= self.stable_end);
-            let history = MemoryHistory(rows);
-            let versions = history.0.iter().filter(|row| row.key == key).map(|row| row.version);
-            if let Some(least) = versions.min()
-                && history.may_have_conflicts()
-                && history.0.iter().any(is_new)
-            {
-                // A stable entry can be the link between two others.
-                let mut rows = table.list_rows(key, ReadMode::Blocking)?;
-                pause += PAUSE_PER_ROW * rows.len() as u32;
-                rows.retain(|row| row.version >= least);
-                rows.extend(history.0.iter().filter(|row| row.key != key));
-                pause += PAUSE_PER_ENTRY * rows.len() as u32;
-                // A conflict also counts if a partition has hidden it for longer than the retention.
-                let conflicts = MemoryHistory(rows)
-                    .find_conflicts(snapshot, &RemovalBounds::default())?
-                    .into_iter();
-                conflict_count +=
-                    conflicts.filter(|rows| is_new(&rows.lost) || is_new(&rows.winner)).count();
+        NewCandidates { least_versions, range }: NewCandidates,
+    ) -> StorageResult<usize> {
+        let retry_count = self.waiting.len().min(RETRIES_PER_STEP);
+        let retries = Vec::from_iter(self.waiting.drain(..retry_count));
+        let new = least_versions.into_iter();
+        let new = new.map(|(key, least_version)| Candidate { key, least_version, range });
+        let (mut reader, mut lost_count) = (HistoryReader::new(snapshot), 0);
+        for candidate @ Candidate { key, least_version, range } in retries.into_iter().chain(new) {
+            let mut rows = snapshot.rows().list_rows(key, ReadMode::Blocking)?;
+            // One more row has the state that a late update found.
+            rows.truncate(rows.partition_point(|row| row.version >= least_version) + 1);
+            let history = MemoryHistory { erases: reader.find_erases(&rows)?, rows };
+            let findings = reader.find_conflicts(&history)?;
+            if findings.is_incomplete && self.waiting.len() < MAX_WAITING_COUNT {
+                self.waiting.push_back(candidate);
+                continue;
             }
+            let rows = history.map_rows_by_version();
+            let is_new = |(lost, winner): &(Version, Version)| {
+                range.contains(rows[lost].position.max(rows[winner].position))
+            };
+            let new_conflicts = findings.lost_fields.into_keys().filter(is_new);
+            lost_count += new_conflicts.map(|(lost, _)| lost).dedup().count();
         }
-        self.next_scan_at += pause;
-        Ok(conflict_count as u64)
-    }
-
-    fn advance_checkpoint(&mut self, snapshot: &Snapshot, missing_entry_count: u64) {
-        let Snapshot { log, watermark, cluster, .. } = snapshot;
-        let entry_count: u64 =
-            watermark.iter().map(|(_, sequence)| sequence.0).fold(0, u64::saturating_add);
-        if let Some(checkpoint) = &mut self.checkpoint {
-            let is_replicated = (checkpoint.watermark.iter()).all(|(origin, sequence)| {
-                cluster.held_by_all.contains(origin.incarnation, sequence)
-            });
-            if !is_replicated {
-                return;
-            }
-            let total_count = entry_count.saturating_add(missing_entry_count);
-            if entry_count
-                < total_count.min(*checkpoint.required_entry_count.get_or_insert(total_count))
-            {
-                return;
-            }
-            self.next_stable_end = checkpoint.log_end;
-        }
-        let (log_end, watermark) = (log.end(), watermark.clone());
-        self.checkpoint = Some(Checkpoint { log_end, watermark, required_entry_count: None });
+        Ok(lost_count)
     }
 }

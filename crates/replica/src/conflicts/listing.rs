@@ -5,17 +5,19 @@ use std::str::FromStr;
 
 use itertools::Itertools;
 use recallstore_model::limits::{MAX_LIST_LIMIT, MAX_PAGE_BYTES, check_assistant, check_range};
-use recallstore_model::{Conflict, StoreError, Token, VersionVector};
-use recallstore_storage::{Row, RowKey, StorageResult, charge_memory};
+use recallstore_model::{StoreError, Token};
+use recallstore_storage::{ReadMode, RowKey, StorageResult, charge_memory, reduce_memory_charge};
 
-use super::{RemovalBounds, group_histories};
+use super::history::group_histories;
+use super::{Conflict, HistoryReader, MemoryHistory};
+use crate::read::ReadAttempt;
 use crate::snapshot::Snapshot;
 use crate::{ReadResponse, Replica, RequestResult};
 
 /// A page ends after about this much work, counted in scanned rows.
 const MAX_PAGE_WORK: usize = 2_000_000;
 /// The work of reading one entry.
-const ENTRY_WORK: usize = 100;
+const READ_WORK: usize = 100;
 
 /// The last memory that a page of conflicts covered. It is valid on every replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,61 +62,55 @@ impl Replica {
         assistant.map_or(Ok(()), check_assistant)?;
         check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
         let after = cursor.map(|cursor| cursor.0);
-        self.execute_read(token, |attempt| {
-            let aged_watermark = &attempt.snapshot.aged.watermark;
-            Ok(read_page(
-                attempt.snapshot,
-                assistant,
-                after,
-                limit,
-                &RemovalBounds::new(self, attempt.snapshot),
-                aged_watermark,
-            )?)
+        let hashes = match assistant.map(|name| RowKey::for_erase(name).assistant_hash) {
+            Some(hash) => hash..=hash,
+            None => after.map_or(0, |key| key.assistant_hash)..=u64::MAX,
+        };
+        let is_selected = |key: &RowKey| hashes.contains(&key.assistant_hash) && Some(*key) > after;
+        self.execute_read(token, |ReadAttempt { snapshot, .. }| {
+            let mut index = self.conflicts.copy_index();
+            index.examine_tails(snapshot)?;
+            let Some(keys) = index.iter_candidates(snapshot) else {
+                tracing::debug!("listing conflicts by a scan of the rows");
+                let rows = snapshot.rows().scan_hash_range(hashes.clone());
+                let histories = group_histories(rows).filter_ok(|history| {
+                    history.rows.iter().take(1).any(|row| is_selected(&row.key))
+                });
+                return Ok(read_page(snapshot, assistant, limit, histories)?);
+            };
+            tracing::debug!("listing conflicts from their index");
+            let histories = keys.filter(is_selected).map(|key| {
+                let rows = snapshot.rows().list_rows(key, ReadMode::Blocking)?;
+                Ok(MemoryHistory { erases: HistoryReader::new(snapshot).find_erases(&rows)?, rows })
+            });
+            Ok(read_page(snapshot, assistant, limit, histories)?)
         })
     }
 }
 
+/// The keys of `histories` must ascend.
 fn read_page(
     snapshot: &Snapshot,
     assistant: Option<&str>,
-    after: Option<RowKey>,
     limit: usize,
-    bounds: &RemovalBounds,
-    aged_watermark: &VersionVector,
+    histories: impl Iterator<Item = StorageResult<MemoryHistory>>,
 ) -> StorageResult<ConflictPage> {
-    let hashes = match assistant.map(|assistant| RowKey::for_erase(assistant).assistant_hash) {
-        Some(hash) => hash..=hash,
-        None => after.map_or(0, |key| key.assistant_hash)..=u64::MAX,
-    };
-    let is_recent = |row: &Row| {
-        row.timestamp() > bounds.retention_start
-            || !aged_watermark.contains(row.version.incarnation, row.version.sequence)
-    };
-    let (mut page, mut work, mut byte_count) = (ConflictPage::default(), 0, 0);
-    for history in group_histories(snapshot.rows().scan_hash_range(hashes)) {
+    let (mut page, mut row_count, mut byte_count) = (ConflictPage::default(), 0, 0);
+    let mut reader = HistoryReader::new(snapshot);
+    for history in histories {
         let history = history?;
-        let key = history.0[0].key;
-        if Some(key) <= after {
-            continue;
-        }
-        work += history.0.len();
-        if history.may_have_conflicts() && history.0.iter().any(is_recent) {
-            work += history.0.len() * ENTRY_WORK;
-            for rows in history.find_conflicts(snapshot, bounds)? {
-                if is_recent(&rows.lost) || is_recent(&rows.winner) {
-                    let conflict = rows.read_conflict(snapshot)?;
-                    let [lost, winner] =
-                        [&conflict.lost, &conflict.winner].map(|entry| entry.as_entry());
-                    if assistant.is_none_or(|assistant| assistant == lost.assistant()) {
-                        byte_count += lost.byte_count() + winner.byte_count();
-                        page.conflicts.push(conflict);
-                    }
-                }
+        row_count += history.rows.len();
+        for conflict in reader.report_conflicts(&history)? {
+            if assistant.is_none_or(|assistant| assistant == conflict.lost.as_entry().assistant()) {
+                byte_count += conflict.count_bytes();
+                page.conflicts.push(conflict);
+                reduce_memory_charge(0);
+                charge_memory(byte_count)?;
             }
-            charge_memory(byte_count)?;
         }
+        let work = row_count + reader.get_read_count() * READ_WORK;
         if page.conflicts.len() >= limit || work >= MAX_PAGE_WORK || byte_count >= MAX_PAGE_BYTES {
-            page.next_cursor = Some(ConflictCursor(key));
+            page.next_cursor = Some(ConflictCursor(history.rows[0].key));
             break;
         }
     }

@@ -3,11 +3,13 @@
 use recallstore_model::limits::{
     MAX_BODY_BYTES, MAX_LIST_LIMIT, NO_MATCH_ID, check_assistant, check_id, check_range,
 };
-use recallstore_model::{KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list_field_sources};
+use recallstore_model::{
+    KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list_field_writers, merge_entries,
+};
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
 use super::ReadAttempt;
-use crate::conflicts::{MemoryHistory, RemovalBounds};
+use crate::conflicts::{HistoryReader, MemoryHistory};
 use crate::error::require_blocking;
 use crate::{LogPage, ReadResponse, Replica, RequestResult, Trace};
 
@@ -54,19 +56,15 @@ impl Replica {
                 let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
                 rows.truncate(MAX_TRACE_ENTRY_COUNT);
                 let erases = snapshot.rows().list_rows(RowKey::for_erase(assistant), mode)?;
-                let conflicts = MemoryHistory::new(rows.clone(), &erases)
-                    .find_conflicts(snapshot, &RemovalBounds::new(self, snapshot))?;
-                let conflicts = conflicts
+                let conflicts = HistoryReader::new(snapshot)
+                    .report_conflicts(&MemoryHistory { rows: rows.clone(), erases })?;
+                let sources = Some(memory.read_sources(snapshot, mode)?)
+                    .filter(|sources| !sources.is_empty());
+                let fields = sources
                     .iter()
-                    .map(|rows| rows.read_conflict(snapshot))
-                    .collect::<StorageResult<_>>()?;
-                let sources = memory.read_sources(snapshot, mode)?;
-                let fields =
-                    if sources.is_empty() { Vec::new() } else { list_field_sources(&sources) };
-                let fields = fields
-                    .into_iter()
-                    .map(|(name, entry)| (name, entry.origin(), entry.sequence()));
-                let fields = fields.collect();
+                    .flat_map(|sources| list_field_writers(sources, &snapshot.watermark))
+                    .collect();
+                let merged = sources.map(merge_entries);
                 let mut history = (rows.iter().filter(|row| **row != winner))
                     .map(|row| snapshot.read_row_entry(row, mode))
                     .collect::<StorageResult<Vec<_>>>()?;
@@ -82,7 +80,15 @@ impl Replica {
                 let mut held_by: Vec<_> = holders.into_iter().map(|(name, _)| name).collect();
                 held_by.push(self.config.origin.replica);
                 held_by.sort_unstable();
-                Ok(Some(Trace { current, history, is_truncated, held_by, fields, conflicts }))
+                Ok(Some(Trace {
+                    current,
+                    memory: merged,
+                    history,
+                    is_truncated,
+                    held_by,
+                    fields,
+                    conflicts,
+                }))
             })?;
         response.context.record_entries(response.value.iter().map(|trace| &trace.current));
         Ok(response)

@@ -5,9 +5,11 @@ use std::sync::Arc;
 use recallstore_index::{ListCursor, ListOrder};
 use recallstore_model::filter::Filter;
 use recallstore_model::{
-    Conflict, FieldName, Origin, OwnedEntry, ReplicaName, Sequence, Token, VersionVector,
+    FieldName, Origin, OwnedEntry, ReplicaName, Sequence, Token, VersionVector,
 };
 use recallstore_replication::ClusterView;
+
+use crate::Conflict;
 
 /// The assistants that a search or list covers.
 #[derive(Clone, Debug)]
@@ -77,13 +79,15 @@ pub struct AssistantPage {
 pub struct Trace {
     /// The entry that decides the memory's state: its winning version, or the erase that hides it.
     pub current: OwnedEntry,
+    /// The live memory, which several entries can supply.
+    pub memory: Option<OwnedEntry>,
     /// The other entries, greatest version first.
     pub history: Vec<OwnedEntry>,
     /// Whether older entries were left out of `history`.
     pub is_truncated: bool,
     /// The replicas that are known to hold `current`.
     pub held_by: Vec<ReplicaName>,
-    /// The entry that supplies each field. Empty unless the memory is live.
+    /// The entry that wrote each field. Empty unless the memory is live.
     pub fields: Vec<(FieldName, Origin, Sequence)>,
     /// The entries of this trace that lost to a concurrent write.
     pub conflicts: Vec<Conflict>,

@@ -9,7 +9,7 @@ use recallstore_model::{
     Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, Timestamp, VersionVector,
 };
 use recallstore_replication::{Durability, FrameSpan};
-use recallstore_storage::{LogWriter, StorageError, StorageResult};
+use recallstore_storage::{LogWriter, Row, StorageError, StorageResult};
 
 use super::pending::PendingWrite;
 use super::plan::PlanOutcome;
@@ -161,18 +161,24 @@ impl Replica {
         // Each key that this group writes, with whether any such frame has a client embedding.
         let mut written_keys = BTreeMap::<_, bool>::new();
         let rows = snapshot.rows();
+        let is_foreign = |row: &Row| row.version.incarnation != self.config.origin.incarnation;
         for mut local in writes {
             let PreparedWrite { plan, planned_at, .. } = &local.write;
-            let (read_keys, built_in_keys) = match plan {
-                Plan::Commit(draft) => (&draft.read_keys[..], &draft.built_in_keys[..]),
+            let (read_keys, ordered_keys, built_in_keys) = match plan {
+                Plan::Commit(draft) => {
+                    (&draft.read_keys[..], &draft.ordered_keys[..], &draft.built_in_keys[..])
+                }
                 Plan::Replay(_) => Default::default(),
             };
             let is_outdated = || {
                 *planned_at < snapshot.layout.flushed_range().end
                     || read_keys.iter().any(|key| rows.may_have_changed(*key, *planned_at))
-                    || built_in_keys
+                    || built_in_keys.iter().any(|key| {
+                        rows.has_new_head(*key, *planned_at, Row::may_have_client_embedding)
+                    })
+                    || ordered_keys
                         .iter()
-                        .any(|key| rows.has_new_client_embedding(*key, *planned_at))
+                        .any(|key| rows.has_new_head(*key, *planned_at, is_foreign))
             };
             if read_keys.iter().any(|key| written_keys.contains_key(key))
                 || built_in_keys.iter().any(|key| written_keys.get(key) == Some(&true))

@@ -53,6 +53,7 @@ impl PendingWrite {
             origin: entry.origin(),
             sequence: entry.sequence(),
             entity_tag: entry.entity_tag(),
+            is_superseded: entry.is_superseded(),
         });
         let response = WriteResponse {
             receipts: receipts.collect(),

@@ -81,7 +81,7 @@ impl Replica {
         let is_large = match &request.action {
             WriteAction::Batch(operations) => operations.len() > MAX_NON_BLOCKING_OPERATION_COUNT,
             WriteAction::Import(memories) => memories.len() > MAX_NON_BLOCKING_OPERATION_COUNT,
-            WriteAction::DeleteMatching(_) | WriteAction::Erase => true,
+            WriteAction::DeleteMatching(_) | WriteAction::Erase | WriteAction::Merge(_) => true,
         };
         if is_large && mode == ReadMode::NonBlocking {
             return Err(RequestError::WouldBlock);
@@ -225,6 +225,7 @@ fn build_draft(
     match &context.request.action {
         WriteAction::Batch(operations) => planner.plan_batch(operations)?,
         WriteAction::Import(memories) => planner.plan_import(memories)?,
+        WriteAction::Merge(ids) => planner.plan_merge(ids)?,
         WriteAction::Erase => planner.plan_erase(scans.view.as_ref().expect(SCANNED)),
         WriteAction::DeleteMatching(_) => {
             let (matches, view) = scans.matches.as_mut().zip(scans.view.as_ref()).expect(SCANNED);

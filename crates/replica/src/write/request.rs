@@ -31,6 +31,8 @@ pub enum WriteAction {
     Erase,
     /// Memories by id. Only the ids that were never written are stored.
     Import(Vec<(String, MemoryInput)>),
+    /// Stores the merged state of each of these ids that several entries supply. A purge sends it.
+    Merge(Vec<String>),
 }
 
 #[derive(Clone, Debug)]
@@ -107,6 +109,8 @@ pub struct Receipt {
     pub origin: Origin,
     pub sequence: Sequence,
     pub entity_tag: EntityTag,
+    /// Whether the replica already held a later write of one of the operation's fields.
+    pub is_superseded: bool,
 }
 
 /// An acknowledged write.

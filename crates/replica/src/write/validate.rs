@@ -121,7 +121,7 @@ pub(super) fn validate_request(request: &WriteRequest, dimension: usize) -> Resu
                 "filter has no condition; to delete all memories, erase the assistant",
             ))
         }
-        WriteAction::DeleteMatching(_) | WriteAction::Erase => Ok(()),
+        WriteAction::DeleteMatching(_) | WriteAction::Erase | WriteAction::Merge(_) => Ok(()),
     }
 }
 
@@ -178,7 +178,7 @@ pub(super) fn compute_fingerprint(request: &WriteRequest) -> u64 {
     // The repeat of an API key's write has the stored date, which its first attempt lacked.
     let has_client_dates = request.assistant != KEY_ASSISTANT;
     match &request.action {
-        WriteAction::Erase | WriteAction::Import(_) => 0,
+        WriteAction::Erase | WriteAction::Import(_) | WriteAction::Merge(_) => 0,
         WriteAction::DeleteMatching(filter) => hash_field(0, Some(filter.as_json().as_bytes())),
         WriteAction::Batch(operations) => (operations.iter().map(OperationFields::from))
             .fold(0, |hash, operation| operation.compute_fingerprint(hash, has_client_dates)),

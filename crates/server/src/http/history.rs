@@ -2,37 +2,36 @@
 
 use std::collections::BTreeMap;
 
-use recallstore_api::{self as api, EntryId, FieldSources, LogEntry, ReadFields, TraceResponse};
-use recallstore_model::{Conflict, Entry, FieldName};
-use recallstore_replica::Trace;
+use recallstore_api::{
+    self as api, ConflictField, EntryId, FieldSources, LogEntry, ReadFields, TraceResponse,
+};
+use recallstore_model::{Entry, FieldId, FieldName};
+use recallstore_replica::{Conflict, Trace};
 
-/// Unless `is_admin`, only the live memory's put or add and its updates keep their content.
+/// Unless `is_admin`, it shows only current values: `current` has those of the live memory.
 pub(super) fn convert_trace<'a>(
     trace: &'a Trace,
     is_admin: bool,
     read: ReadFields,
 ) -> TraceResponse<'a> {
-    let get_ancestry = |entry: Entry<'_>| (entry.version().generation, entry.creation());
-    let current = trace.current.as_entry();
-    let live_ancestry = current.operation().has_content().then(|| get_ancestry(current));
-    let winners = BTreeMap::from_iter(trace.conflicts.iter().map(|Conflict { lost, winner }| {
-        let winner = winner.as_entry();
-        (
-            lost.as_entry().version(),
-            EntryId { origin: winner.origin(), sequence: winner.sequence() },
-        )
+    // In reverse, so that an entry's first winner stays in the map.
+    let winners = BTreeMap::from_iter(trace.conflicts.iter().rev().map(|conflict| {
+        let winner = conflict.winner.as_entry();
+        let winner = EntryId { origin: winner.origin(), sequence: winner.sequence() };
+        (conflict.lost.as_entry().version(), winner)
     }));
     let convert_entry = |entry: Entry<'a>| {
         let converted =
             LogEntry { lost_to: winners.get(&entry.version()).copied(), ..entry.into() };
-        if is_admin || Some(get_ancestry(entry)) == live_ancestry {
-            converted
-        } else {
-            LogEntry { text: None, metadata: None, ..converted }
-        }
+        if is_admin { converted } else { LogEntry { text: None, metadata: None, ..converted } }
     };
+    let mut current = convert_entry(trace.current.as_entry());
+    if let Some(memory) = trace.memory.as_ref().filter(|_| !is_admin) {
+        LogEntry { text: current.text, metadata: current.metadata, .. } = memory.as_entry().into();
+    }
     TraceResponse {
-        current: convert_entry(current),
+        current,
+        conflicts: trace.conflicts.iter().map(|each| convert_conflict(each, is_admin)).collect(),
         fields: convert_fields(trace),
         history: trace.history.iter().map(|entry| convert_entry(entry.as_entry())).collect(),
         history_truncated: trace.is_truncated,
@@ -56,12 +55,31 @@ fn convert_fields(trace: &Trace) -> Option<FieldSources> {
     Some(FieldSources { text: text?, embedding: embedding?, metadata: metadata?, metadata_keys })
 }
 
-pub(super) fn convert_conflict(conflict: &Conflict) -> api::Conflict {
+/// Unless `is_admin`, it names only the metadata keys that the live memory has.
+pub(super) fn convert_conflict(conflict: &Conflict, is_admin: bool) -> api::Conflict {
     let (lost, winner) = (conflict.lost.as_entry(), conflict.winner.as_entry());
+    let names = [
+        (FieldId::TEXT, ConflictField::Text),
+        (FieldId::EMBEDDING, ConflictField::Embedding),
+        (FieldId::METADATA, ConflictField::Metadata),
+        (FieldId::CREATED_AT, ConflictField::CreatedAt),
+    ];
+    let fields = names.into_iter().filter(|(field, _)| conflict.fields.contains(field));
+    let keys = conflict.keys.iter();
+    let mut metadata_keys =
+        Vec::from_iter(keys.map(|key| key.name.clone().filter(|_| is_admin || key.is_live)));
+    metadata_keys.sort_unstable();
     api::Conflict {
         assistant: lost.assistant().to_owned(),
         id: lost.id().to_owned(),
         lost: lost.into(),
         winner: winner.into(),
+        fields: fields.map(|(_, name)| name).collect(),
+        metadata_keys,
     }
+}
+
+/// Covers `conflicts` and their JSON, in which a control character takes six bytes.
+pub(super) fn estimate_conflict_bytes<'a>(conflicts: impl Iterator<Item = &'a Conflict>) -> usize {
+    conflicts.map(|conflict| 7 * conflict.count_bytes()).sum()
 }

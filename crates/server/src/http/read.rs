@@ -19,7 +19,7 @@ use super::body::RequestBody;
 use super::cursor::CursorKind;
 use super::execution::Workload;
 use super::export::{EXPORT_BUFFER_BYTES, ExportStream};
-use super::history::{convert_conflict, convert_trace};
+use super::history::{convert_conflict, convert_trace, estimate_conflict_bytes};
 use super::response::{
     add_entity_tag, build_json_response, charge_response, estimate_bytes, render_error, render_json,
 };
@@ -178,9 +178,11 @@ impl Reader<'_> {
         let (replica, key) = (&self.api.replica, (assistant.clone(), id.clone()));
         let get_trace = move |token: &_, mode| replica.trace_memory(&key.0, &key.1, token, mode);
         let estimate_response = |trace: &Option<Trace>| {
-            let entries =
-                trace.iter().flat_map(|trace| trace.history.iter().chain([&trace.current]));
-            estimate_bytes(entries, false)
+            let entries = trace.iter().flat_map(|trace| {
+                trace.history.iter().chain([&trace.current]).chain(&trace.memory)
+            });
+            let conflicts = trace.iter().flat_map(|trace| &trace.conflicts);
+            estimate_bytes(entries, false) + estimate_conflict_bytes(conflicts)
         };
         let (trace, byte_count, read) =
             self.read_snapshot(Workload::Blocking, get_trace, estimate_response).await?;
@@ -216,13 +218,14 @@ impl Reader<'_> {
         let limit = self.parameters.limit.unwrap_or(DEFAULT_LIMIT);
         let get_page =
             move |token: &_, _| replica.list_conflicts(assistant.as_deref(), cursor, limit, token);
-        let estimate_response = |page: &ConflictPage| {
-            estimate_bytes(page.conflicts.iter().flat_map(|each| [&each.lost, &each.winner]), false)
-        };
+        let estimate_response =
+            |page: &ConflictPage| estimate_conflict_bytes(page.conflicts.iter());
         let (page, byte_count, read) =
             self.read_snapshot(Workload::WideScan, get_page, estimate_response).await?;
+        let is_admin = self.caller.is_admin();
         let render_page = move || {
-            let conflicts = page.conflicts.iter().map(convert_conflict).collect();
+            let conflicts =
+                page.conflicts.iter().map(|each| convert_conflict(each, is_admin)).collect();
             let next_cursor = page.next_cursor.map(|cursor| cursor.to_string());
             render_json(&ConflictsResponse { conflicts, next_cursor, read }, byte_count)
         };

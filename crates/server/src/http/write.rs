@@ -44,7 +44,7 @@ impl Api {
         let operation_count = match &action {
             WriteAction::Batch(operations) => operations.len(),
             WriteAction::Import(memories) => memories.len(),
-            WriteAction::DeleteMatching(_) | WriteAction::Erase => 0,
+            WriteAction::DeleteMatching(_) | WriteAction::Erase | WriteAction::Merge(_) => 0,
         };
         // The size of the body does not cover built-in embeddings.
         let embedding_bytes = size_of::<f32>() * self.replica.config().dimension;
@@ -112,6 +112,7 @@ impl Api {
                 clock_behind: erased_count.is_some() && self.replica.is_clock_behind(),
                 token: token.into(),
                 replayed,
+                superseded: receipt.is_superseded,
             }
         });
         if is_batch {

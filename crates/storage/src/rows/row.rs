@@ -22,6 +22,7 @@ const FLAG_BARE: u32 = 8;
 const FLAG_ENDS_FRAME: u32 = 16;
 const FLAG_FORMAT_1: u32 = 32;
 const FLAG_CLIENT_EMBEDDING: u32 = 64;
+const FLAG_SUPERSEDED: u32 = 128;
 /// The length of `Row::to_fields`, and the indexes of its timestamps.
 pub(super) const FIELD_COUNT: usize = size_of::<Row>() / size_of::<u64>();
 pub(super) const GENERATION_INDEX: usize = offset_of!(Row, version.generation) / size_of::<u64>();
@@ -128,6 +129,16 @@ impl Row {
         self.flags & (FLAG_CLIENT_EMBEDDING | FLAG_BARE) != 0
     }
 
+    /// Whether the entry's write arrived superseded.
+    pub fn is_superseded(&self) -> bool {
+        self.flags & FLAG_SUPERSEDED != 0
+    }
+
+    /// Returns the row as a replica of format 2 derives it, also during a rolling upgrade.
+    pub fn to_format_2(self) -> Self {
+        Self { flags: self.flags & !FLAG_SUPERSEDED, ..self }
+    }
+
     /// The timestamp of the entry or request.
     pub fn timestamp(&self) -> Timestamp {
         self.version.revision_time().max(self.creation)
@@ -208,6 +219,7 @@ impl RowBatch {
                 (entry.is_bare(), FLAG_BARE),
                 (entry.ends_frame(), FLAG_ENDS_FRAME),
                 (is_format_1, FLAG_FORMAT_1),
+                (entry.is_superseded(), FLAG_SUPERSEDED),
                 (entry.embedding_kind() == EmbeddingKind::Client, FLAG_CLIENT_EMBEDDING),
             ];
             let flags: u32 = flags.iter().map(|(is_set, flag)| u32::from(*is_set) * flag).sum();

@@ -40,11 +40,16 @@ impl<'a> RowTable<'a> {
         winner.as_ref().map(Row::timestamp)
     }
 
-    /// Whether a head of `key` in the tails, at or after `position`, has a client embedding.
-    pub fn has_new_client_embedding(self, key: RowKey, position: LogPosition) -> bool {
+    /// Whether a head of `key` in the tails, at or after `position`, satisfies `predicate`.
+    pub fn has_new_head(
+        self,
+        key: RowKey,
+        position: LogPosition,
+        predicate: impl Fn(&Row) -> bool,
+    ) -> bool {
         let mut heads = Heads::default();
         self.tails.iter().for_each(|tail| tail.collect_heads(key, self.end, &mut heads));
-        heads.iter().any(|row| row.position >= position && row.may_have_client_embedding())
+        heads.iter().any(|row| row.position >= position && predicate(row))
     }
 
     /// Returns the rows of `key`, greatest version first.
@@ -137,24 +142,7 @@ impl<'a> RowTable<'a> {
         let is_selected =
             |row: &Row| hashes.contains(&row.key.assistant_hash) && row.position < self.end;
         let in_tails = self.tails.iter().flat_map(|tail| tail.collect_rows(is_selected));
-        self.merge_with_runs(hashes.clone(), in_tails.collect())
-    }
-
-    /// Yields, in order, all rows of the runs, and those of the tails from the frame at `start` on.
-    pub fn scan_recent_rows(
-        self,
-        start: LogPosition,
-    ) -> impl Iterator<Item = StorageResult<Row>> + 'a {
-        let range = LogRange { start, end: self.end };
-        let in_tails = self.tails.iter().flat_map(|tail| tail.collect_range(range));
-        self.merge_with_runs(0..=u64::MAX, in_tails.filter(|row| !row.is_request()).collect())
-    }
-
-    fn merge_with_runs(
-        self,
-        hashes: RangeInclusive<u64>,
-        mut tail_rows: Vec<Row>,
-    ) -> impl Iterator<Item = StorageResult<Row>> + 'a {
+        let mut tail_rows = Vec::from_iter(in_tails);
         tail_rows.sort_unstable();
         let (start, last_hash) = (RowKey::for_assistant_hash(*hashes.start()), *hashes.end());
         (self.runs.iter().map(|run| run.scan_from(start, ReadMode::Blocking)))

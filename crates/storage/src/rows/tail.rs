@@ -138,7 +138,7 @@ impl RowTail {
     }
 
     /// Returns the rows of the frames in `range`. It holds the lock only briefly at a time.
-    pub(super) fn collect_range(&self, range: LogRange) -> Vec<Row> {
+    pub fn collect_range(&self, range: LogRange) -> Vec<Row> {
         let find_index =
             |position| self.state.read().nodes.partition_point(|node| node.row.position < position);
         let indexes = find_index(range.start)..find_index(range.end);

@@ -5,14 +5,17 @@
 use std::collections::BTreeMap;
 
 use recallstore_model::{
-    EmbeddingKind, EntityTag, ErrorCode, FieldName, OperationKind, StoreError, Timestamp,
+    EmbeddingKind, EntityTag, Entries, ErrorCode, FieldName, OperationKind, StoreError, Timestamp,
+    VersionVector, merge_entries,
 };
 use recallstore_replica::{EmbeddingInput, Operation, Precondition, WriteAction};
 
 use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::clients::{Answer, WriteInput};
-use crate::model::fields::{Fields, KEY_FIELDS, METADATA, TEXT, UPDATED_AT, get_key_name};
+use crate::model::fields::{
+    Fields, KEY_FIELDS, METADATA, TEXT, TEXT_ALONE, UPDATED_AT, get_key_name,
+};
 use crate::model::{EntryId, Memory, Record};
 
 /// The state that each ETag named when it first appeared.
@@ -88,28 +91,76 @@ pub fn check_merged_values(answer: &Answer, memories: &[Memory<'_>]) {
     }
 }
 
-/// A trace names the entry that supplies each field of a live memory.
-pub fn check_field_sources(answer: &Answer, live: Option<&Memory<'_>>) {
-    let expected = Vec::from_iter(live.into_iter().flat_map(|memory| {
-        let fields = memory.merge_fields();
-        let patched = KEY_FIELDS
-            .filter(move |key| {
-                fields.is_patched(*key) && fields.find_present_member(*key).is_some()
-            })
-            .map(|field| (FieldName::MetadataKey(get_key_name(field).to_owned()), field));
-        let fixed = [
-            (FieldName::Text, TEXT),
-            (FieldName::Embedding, TEXT),
-            (FieldName::Metadata, METADATA),
-        ];
-        fixed.into_iter().chain(patched).map(|(name, field)| {
-            let source = memory.field_sources[field].entry.as_entry();
-            (name, source.origin(), source.sequence())
-        })
-    }));
+/// A trace names the entry that wrote each field of a live memory.
+pub fn check_field_writers(
+    simulation: &Simulation,
+    watermark: &VersionVector,
+    answer: &Answer,
+    live: Option<&Memory<'_>>,
+) {
     let mut actual = answer.field_sources.clone();
     actual.sort_by(|left, right| left.0.cmp(&right.0));
-    require!("C4", actual == expected, "the trace of {live:?} has {actual:?}, not {expected:?}");
+    let Some(memory) = live else {
+        require!("C4", actual.is_empty(), "the trace of an absent memory has {actual:?}");
+        return;
+    };
+    let merged = memory.merge_fields();
+    let keys = KEY_FIELDS
+        .filter(|key| merged.is_patched(*key) && merged.find_present_member(*key).is_some());
+    let mut fields = vec![
+        (FieldName::Text, TEXT_ALONE),
+        (FieldName::Embedding, TEXT),
+        (FieldName::Metadata, METADATA),
+    ];
+    fields.extend(keys.map(|key| (FieldName::MetadataKey(get_key_name(key).to_owned()), key)));
+    let has_names = actual.iter().map(|each| &each.0).eq(fields.iter().map(|each| &each.0));
+    require!("C4", has_names, "the trace of {memory:?} has {actual:?}");
+    let provenances = &simulation.observations.provenances;
+    for ((name, origin, sequence), (_, field)) in actual.into_iter().zip(fields) {
+        let source = memory.field_sources[if field == TEXT_ALONE { TEXT } else { field }];
+        let root = provenances.find_provenance(source).and_then(|source| source.root);
+        let is_writer = |record: &&Record| {
+            record.generation == source.generation
+                && record.fields.get_rank(field) == source.fields.get_rank(field)
+                // The entry of a repair writes all that it restores.
+                && provenances.find_provenance(record).is_none_or(|provenance| {
+                    record.has_written(field) && (record.is_update() || provenance.root == root)
+                })
+        };
+        let names = source.entry.as_entry();
+        let versions = simulation.model.iter_written_versions(names.assistant(), names.id());
+        let is_right = versions.filter(is_writer).any(|writer| {
+            let is_known = watermark.find_origin(writer.get_id().0).is_some();
+            (if is_known { writer } else { source }).get_id() == (origin.incarnation, sequence)
+        });
+        require!("C4", is_right, "{origin}#{sequence} did not write {name:?} of {memory:?}");
+    }
+}
+
+/// A merging update stores a merged memory as it is, with its ETag.
+pub fn observe_merge_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
+    for entry in frame.iter() {
+        let held = &simulation.get_process(node).logged;
+        let live = simulation.model.find_live(entry.assistant(), entry.id(), held);
+        let Some(memory) = live.filter(Memory::is_merged) else {
+            panic!("violation C4: {entry:?} has nothing to merge");
+        };
+        let (base, source_ids) = (memory.to_record(), list_source_ids(&memory));
+        let mut sources =
+            Vec::from_iter(memory.iter_content_sources().map(|source| source.entry.clone()));
+        sources.sort_by_key(|source| std::cmp::Reverse(source.as_entry().version()));
+        let record = base.merge_with(entry);
+        let is_equal = record.fields.matches_entry(entry)
+            && (entry.version().generation, entry.creation()) == (base.generation, base.creation)
+            && entry.entity_tag() == merge_entries(sources).as_entry().entity_tag();
+        require!("C4", is_equal, "{entry:?} changes the merge of {source_ids:?}: {base:?}");
+        tracing::debug!("check: a merging update");
+        let Simulation { model, observations, .. } = simulation;
+        observations.provenances.insert_merge(&record, &base);
+        observations.entity_tags.check_written_tag(&record);
+        observations.written.advance_to(entry.origin(), entry.sequence());
+        model.insert_record(record);
+    }
 }
 
 pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {

@@ -1,241 +1,343 @@
-//! C5: a write that lost to a concurrent one is reported, and one that was knowingly replaced is not.
+//! C5: exactly the writes that lost to a concurrent one are reported, with their winners and fields.
 //!
 //! A writer has certainly seen what its replica held when the request arrived, and has certainly
-//! not seen what lies outside its causal past. Between these two, a report is optional.
+//! not seen what arrived after its commit. Only between these two is a report optional.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use recallstore_model::{Conflict, Dependencies, Entries, OperationKind, Timestamp, VersionVector};
+use recallstore_model::{FieldId, OperationKind, OwnedEntry, VersionVector};
+use recallstore_replica::{Conflict, WriteResponse};
 
-use super::commit::{Commit, ExecutionWindow};
-use crate::model::fields::{FIELD_COUNT, TEXT_ALONE, UPDATED_AT};
-use crate::model::{EntryId, Record, get_entry_id, holds_entry};
-use crate::{Simulation, WriteIndex};
+use super::ages::{has_arrived_before_retention, is_aged};
+use super::provenance::{Provenance, Provenances};
+use crate::Simulation;
+use crate::model::fields::{
+    CREATED_AT, KEY_FIELDS, METADATA, REPORTED_FIELDS, TEXT, TEXT_ALONE, get_key_name,
+};
+use crate::model::{Record, get_entry_id};
 
-/// The circumstances of each client's frame, by first entry.
-#[derive(Default)]
-pub struct Provenances(BTreeMap<EntryId, Provenance>);
-
-pub struct Provenance {
-    write_index: usize,
-    watermark_at_arrival: VersionVector,
-    causal_past: Dependencies,
+/// An entry is marked as superseded exactly if its replica held a later write of one of its fields.
+pub fn check_superseded_flag(record: &Record, provenances: &Provenances) {
+    let late = &provenances.find_provenance(record).expect("a client wrote it").late_fields;
+    let is_marked = record.entry.as_entry().is_superseded();
+    require!("C5", is_marked != late.is_empty(), "{record:?} arrived superseded in {late:?}");
 }
 
-impl Provenances {
-    pub fn build_provenance(&self, commit: &Commit<'_>, write: WriteIndex) -> Provenance {
-        let mut seen = Dependencies::default();
-        seen.extend(commit.held.iter().map(|(origin, sequence)| (origin.incarnation, sequence)));
-        for attempt in &commit.attempts {
-            seen.extend(attempt.request.options.token.iter_entry_ids());
+pub fn check_receipts(simulation: &Simulation, response: &WriteResponse) {
+    for receipt in &response.receipts {
+        let entry = simulation.model.find_entry((receipt.origin.incarnation, receipt.sequence));
+        let expected = entry.is_some_and(|entry| entry.is_superseded());
+        require!("C5", receipt.is_superseded == expected, "{entry:?} has {receipt:?}");
+        if expected {
+            tracing::debug!("check: a superseded receipt");
         }
-        let mut causal_past = seen.clone();
-        for earlier in seen.iter().filter_map(|id| self.find_provenance(id)) {
-            causal_past.add_all(&earlier.causal_past);
-        }
-        Provenance {
-            write_index: write.0,
-            watermark_at_arrival: commit.attempts[0].watermark_at_arrival.clone(),
-            causal_past,
-        }
-    }
-
-    pub fn insert_provenance(&mut self, frame: &Entries, provenance: Provenance) {
-        self.0.insert(get_entry_id(frame.iter().next().expect("a frame has an entry")), provenance);
-    }
-
-    /// Returns that of the origin's last frame that starts at or before `id`.
-    fn find_provenance(&self, id: EntryId) -> Option<&Provenance> {
-        self.0.range((id.0, Default::default())..=id).next_back().map(|(_, provenance)| provenance)
-    }
-
-    fn get_provenance(&self, record: &Record) -> &Provenance {
-        self.find_provenance(record.get_id()).expect("a client wrote the record")
     }
 }
 
-/// One memory's entries and its assistant's erases at a watermark, in ascending rank.
+/// One entry of a client's write.
+#[derive(Clone, Copy)]
+struct Attempt<'a> {
+    record: &'a Record,
+    provenance: &'a Provenance,
+}
+
+impl Attempt<'_> {
+    fn is_late(self, field: usize) -> bool {
+        self.provenance.late_fields.contains(&field)
+    }
+
+    fn may_have_seen(self, other: &Record) -> bool {
+        self.provenance.past.possible.contains(other.get_id().0, other.get_id().1)
+            || other.get_id().0 == self.record.get_id().0 && other.get_id() < self.record.get_id()
+    }
+}
+
+/// One memory's entries and its assistant's erases at a watermark, each in ascending rank.
 struct History<'a> {
     simulation: &'a Simulation,
-    records: Vec<(&'a Record, &'a Provenance)>,
-    /// The timestamp of the earliest add.
-    add_creation: Option<Timestamp>,
+    watermark: &'a VersionVector,
+    writes: Vec<Attempt<'a>>,
+    erases: Vec<Attempt<'a>>,
+    /// Whether some replica has removed one of the entries.
+    has_removed_entry: bool,
+    /// Whether a repair has given up one of the entries, or has written one.
+    has_repair: bool,
 }
 
 impl<'a> History<'a> {
     fn new(
         simulation: &'a Simulation,
         (assistant, id): (&str, &str),
-        watermark: &VersionVector,
+        watermark: &'a VersionVector,
     ) -> Self {
-        let versions = [id, ""].map(|id| simulation.model.iter_versions(assistant, id, watermark));
-        let mut records = Vec::from_iter(versions.into_iter().flatten());
-        records.sort_by_key(|record| record.get_rank());
-        let adds = records.iter().take_while(|record| record.generation == Timestamp(0));
-        let add_creation = adds.map(|record| record.creation).min();
-        let provenances = &simulation.observations.provenances;
-        let records =
-            records.into_iter().map(|record| (record, provenances.get_provenance(record)));
-        Self { simulation, records: records.collect(), add_creation }
+        let Simulation { model, observations, .. } = simulation;
+        let to_attempt = |record| {
+            Some(Attempt { record, provenance: observations.provenances.find_provenance(record)? })
+        };
+        let [writes, erases] = [id, ""].map(|id| {
+            let attempts = model.iter_versions(assistant, id, watermark).filter_map(to_attempt);
+            Vec::from_iter(attempts).into_iter().rev().collect()
+        });
+        let iter_all =
+            || [id, ""].into_iter().flat_map(|id| model.iter_written_versions(assistant, id));
+        let has_removed_entry =
+            iter_all().any(|record| observations.compacted.is_removed(record.entry.as_entry()));
+        let has_repair = iter_all().any(|record| {
+            to_attempt(record).is_none() || observations.losses.abandoned.contains(&record.get_id())
+        });
+        Self { simulation, watermark, writes, erases, has_removed_entry, has_repair }
     }
 
-    /// Whether the entry at `index` has its value of `field` from an update in its own request.
-    fn has_written(&self, index: usize, field: usize) -> bool {
-        let ((record, provenance), model) = (self.records[index], &self.simulation.model);
-        let frames = &self.simulation.clients.writes[provenance.write_index].frames;
-        (frames.iter().flat_map(Entries::iter))
-            .filter(|entry| entry.operation() == OperationKind::Update)
-            .filter_map(|entry| model.find_record(get_entry_id(entry)))
-            .any(|update| record.has_value_from(update, field))
+    fn iter_writers(&self, field: usize) -> impl Iterator<Item = Attempt<'a>> + Clone {
+        self.writes
+            .iter()
+            .copied()
+            .filter(move |each| each.provenance.written_fields.contains(&field))
     }
 
-    /// Whether the write at `later` has certainly seen the one at `index`, or is the same request.
-    /// An add names no id, so it never replaces a version knowingly.
-    fn has_seen(&self, later: usize, index: usize) -> bool {
-        let is_add = self.records[later].0.get_operation() == OperationKind::Add;
-        let ((record, provenance), later) = (self.records[index], self.records[later].1);
-        provenance.write_index == later.write_index
-            || !is_add && holds_entry(&later.watermark_at_arrival, record.entry.as_entry())
+    /// Returns the attempts of the next write of `field`, or else of the first hiding erase.
+    fn list_next_writes(&self, lost: &Record, field: usize) -> Vec<Attempt<'a>> {
+        let later = self.iter_writers(field).filter(|each| {
+            let position = each.record.get_position(field);
+            position > lost.get_position(field)
+                && !each.is_late(field)
+                && each.provenance.held_positions.get(&field) < Some(&position)
+        });
+        let Some(next) = later.clone().map(|each| each.record.get_position(field)).min() else {
+            return self.list_hiding_erases(lost);
+        };
+        later.filter(|each| each.record.get_position(field) == next).collect()
     }
 
-    /// Lists the index of the first write that overrode each value of the write at `index`.
-    fn list_overriders(&self, index: usize) -> Vec<usize> {
-        let record = self.records[index].0;
-        let is_update = record.revision > record.generation;
-        let creation =
-            self.add_creation.filter(|_| record.generation.0 == 0).unwrap_or(record.creation);
-        let written = (0..FIELD_COUNT)
-            .chain([TEXT_ALONE])
-            .filter(|field| !is_update || self.has_written(index, *field));
-        let mut remaining = Vec::from_iter(written.filter(|field| *field != UPDATED_AT));
-        let mut overriders = Vec::new();
-        let start = self.records.partition_point(|other| other.0.generation < record.generation);
-        for (other_index, (other, _)) in self.records.iter().enumerate().skip(start) {
-            let previous_count = remaining.len();
-            remaining.retain(|&field| match other.get_operation() {
-                OperationKind::Erase => creation >= other.revision,
-                _ if is_update && other.generation == record.generation => {
-                    other.fields.get_rank(field) <= record.fields.get_rank(field)
-                        || other.revision == other.generation
-                        || !self.has_written(other_index, field)
-                }
-                _ => other_index <= index,
-            });
-            if remaining.len() < previous_count {
-                overriders.push(other_index);
+    fn list_hiding_erases(&self, lost: &Record) -> Vec<Attempt<'a>> {
+        let siblings = self.writes.iter().filter(|each| each.record.generation == lost.generation);
+        let creation = siblings.map(|each| each.record.creation).min();
+        let mut timestamps = self.erases.iter().map(|erase| erase.record.revision);
+        let first = timestamps.find(|timestamp| creation < Some(*timestamp));
+        self.erases.iter().copied().filter(|erase| Some(erase.record.revision) == first).collect()
+    }
+
+    /// Yields the other imports, puts and deletes that have the position of `root`.
+    fn iter_other_roots(&self, root: Attempt<'a>) -> impl Iterator<Item = Attempt<'a>> {
+        self.writes.iter().copied().filter(move |other| {
+            other.record.generation == root.record.generation
+                && !other.record.is_update()
+                && !root.record.is_update()
+                && other.provenance.write != root.provenance.write
+        })
+    }
+
+    /// Whether `winner` is the entry to name for `field` of `lost`.
+    fn is_winner(&self, lost: Attempt<'a>, winner: &Record, field: usize) -> bool {
+        let is_same = |each: &Attempt<'_>| each.record.get_id() == winner.get_id();
+        let position = winner.get_position(field);
+        if self.iter_other_roots(lost).any(|root| is_same(&root)) {
+            return true;
+        }
+        let expected = match (lost.is_late(field), winner.get_operation()) {
+            (true, OperationKind::Erase) => self.list_hiding_erases(lost.record),
+            (true, _) => {
+                let held = lost.provenance.held_positions[&field];
+                return position == held;
             }
-            if remaining.is_empty() {
-                break;
+            (false, _) => self.list_next_writes(lost.record, field),
+        };
+        // Once the next write is removed, a replica can name only one that followed it.
+        let is_later = |next: &Attempt<'_>| match winner.get_operation() {
+            OperationKind::Erase => self
+                .list_hiding_erases(lost.record)
+                .first()
+                .is_some_and(|first| first.record.revision <= winner.revision),
+            _ => position > next.record.get_position(field),
+        };
+        expected.iter().any(is_same)
+            || !expected.is_empty()
+                && expected.iter().all(|next| self.is_removed(next.record) && is_later(next))
+    }
+
+    /// Returns the write that the replica of `late` held, unless it is absent or removed.
+    fn find_superseder(&self, late: Attempt<'a>, field: usize) -> Option<&'a Record> {
+        let held = late.provenance.held_positions.get(&field);
+        let writers = self.iter_writers(field).filter(|each| {
+            Some(&each.record.get_position(field)) == held
+                && each.provenance.held_positions.get(&field) < held
+                && !each.is_late(field)
+                && !each.may_have_seen(late.record)
+                && (late.record.is_update() || each.record.get_rank() > late.record.get_rank())
+        });
+        let erases = self.list_hiding_erases(late.record);
+        let erases = erases.into_iter().filter(|erase| late.may_have_seen(erase.record));
+        writers.chain(erases).map(|each| each.record).find(|record| !self.is_removed(record))
+    }
+
+    fn is_removed(&self, record: &Record) -> bool {
+        self.simulation.observations.compacted.is_removed(record.entry.as_entry())
+    }
+
+    /// Returns a write that certainly beat `lost` in `field`, and saw none of its `attempts`.
+    fn find_certain_winner(
+        &self,
+        lost: Attempt<'a>,
+        attempts: &[Attempt<'a>],
+        field: usize,
+    ) -> Option<&'a Record> {
+        let position = lost.record.get_position(field);
+        let is_concurrent = |winner: &Attempt<'_>| {
+            let mut past = winner.provenance.past.possible.iter();
+            past.all(|(origin, sequence)| self.watermark.contains(origin, sequence))
+                && !attempts.iter().any(|attempt| winner.may_have_seen(attempt.record))
+                && [lost.record, winner.record]
+                    .iter()
+                    .any(|each| each.get_operation().has_content())
+        };
+        let winners = self.list_next_writes(lost.record, field);
+        let is_sibling = |each: &&Attempt<'_>| each.record.generation == lost.record.generation;
+        if self.iter_other_roots(lost).next().is_some() {
+            // The memory continued from the root of the state that the next write replaced.
+            let next =
+                winners.last().filter(|next| next.record.get_operation() != OperationKind::Erase);
+            let mut siblings = self.writes.iter().filter(is_sibling);
+            let replaced = next
+                .and_then(|next| siblings.clone().rfind(|each| next.may_have_seen(each.record)));
+            let root =
+                next.filter(is_sibling).or(replaced).or(siblings.next_back())?.provenance.root?;
+            if root != lost.provenance.write {
+                let winner =
+                    self.iter_other_roots(lost).filter(|each| each.provenance.write == root);
+                let is_decided = !self.has_removed_entry && winners.iter().all(is_concurrent);
+                return winner
+                    .last()
+                    .filter(|each| is_decided && is_concurrent(each))
+                    .map(|each| each.record);
             }
         }
-        // An update continues the put or add of its generation, and tombstones do not conflict.
-        overriders.retain(|other_index| {
-            let other = self.records[*other_index].0;
-            let is_continuation = !is_update
-                && other.generation == record.generation
-                && other.revision > other.generation;
-            !is_continuation
-                && record.get_operation() != OperationKind::Erase
-                && (record.get_operation().has_content() || other.get_operation().has_content())
+        let has_value = |other: &&Attempt<'_>| {
+            let other = other.record.get_position(field);
+            other >= position
+                || attempts.iter().any(|each| each.record.get_position(field) == other)
+        };
+        let is_certain = winners.iter().all(|winner| {
+            is_concurrent(winner)
+                && !self
+                    .writes
+                    .iter()
+                    .filter(has_value)
+                    .any(|other| winner.may_have_seen(other.record))
         });
-        overriders
+        winners.last().filter(|_| is_certain).map(|winner| winner.record)
     }
 
-    /// Yields the indexes of all entries of the request at `index`.
-    fn iter_attempts(&self, index: usize) -> impl Iterator<Item = usize> {
-        let write_index = self.records[index].1.write_index;
-        (0..self.records.len())
-            .filter(move |other| self.records[*other].1.write_index == write_index)
+    /// Returns the entry of `attempts` that must be reported for `field` on `node`, and its winner.
+    fn find_required_report(
+        &self,
+        node: usize,
+        attempts: &[Attempt<'a>],
+        field: usize,
+    ) -> Option<[&'a Record; 2]> {
+        let mut effective = Vec::from_iter(attempts.iter().filter(|each| !each.is_late(field)));
+        effective.sort_by_key(|each| each.record.get_position(field));
+        let mut pair = [attempts.last()?.record; 2];
+        if effective.is_empty() {
+            pair[1] = self.find_superseder(*attempts.last()?, field)?;
+        }
+        for lost in effective {
+            pair = [lost.record, self.find_certain_winner(*lost, attempts, field)?];
+            if self.is_removed(pair[1]) {
+                return None;
+            }
+        }
+        // While members change, the replica may count other ones than the simulation has.
+        let members =
+            self.simulation.list_nodes().filter(|_| !self.simulation.operator.has_sent_request);
+        let may_be_aged = |record: &&Record| {
+            is_aged(self.simulation, node, record.get_id())
+                && members.clone().all(|member| {
+                    has_arrived_before_retention(self.simulation, member, record.get_id())
+                })
+        };
+        (!self.is_removed(pair[0]) && !pair.iter().all(may_be_aged)).then_some(pair)
     }
 
-    fn may_have_seen(&self, winner_index: usize, lost_index: usize) -> bool {
-        let (origin, sequence) = self.records[lost_index].0.get_id();
-        self.records[winner_index].1.causal_past.contains(origin, sequence)
-    }
-
-    /// Whether no attempt of the request at `winner` can have seen one of the request at `lost`.
-    fn is_concurrent(&self, lost: usize, winner: usize) -> bool {
-        !self.may_have_seen(winner, lost)
-            && self.iter_attempts(winner).all(|winner| {
-                self.iter_attempts(lost)
-                    .all(|lost| lost != winner && !self.may_have_seen(winner, lost))
-            })
-    }
-
-    /// Whether `watermark` has every entry that the writers can have seen.
-    fn is_causally_closed(&self, watermark: &VersionVector) -> bool {
-        (self.records.iter().flat_map(|(_, provenance)| provenance.causal_past.iter()))
-            .all(|(origin, sequence)| watermark.contains(origin, sequence))
+    /// Checks one report, and returns the model's lost write and fields.
+    fn check_conflict(&self, conflict: &Conflict) -> Option<(Attempt<'a>, Vec<usize>)> {
+        let get_record = |entry: &OwnedEntry| {
+            (self.simulation.model.find_record(get_entry_id(entry.as_entry())))
+                .filter(|record| record.entry.as_entry().to_bare_entry() == *entry)
+                .unwrap_or_else(|| panic!("violation C5: {entry:?} is no written header"))
+        };
+        let provenances = &self.simulation.observations.provenances;
+        let [lost, winner] = [&conflict.lost, &conflict.winner].map(get_record);
+        // An add names no version, so it never replaces one knowingly.
+        let is_seen = winner.get_operation() != OperationKind::Add
+            && (provenances.find_provenance(winner)).is_some_and(|winner| {
+                winner.past.certain.contains(lost.get_id().0, lost.get_id().1)
+            });
+        require!("C5", !is_seen, "{conflict:?} are not concurrent");
+        tracing::debug!("check: a reported conflict");
+        let lost = Attempt { record: lost, provenance: provenances.find_provenance(lost)? };
+        let fields = convert_fields(conflict);
+        require!("C5", !fields.is_empty(), "{conflict:?} names no field");
+        for field in &fields {
+            let is_right = lost.provenance.written_fields.contains(field)
+                && (self.has_repair || self.is_winner(lost, winner, *field));
+            require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
+        }
+        Some((lost, fields))
     }
 }
 
-/// Checks the conflicts that a trace or a list reports for the memory `names`.
+fn convert_fields(conflict: &Conflict) -> Vec<usize> {
+    let get_id = |field| match field {
+        TEXT_ALONE => FieldId::TEXT,
+        TEXT => FieldId::EMBEDDING,
+        METADATA => FieldId::METADATA,
+        CREATED_AT => FieldId::CREATED_AT,
+        _ => FieldId::for_metadata_key(get_key_name(field)),
+    };
+    let keys = conflict.keys.iter().map(|key| {
+        let is_named = key.name.iter().all(|name| FieldId::for_metadata_key(name) == key.field);
+        require!("C5", is_named, "{key:?} has the name of another key");
+        key.field
+    });
+    let convert_id = |id| {
+        let field = REPORTED_FIELDS.into_iter().find(|field| get_id(*field) == id);
+        field.unwrap_or_else(|| panic!("violation C5: {conflict:?} has an unknown field"))
+    };
+    conflict.fields.iter().copied().chain(keys).map(convert_id).collect()
+}
+
+/// Checks the conflicts that a trace or a list of `node` reports for the memory `names`.
 pub fn check_conflicts(
     simulation: &Simulation,
     names: (&str, &str),
-    (watermark, window): (&VersionVector, &ExecutionWindow<'_>),
+    (node, watermark): (usize, &VersionVector),
     conflicts: &[&Conflict],
 ) {
-    // A repair writes entries that no client requested, and breaks the chain of parents.
-    if simulation.observations.losses.affected_assistants.contains(names.0) {
-        return;
-    }
     let history = History::new(simulation, names, watermark);
-    let records = &history.records;
-    let compacted = &simulation.observations.compacted;
-    let is_complete = !records.iter().any(|record| compacted.is_removed(record.0.entry.as_entry()));
-    // Ages are measured with the clocks, so after a wrong one a removed entry can look recent.
-    let may_lack_recent_entry =
-        !is_complete && simulation.nodes.iter().any(|node| node.has_had_wrong_clock);
-    let mut reported = Vec::new();
-    for conflict in conflicts {
-        let [lost, winner] = [&conflict.lost, &conflict.winner].map(|entry| {
-            let id = get_entry_id(entry.as_entry());
-            (records.iter().position(|(record, _)| record.get_id() == id))
-                .filter(|index| records[*index].0.entry.as_entry().to_bare_entry() == *entry)
-                .unwrap_or_else(|| panic!("violation C5: {entry:?} is no header of {names:?}"))
-        });
-        // The named winner can have found the write already beaten by a concurrent one.
-        let was_beaten = (lost + 1..records.len())
-            .any(|other| history.may_have_seen(winner, other) && !history.has_seen(other, lost));
-        require!(
-            "C5",
-            !history.has_seen(winner, lost) || was_beaten || may_lack_recent_entry,
-            "{conflict:?} are not concurrent"
-        );
-        // A late update can also have lost some values before its entry was written.
-        let is_late = records[lost].0.request_timestamp < records[lost].0.revision;
-        require!(
-            "C5",
-            !is_complete || is_late || history.list_overriders(lost).contains(&winner),
-            "the winner of {conflict:?} is not the first write that overrode it"
-        );
-        tracing::debug!("check: a reported conflict");
-        reported.push(lost);
+    let mut reported = BTreeSet::new();
+    for (lost, mut fields) in conflicts.iter().filter_map(|each| history.check_conflict(each)) {
+        if fields.contains(&METADATA) {
+            fields.extend(KEY_FIELDS);
+        }
+        reported.extend(fields.into_iter().map(|field| (lost.provenance.write, field)));
     }
-    if !is_complete || !history.is_causally_closed(watermark) {
+    // A repair moves old values to a new position, and no loss to its entries is reported.
+    if history.has_repair {
         return;
     }
-    let retention = simulation.parameters.settings.history_retention;
-    let is_retained =
-        |index: usize| records[index].0.entry.as_entry().timestamp() + retention > window.max_time;
-    let last_expired = (0..records.len()).rfind(|index| !is_retained(*index));
-    let is_required = |index: usize| is_retained(index) || Some(index) == last_expired;
-    for lost in (0..records.len()).filter(|index| is_required(*index) && !reported.contains(index))
-    {
-        let overriders = history.list_overriders(lost);
-        // Only the first winner is reported, so an expired one can end the report of an expired write.
-        let may_have_expired_winner = records[lost].0.request_timestamp < records[lost].0.revision
-            || !overriders.iter().copied().all(is_retained);
-        if !is_retained(lost) && may_have_expired_winner {
-            continue;
+    for field in REPORTED_FIELDS {
+        let mut writes = BTreeMap::<_, Vec<_>>::new();
+        for attempt in history.iter_writers(field) {
+            writes.entry(attempt.provenance.write).or_default().push(attempt);
         }
-        for winner in overriders {
-            // The greatest attempt stands for its request.
-            let is_missing = history.is_concurrent(lost, winner)
-                && history.iter_attempts(lost).last() == Some(lost);
-            let [lost, winner] = [lost, winner].map(|index| records[index].0);
-            require!("C5", !is_missing, "{lost:?} lost to {winner:?}, but is not reported");
+        writes.retain(|write, _| !reported.contains(&(*write, field)));
+        for attempts in writes.values() {
+            let missing = history.find_required_report(node, attempts, field);
+            require!(
+                "C5",
+                missing.is_none(),
+                "node {node} reports no loss of field {field} for {missing:?}"
+            );
         }
     }
 }
@@ -244,7 +346,7 @@ pub fn check_conflicts(
 pub fn check_conflict_list(
     simulation: &Simulation,
     assistant: Option<&str>,
-    (watermark, window): (&VersionVector, &ExecutionWindow<'_>),
+    (node, watermark): (usize, &VersionVector),
     conflicts: &[Conflict],
 ) {
     let mut remaining = Vec::from_iter(conflicts);
@@ -255,7 +357,7 @@ pub fn check_conflict_list(
         let own = Vec::from_iter(remaining.extract_if(.., |conflict| {
             (conflict.lost.as_entry().assistant(), conflict.lost.as_entry().id()) == names
         }));
-        check_conflicts(simulation, names, (watermark, window), &own);
+        check_conflicts(simulation, names, (node, watermark), &own);
     }
     require!("C5", remaining.is_empty(), "{remaining:?} are not conflicts of {assistant:?}");
 }

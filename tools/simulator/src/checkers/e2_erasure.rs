@@ -7,7 +7,8 @@ use recallstore_model::{EmbeddingKind, Entry, KEY_ASSISTANT, VersionVector};
 
 use crate::Simulation;
 use crate::disk::scan_entries;
-use crate::model::{Record, get_entry_id, holds_entry};
+use crate::model::fields::{KEY_FIELDS, METADATA, TEXT};
+use crate::model::{Memory, Record, get_entry_id, holds_entry};
 use crate::random::Draw;
 
 /// A longer deadline takes too many idle events to wait for.
@@ -67,7 +68,7 @@ fn find_dead_content(
         is_held(record)
             // E1 requires that member changes stay whole.
             && record.entry.as_entry().assistant() != KEY_ASSISTANT
-            && !model.resolve_with(record, is_held).needs_content(record)
+            && has_replaced_value(record, &model.resolve_with(record, is_held))
     };
     let disk = simulation.nodes[node].disk.lock();
     let files: Vec<_> = disk.image.iter_recoverable_files().collect();
@@ -109,6 +110,14 @@ fn find_dead_content(
         }
     }
     None
+}
+
+/// An entry that still supplies one field can have a replaced value of another.
+fn has_replaced_value(record: &Record, memory: &Memory<'_>) -> bool {
+    let is_replaced = |field: usize| {
+        record.fields.get_rank(field) < memory.field_sources[field].fields.get_rank(field)
+    };
+    !memory.needs_content(record) || [TEXT, METADATA].into_iter().chain(KEY_FIELDS).any(is_replaced)
 }
 
 fn has_content(entry: Entry<'_>) -> bool {

@@ -18,6 +18,21 @@ const MAX_AWAITED_RETENTION: Duration = Duration::from_secs(5);
 impl Simulation {
     /// Lets the history of a converged cluster expire, compacts every replica, and checks them again.
     pub fn check_full_compaction(&mut self) {
+        let entry_count = self.model.iter_records().count();
+        self.compact_after_retention();
+        // What the merging updates of that purge superseded is history, which must expire too.
+        if self.model.iter_records().count() > entry_count {
+            self.compact_after_retention();
+        }
+        for node in self.list_nodes() {
+            r1_sequences::check_stored_log(self, node);
+            check_stored_entries(self, node);
+        }
+        r3_convergence::check_answers(self);
+        tracing::debug!("check: the log shrinks to its live data");
+    }
+
+    fn compact_after_retention(&mut self) {
         let retention = self.parameters.settings.history_retention;
         self.run_for(CHECKPOINT_DELAY);
         if retention > MAX_AWAITED_RETENTION {
@@ -27,12 +42,6 @@ impl Simulation {
         self.wait_for_convergence();
         self.run_for(CHECKPOINT_DELAY);
         self.compact_nodes(self.list_nodes());
-        for node in self.list_nodes() {
-            r1_sequences::check_stored_log(self, node);
-            check_stored_entries(self, node);
-        }
-        r3_convergence::check_answers(self);
-        tracing::debug!("check: the log shrinks to its live data");
     }
 }
 

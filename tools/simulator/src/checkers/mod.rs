@@ -23,6 +23,7 @@ mod e4_log_size;
 mod m1_agreement;
 mod m2_drain;
 mod m3_exclusion;
+mod provenance;
 mod r1_sequences;
 mod r2_no_orphans;
 mod r3_convergence;
@@ -47,7 +48,6 @@ mod w5_backpressure;
 mod w6_imports;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use recallstore_model::{
     Entries, Entry, Incarnation, MemberChange, MemberRecord, OperationKind, Origin, OwnedEntry,
@@ -76,7 +76,7 @@ use crate::{AttemptIndex, Simulation};
 pub struct Observations {
     vector_ids: BTreeMap<(String, String), VectorId>,
     entity_tags: c4_merged_updates::EntityTags,
-    provenances: c5_conflict_reports::Provenances,
+    provenances: provenance::Provenances,
     digests_by_watermark: BTreeMap<Vec<(Origin, Sequence)>, String>,
     max_frame_bytes: u64,
     version_offsets: c6_clocks::VersionOffsets,
@@ -110,7 +110,6 @@ pub struct Read {
     pub query: Query,
     pub session: Session,
     node: usize,
-    arrived_at: Duration,
     watermark_at_arrival: VersionVector,
     was_rebuilding: bool,
 }
@@ -120,14 +119,7 @@ impl Read {
         r4_catch_up::check_serving_state(simulation, node);
         let watermark_at_arrival = simulation.get_process(node).watermark.clone();
         let was_rebuilding = s4_rebuilds::is_rebuilding(simulation, node);
-        Self {
-            query,
-            session,
-            node,
-            arrived_at: simulation.now,
-            watermark_at_arrival,
-            was_rebuilding,
-        }
+        Self { query, session, node, watermark_at_arrival, was_rebuilding }
     }
 }
 
@@ -202,6 +194,8 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         simulation.observations.member_changes.push((change, last.to_owned_entry()));
         simulation.observations.written.advance_to(last.origin(), last.sequence());
         simulation.model.insert_record(Record::from_header(last));
+    } else if last.is_merging_update() {
+        c4_merged_updates::observe_merge_frame(simulation, node, frame);
     } else {
         observe_client_frame(simulation, node, frame);
         if last.iter_dependencies().next().is_some() {
@@ -232,10 +226,12 @@ fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entrie
     }
     c2_supersession::check_commit(&commit, &changes);
     c6_time::check_commit(&commit, &changes);
-    let provenance = simulation.observations.provenances.build_provenance(&commit, index);
+    let provenances =
+        simulation.observations.provenances.derive_for_commit(&commit, index, &changes);
     let Simulation { model, observations, .. } = simulation;
-    observations.provenances.insert_provenance(frame, provenance);
+    observations.provenances.insert_all(provenances);
     for change in changes {
+        c5_conflict_reports::check_superseded_flag(&change.record, &observations.provenances);
         observations.entity_tags.check_written_tag(&change.record);
         model.insert_record(change.record);
     }
@@ -292,6 +288,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
         }
     };
     w1_durability::check_acknowledgement(simulation, node, write, response);
+    c5_conflict_reports::check_receipts(simulation, response);
     t1_idempotency::check_receipts(write, response);
     t3_repeated_adds::check_acknowledgement(model, attempt, response);
     let snapshots = match (&write.input.action, &response.read_context) {
@@ -317,18 +314,16 @@ pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadRes
         s6_damage::check_served_entry(simulation, entry.as_entry());
         s5_vector_ids::check_vector_id(&mut simulation.observations, entry.as_entry());
     }
-    let build_window = || ExecutionWindow::new(simulation, read.node, read.arrived_at);
     match &read.query {
         Query::Trace { assistant, id } => {
             c1_conflict_order::check_trace(simulation, (assistant, id), watermark, answer);
             let live = simulation.model.find_live(assistant, id, watermark);
-            c4_merged_updates::check_field_sources(answer, live.as_ref());
-            let (state, conflicts) =
-                ((watermark, &build_window()), Vec::from_iter(&answer.conflicts));
+            c4_merged_updates::check_field_writers(simulation, watermark, answer, live.as_ref());
+            let (state, conflicts) = ((read.node, watermark), Vec::from_iter(&answer.conflicts));
             c5_conflict_reports::check_conflicts(simulation, (assistant, id), state, &conflicts);
         }
         Query::Conflicts { assistant, .. } => {
-            let (assistant, state) = (assistant.as_deref(), (watermark, &build_window()));
+            let (assistant, state) = (assistant.as_deref(), (read.node, watermark));
             c5_conflict_reports::check_conflict_list(
                 simulation,
                 assistant,

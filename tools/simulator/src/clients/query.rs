@@ -1,9 +1,10 @@
 //! The reads that clients send, and one form for all their answers.
 
 use recallstore_model::filter::Filter;
-use recallstore_model::{Conflict, FieldName, Origin, OwnedEntry, Sequence, Token};
+use recallstore_model::{FieldName, Origin, OwnedEntry, Sequence, Token};
 use recallstore_replica::{
-    ListRequest, ReadMode, ReadResponse, Replica, RequestError, RequestResult, Scope, SearchRequest,
+    Conflict, ListRequest, ReadMode, ReadResponse, Replica, RequestError, RequestResult, Scope,
+    SearchRequest,
 };
 
 use crate::model::Memory;

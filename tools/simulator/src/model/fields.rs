@@ -20,6 +20,8 @@ pub const KEY_FIELDS: Range<usize> = 4..FIELD_COUNT;
 pub const FIELD_COUNT: usize = 4 + METADATA_KEYS.len();
 /// Selects the rank of the text without its embedding.
 pub const TEXT_ALONE: usize = FIELD_COUNT;
+/// The fields that a conflict can name. Among them, `TEXT` stands for the embedding.
+pub const REPORTED_FIELDS: [usize; FIELD_COUNT] = [TEXT_ALONE, TEXT, METADATA, CREATED_AT, 4, 5, 6];
 
 /// Orders the updates of one generation. It is zero for the put or add that started it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,16 +100,9 @@ impl Fields {
     pub fn apply_update(&mut self, changes: &MemoryChanges, values: Values, order: UpdateOrder) {
         let values = Rc::new(values);
         for (field, (rank, source)) in self.0.iter_mut().enumerate() {
-            let is_named = match field {
-                TEXT => changes.text.is_some() || changes.embedding.is_some(),
-                METADATA => changes.metadata.is_some(),
-                CREATED_AT => changes.created_at.is_some(),
-                UPDATED_AT => true,
-                _ => changes.metadata.is_some() || find_member(&values.metadata, field).is_some(),
-            };
             let is_embedding_only = field == TEXT && changes.text.is_none();
             let new_rank = (if is_embedding_only { rank.0 } else { order }, order);
-            if is_named && new_rank > *rank {
+            if is_named(changes, field) && new_rank > *rank {
                 (*rank, *source) = (new_rank, values.clone());
             }
         }
@@ -181,6 +176,21 @@ impl std::fmt::Debug for Fields {
         let Values { text, embedding_kind, .. } = self.get_text_values();
         let members = Vec::from_iter(self.iter_members()).join(",");
         write!(formatter, "{text:?} {embedding_kind:?} {{{members}}}")
+    }
+}
+
+/// Whether an update with `changes` writes `field`.
+pub fn is_named(changes: &MemoryChanges, field: usize) -> bool {
+    match field {
+        TEXT_ALONE => changes.text.is_some(),
+        TEXT => changes.text.is_some() || changes.embedding.is_some(),
+        METADATA => changes.metadata.is_some(),
+        CREATED_AT => changes.created_at.is_some(),
+        UPDATED_AT => true,
+        _ => {
+            changes.metadata.is_some()
+                || changes.metadata_patch.iter().any(|patch| find_member(patch, field).is_some())
+        }
     }
 }
 

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 pub use memory::Memory;
 use recallstore_model::{Entries, Entry, Incarnation, KEY_ASSISTANT, Sequence, VersionVector};
-pub use record::Record;
+pub use record::{Position, Record};
 
 pub type EntryId = (Incarnation, Sequence);
 

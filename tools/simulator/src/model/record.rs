@@ -5,8 +5,11 @@ use std::cmp::Reverse;
 use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Timestamp, WriterId};
 use recallstore_replica::MemoryChanges;
 
-use super::fields::{Fields, UPDATED_AT, UpdateOrder, Values};
+use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values};
 use super::{EntryId, get_entry_id};
+
+/// Orders the values of one field across generations.
+pub type Position = (Timestamp, FieldRank);
 
 /// Of the stored conflict fields, the model reads only the timestamp.
 #[derive(Clone)]
@@ -19,7 +22,7 @@ pub struct Record {
     /// The timestamp of the request. That of a late update's entry is greater.
     pub request_timestamp: Timestamp,
     pub fields: Fields,
-    pub(super) order: UpdateOrder,
+    pub order: UpdateOrder,
 }
 
 impl Record {
@@ -95,6 +98,30 @@ impl Record {
             fields: self.fields.clone(),
             ..Self::from_header(entry)
         }
+    }
+
+    /// Returns the record of a merging update that stored this state.
+    pub fn merge_with(&self, entry: Entry<'_>) -> Self {
+        let order = UpdateOrder { timestamp: entry.timestamp(), ..UpdateOrder::default() };
+        Self {
+            generation: self.generation,
+            creation: self.creation,
+            order,
+            ..self.restore_with(entry)
+        }
+    }
+
+    /// Whether this is an update, and not a part of the put in its batch.
+    pub fn is_update(&self) -> bool {
+        self.revision > self.generation
+    }
+
+    pub fn get_position(&self, field: usize) -> Position {
+        let (text, latest) = self.fields.get_rank(field);
+        let [text, latest] = [text, latest].map(|order| {
+            if order.timestamp > self.generation { order } else { UpdateOrder::default() }
+        });
+        (self.generation, (text, latest))
     }
 
     pub fn get_id(&self) -> EntryId {

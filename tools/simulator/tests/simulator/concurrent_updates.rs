@@ -32,13 +32,9 @@ fn updates_of_different_fields_survive_compaction_and_a_restart() {
     for node in 0..4 {
         assert_eq!(cluster.get_text(node, "drink").unwrap(), "prefers coffee");
         assert_eq!(cluster.get_metadata(node, "drink").unwrap(), r#"{"level":1}"#);
+        // The patch's entry held this text until a merging update superseded it.
+        assert!(!cluster.is_stored(node, "prefers milk"));
     }
-
-    // The patch's entry carries the replaced text until the next update supersedes it.
-    execute_operation(&mut cluster, 3, build_patch("drink", r#"{"level":2}"#));
-    cluster.wait_for_convergence();
-    cluster.check_full_compaction();
-    assert!(!cluster.is_stored(2, "prefers milk"));
 }
 
 /// The two attempts had one ETag, although only one of them had an embedding.

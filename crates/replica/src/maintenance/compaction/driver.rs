@@ -2,14 +2,15 @@
 
 use std::sync::atomic::Ordering;
 
-use recallstore_model::LogPosition;
-use recallstore_storage::{Directory, Run, SegmentRewriter, StorageResult};
+use recallstore_model::{ErrorCode, LogPosition};
+use recallstore_storage::{Directory, ReadMode, Run, SegmentRewriter, StorageResult};
 
 use super::compactor::{Action, Compactor};
 use super::copy::copy_live_entries;
 use super::job::RewriteJob;
+use super::merging::{MergeAction, MergePass, MergeWrite};
 use crate::snapshot::Snapshot;
-use crate::{Progress, Replica, Worker};
+use crate::{Progress, Replica, RequestError, Worker};
 
 impl Replica {
     /// Purges the content of all versions that are dead now, whatever their age. The status shows
@@ -39,6 +40,7 @@ impl Replica {
         }
         let compactor = &mut *self.maintenance.compaction.compactor.lock();
         self.start_due_pass(compactor);
+        let is_merging = self.tolerate_failure(Worker::Compact, self.advance_merge_pass(compactor));
         let (snapshot, now) = (self.snapshot.load_full(), self.host.get_monotonic_time());
         let action =
             compactor.advance_pass(&snapshot, now, |purge| self.build_garbage_policy(purge));
@@ -54,7 +56,7 @@ impl Replica {
             Err(error) => Err(error),
         };
         self.update_compaction_report(compactor);
-        Ok(self.tolerate_failure(Worker::Compact, result))
+        Ok(self.tolerate_failure(Worker::Compact, result) || is_merging)
     }
 
     /// A repair changes the forms of entries, so planned jobs may be outdated.
@@ -75,8 +77,13 @@ impl Replica {
         }
         let report = &self.maintenance.compaction.report;
         let is_requested = std::mem::take(&mut report.lock().is_purge_requested);
-        if is_requested || compactor.schedule.is_purge_due(self.read_version_clock()) {
-            return self.prepare_purge(compactor, is_requested);
+        let merge_pass = &mut *self.maintenance.compaction.merge_pass.lock();
+        if is_requested
+            || merge_pass.is_none() && compactor.schedule.is_purge_due(self.read_version_clock())
+        {
+            let peers = self.update_core(|core, _| core.replicator.list_peer_statuses());
+            let peers = peers.iter().filter(|peer| peer.state.is_some()).map(|peer| peer.name);
+            *merge_pass = Some(MergePass::new(is_requested, self.config.origin.replica, peers));
         }
         if self.is_replaying() {
             return;
@@ -87,6 +94,50 @@ impl Replica {
         }
         if !compactor.has_pass() && compactor.schedule.is_pass_due(&snapshot, now) {
             compactor.start_pass(&snapshot, now, None);
+        }
+    }
+
+    /// Does one step of the merging updates that precede a purge, and then starts that purge.
+    fn advance_merge_pass(&self, compactor: &mut Compactor) -> StorageResult<bool> {
+        let slot = &mut *self.maintenance.compaction.merge_pass.lock();
+        let Some(pass) = slot else { return Ok(false) };
+        match pass.advance_pass(&self.snapshot.load_full(), self.host.get_monotonic_time())? {
+            MergeAction::Wait => return Ok(false),
+            MergeAction::Continue => {}
+            MergeAction::Submit(writes) => {
+                writes.into_iter().for_each(|write| self.submit_merge(pass, write));
+            }
+            MergeAction::StartPurge => {
+                self.prepare_purge(compactor, pass.is_requested);
+                *slot = None;
+            }
+        }
+        Ok(true)
+    }
+
+    fn submit_merge(&self, pass: &mut MergePass, merge: MergeWrite) {
+        match self.prepare_valid_write(&merge.request, ReadMode::Blocking) {
+            Ok(write) if write.byte_count() == 0 => merge.finish_write(),
+            Ok(write) => {
+                pass.end_delay();
+                let host = self.host.clone();
+                let callback = move |result: Result<_, _>| {
+                    if result.is_ok() {
+                        merge.finish_write();
+                        host.wake_worker(Worker::Compact);
+                    }
+                };
+                self.submit_write(write, Box::new(callback));
+            }
+            // A compacted sibling waits for its successor, which must not delay all other content.
+            Err(RequestError::Failed(error))
+                if error.code == ErrorCode::CatchingUp
+                    && !pass.is_requested
+                    && self.check_ready().is_ok() =>
+            {
+                merge.finish_write();
+            }
+            Err(error) => tracing::debug!(%error, "a merging update was refused"),
         }
     }
 
@@ -144,8 +195,11 @@ impl Replica {
     }
 
     fn update_compaction_report(&self, compactor: &Compactor) {
+        let merge_pass = &self.maintenance.compaction.merge_pass;
+        let is_merging = merge_pass.lock().as_ref().is_some_and(|pass| pass.is_requested);
         let report = &mut *self.maintenance.compaction.report.lock();
-        let requested_progress = report.purge_progress.filter(|_| report.is_purge_requested);
+        let requested_progress =
+            report.purge_progress.filter(|_| report.is_purge_requested || is_merging);
         report.purge_progress = compactor.get_purge_progress().or(requested_progress);
         report.plan_bytes = compactor.count_plan_bytes();
     }

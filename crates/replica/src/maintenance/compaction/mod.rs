@@ -8,6 +8,7 @@ mod compactor;
 mod copy;
 mod driver;
 mod job;
+mod merging;
 mod policy;
 mod scan;
 mod schedule;
@@ -22,6 +23,8 @@ use compactor::Compactor;
 pub(super) struct Compaction {
     /// Used by the worker alone, also during I/O.
     compactor: Mutex<Compactor>,
+    /// The step before a purge. Used by the worker alone, also during I/O.
+    merge_pass: Mutex<Option<merging::MergePass>>,
     report: Mutex<CompactionReport>,
 }
 
@@ -39,6 +42,7 @@ impl Compaction {
     pub fn open(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Self> {
         Ok(Self {
             compactor: Mutex::new(Compactor::open(volume, config)?),
+            merge_pass: Mutex::default(),
             report: Mutex::default(),
         })
     }

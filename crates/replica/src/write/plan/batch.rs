@@ -6,12 +6,14 @@ use std::collections::btree_map::Entry as MapEntry;
 
 use recallstore_model::limits::{MAX_FRAME_BYTES, check_range};
 use recallstore_model::{
-    Ancestor, EntityTag, EntryDraft, EntryHistory, ErrorCode, Fields, FrameBuilder, OperationKind,
-    OwnedEntry, Revision, StoreError, Timestamp, WriterId, hash_parts, merge_entries,
+    Ancestor, EntityTag, EntryDraft, EntryHistory, ErrorCode, FieldWriter, Fields, FrameBuilder,
+    OperationKind, OwnedEntry, Provenance, ReplacedState, Revision, StoreError, Timestamp,
+    WriterId, hash_parts, merge_entries,
 };
 use recallstore_storage::{Row, StorageResult};
 
-use super::operation::{apply_update, build_fields, check_embedding_kind};
+use super::operation::{apply_update, build_fields, check_embedding_kind, list_written_fields};
+use super::provenance::describe_update;
 use super::{PlanContext, Planner};
 use crate::error::Failure;
 use crate::stored_memory::StoredMemory;
@@ -35,14 +37,49 @@ pub(super) struct Record<'a> {
     pub ancestor: Option<Ancestor>,
     /// `None` for a version of this batch, whose tag no client can know.
     pub entity_tag: Option<EntityTag>,
+    pub provenance: Provenance,
+}
+
+impl<'a> Record<'a> {
+    /// Returns the state after the update `operation`.
+    pub fn apply_update(
+        self,
+        operation: OperationFields<'a>,
+        revision: Revision,
+        dimension: usize,
+    ) -> Result<Self, StoreError> {
+        let Self { mut fields, ancestor, provenance: base, .. } = self;
+        let (written, before) = (list_written_fields(operation), fields.revisions.clone());
+        if ancestor.is_some_and(|ancestor| revision.timestamp <= ancestor.generation) {
+            tracing::debug!("keeping a put that is later than a repeated update");
+        } else {
+            fields = apply_update(operation, &written, revision, fields, dimension)?;
+        }
+        let put = ancestor.is_none().then(|| base.clone());
+        let mut provenance =
+            describe_update(revision, &written, base, [&before, &fields.revisions]);
+        // An update in the batch of its put replaces and loses what that put does.
+        if let Some(put) = put {
+            (provenance.replaced, provenance.lost_fields) = (put.replaced, put.lost_fields);
+        }
+        Ok(Self { fields, ancestor, entity_tag: None, provenance })
+    }
 }
 
 impl Target {
     pub fn to_record(&self) -> Option<Record<'_>> {
         let generation = self.sources.first()?.as_entry().version().generation;
         let creation = self.memory.heads.find_creation_source()?.creation;
+        let sources = Vec::from_iter(self.sources.iter().map(OwnedEntry::as_entry));
+        let fields = Fields::from_entries(sources.iter().copied());
+        let provenance = Provenance {
+            replaced: ReplacedState { generation: Some(generation), ..ReplacedState::default() },
+            field_writers: FieldWriter::list_for_sources(&sources, &fields.revisions),
+            ..Provenance::default()
+        };
         Some(Record {
-            fields: Fields::from_entries(self.sources.iter().map(OwnedEntry::as_entry)),
+            fields,
+            provenance,
             ancestor: Some(Ancestor { generation, creation }),
             entity_tag: Some(merge_entries(self.sources.clone()).as_entry().entity_tag()),
         })
@@ -62,7 +99,7 @@ impl<'a> Planner<'a> {
         }
         let targets = self.read_targets(operations.clone())?;
         let mut records = BTreeMap::from_iter(
-            targets.iter().filter_map(|(id, target)| Some((*id, target.to_record()?))),
+            targets.iter().filter_map(|(id, target)| Some((*id, (target.to_record()?, None)))),
         );
         for (index, operation) in operations.clone().enumerate() {
             let id = match operation.id {
@@ -70,13 +107,34 @@ impl<'a> Planner<'a> {
                 None => Cow::Owned(self.choose_add_id(index)?),
             };
             let stored = operation.id.map(|id| &targets[id].memory);
-            let record = (self.apply_operation(operation, index, records.remove(&*id)))
+            let previous = records.remove(&*id).map(|(mut record, record_index)| {
+                if let Some(record_index) = record_index {
+                    let (writers, revisions) =
+                        (&mut record.provenance.field_writers, &record.fields.revisions);
+                    *writers =
+                        FieldWriter::list_for_frame(writers, revisions, index - record_index);
+                }
+                record
+            });
+            let revision = Revision {
+                timestamp: self
+                    .draft
+                    .timing
+                    .key_timestamp()
+                    .unwrap_or(FrameBuilder::COMMIT_TIMESTAMP),
+                writer: WriterId::new(self.context.request_seed, index),
+            };
+            let mut record = (self.apply_operation(operation, revision, previous))
                 .map_err(|error| add_operation_index(error, index, operations.len()))?;
+            if operation.kind != OperationKind::Update {
+                record.provenance =
+                    self.describe_replacement(revision, operation.kind.has_content(), stored)?;
+            }
             self.push_record(operation.kind, &id, stored, &record);
             let subject = "the size in bytes of the memories that the batch stores";
             check_range(subject, self.draft.builder.byte_count(), 0, MAX_BATCH_STORED_BYTES)?;
             if let Some(id) = operation.id.filter(|_| operation.kind.has_content()) {
-                records.insert(id, record);
+                records.insert(id, (record, Some(index)));
             }
         }
         Ok(())
@@ -145,20 +203,21 @@ impl<'a> Planner<'a> {
     fn apply_operation<'r>(
         &mut self,
         operation: OperationFields<'r>,
-        batch_index: usize,
+        revision: Revision,
         previous: Option<Record<'r>>,
     ) -> Result<Record<'r>, StoreError> {
         let dimension = self.context.config.dimension;
-        let revision = Revision {
-            timestamp: self.draft.timing.key_timestamp().unwrap_or(FrameBuilder::COMMIT_TIMESTAMP),
-            writer: WriterId::new(self.context.request_seed, batch_index),
-        };
         let Some(precondition) = operation.precondition else {
             previous
                 .map_or(Ok(()), |previous| check_embedding_kind(operation, &previous.fields))?;
             let root = (operation.kind == OperationKind::Put).then_some(revision);
             let fields = build_fields(operation, root, dimension);
-            return Ok(Record { fields, ancestor: None, entity_tag: None });
+            return Ok(Record {
+                fields,
+                ancestor: None,
+                entity_tag: None,
+                provenance: Provenance::default(),
+            });
         };
         let base = check_precondition(precondition, operation.id.unwrap_or_default(), previous)?;
         if let (Precondition::Matches(_), Some(ancestor)) = (precondition, base.ancestor) {
@@ -166,14 +225,7 @@ impl<'a> Planner<'a> {
             let latest = base.fields.revisions.get_latest_revision().timestamp;
             self.draft.timing.record_preceding_version(latest.max(ancestor.generation));
         }
-        let fields =
-            if base.ancestor.is_some_and(|ancestor| revision.timestamp <= ancestor.generation) {
-                tracing::debug!("keeping a put that is later than a repeated update");
-                base.fields
-            } else {
-                apply_update(operation, revision, base.fields, dimension)?
-            };
-        Ok(Record { fields, ancestor: base.ancestor, entity_tag: None })
+        base.apply_update(operation, revision, dimension)
     }
 
     pub(super) fn push_record(
@@ -183,10 +235,14 @@ impl<'a> Planner<'a> {
         stored: Option<&StoredMemory>,
         record: &Record<'_>,
     ) {
-        let Record { fields, ancestor, .. } = record;
+        let Record { fields, ancestor, provenance, .. } = record;
         let heads = stored.iter().flat_map(|stored| stored.heads.iter());
         let mut parents = self.list_parents(heads.map(|row| row.version));
-        if matches!(operation, OperationKind::Put | OperationKind::Delete) {
+        if operation != OperationKind::Add && self.iter_session_parents().next().is_some() {
+            // The first parent of an update is superseded by it, so it must be one that it read.
+            if parents.is_empty() && operation == OperationKind::Update {
+                parents.push(Default::default());
+            }
             parents.extend(self.iter_session_parents());
         }
         // An update contains the state that it read, so even a late one has a greater version.
@@ -196,6 +252,8 @@ impl<'a> Planner<'a> {
             parents: &parents,
             min_timestamp: base_timestamp.map_or(Timestamp(0), |base| Timestamp(base.0 + 1)),
             erased_count: None,
+            provenance: Some(provenance)
+                .filter(|_| operation != OperationKind::Add || !provenance.lost_fields.is_empty()),
         };
         let (assistant, content, ancestor) = (self.assistant, fields.as_content(), *ancestor);
         self.push_entry(EntryDraft { operation, assistant, id, content, ancestor }, &history);

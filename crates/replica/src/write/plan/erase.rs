@@ -1,7 +1,7 @@
 //! Plans the erase of an assistant.
 
 use recallstore_index::AssistantView;
-use recallstore_model::{Dependencies, EntryHistory, OperationKind};
+use recallstore_model::{Dependencies, EntryHistory, OperationKind, Provenance, Sequence};
 
 use super::Planner;
 
@@ -15,10 +15,18 @@ impl Planner<'_> {
         }
         seen.extend(view.iter_versions().map(|version| version.entry_id()));
         seen.extend(self.iter_session_parents());
-        let parents = Vec::from_iter(seen.iter());
+        // The view lacks superseded entries, so the rest of the watermark follows as far as it fits.
+        let watermark = &self.context.snapshot.watermark;
+        let mut parents = Vec::from_iter(
+            seen.iter().map(|(origin, sequence)| (origin, sequence.max(watermark.get(origin)))),
+        );
+        let held = watermark.iter().map(|(origin, sequence)| (origin.incarnation, sequence));
+        parents.extend(held.filter(|(origin, _)| !seen.contains(*origin, Sequence(0))));
+        let provenance = Provenance::default();
         let history = EntryHistory {
             parents: &parents,
             erased_count: Some(erased_count),
+            provenance: Some(&provenance),
             ..EntryHistory::default()
         };
         self.push_tombstone(OperationKind::Erase, "", &history);

@@ -2,9 +2,11 @@
 
 use recallstore_index::{AssistantView, ListOrder};
 use recallstore_model::filter::Filter;
-use recallstore_model::limits::{MAX_DELETE_MATCHES, NO_MATCH_ID};
-use recallstore_model::{Entries, EntryHistory, LogPosition, OperationKind};
-use recallstore_storage::{RowKey, StorageResult};
+use recallstore_model::limits::{MAX_BODY_BYTES, MAX_DELETE_MATCHES, NO_MATCH_ID};
+use recallstore_model::{
+    Entries, EntryHistory, LogPosition, OperationKind, Provenance, ReplacedState,
+};
+use recallstore_storage::{RowKey, StorageResult, reduce_memory_charge};
 
 use super::Planner;
 use crate::read::MatchedMemory;
@@ -12,7 +14,8 @@ use crate::{ListRequest, ReadContext, Replica, RequestResult, Scope, WriteReques
 
 /// The memories that a delete by filter found. They are kept if the write is planned again.
 pub(in crate::write) struct FilterMatches {
-    memories: Vec<MatchedMemory>,
+    /// Each with what its delete replaces, once a plan has read that.
+    memories: Vec<(MatchedMemory, Option<Provenance>)>,
     /// The end of the log in the snapshot in which they matched.
     log_end: LogPosition,
     pub has_more: bool,
@@ -32,7 +35,7 @@ impl FilterMatches {
         let response = replica.list_matches(&list, &request.options.token)?;
         let (page, context) = (response.value, response.context);
         Ok(Self {
-            memories: page.memories,
+            memories: page.memories.into_iter().map(|memory| (memory, None)).collect(),
             log_end: page.log_end,
             has_more: page.has_more,
             context,
@@ -53,7 +56,7 @@ impl Planner<'_> {
     ) -> StorageResult<()> {
         // Any version or tombstone of the assistant can be the reason why an id did not match.
         self.draft.outcome.relied_on.extend(view.iter_versions().map(|version| version.entry_id()));
-        for memory in &matches.memories {
+        for (memory, provenance) in &mut matches.memories {
             let key = RowKey::for_memory(self.assistant, &memory.id);
             if self.draft.timing.is_later_write(memory.timestamp) {
                 // A memory that existed before the request may have matched before its update too.
@@ -61,10 +64,20 @@ impl Planner<'_> {
             } else if self.has_changed(&memory.id, key, matches.log_end)? {
                 // It may no longer match, so it is left for the client's next call.
                 matches.has_more = true;
+            } else if self.draft.builder.byte_count() >= MAX_BODY_BYTES {
+                // Only deletes of memories with hundreds of patched keys add up to this.
+                matches.has_more = true;
             } else {
+                if provenance.is_none() {
+                    *provenance = Some(self.describe_match(memory)?);
+                }
                 let mut parents = self.list_parents(memory.versions.iter().copied());
                 parents.extend(self.iter_session_parents());
-                let history = EntryHistory { parents: &parents, ..EntryHistory::default() };
+                let history = EntryHistory {
+                    parents: &parents,
+                    provenance: provenance.as_ref(),
+                    ..EntryHistory::default()
+                };
                 self.push_tombstone(OperationKind::Delete, &memory.id, &history);
                 self.draft.timing.record_held_version(memory.timestamp);
                 self.draft.read_keys.push(key);
@@ -84,6 +97,17 @@ impl Planner<'_> {
         self.draft.builder.set_has_more_matches(matches.has_more);
         self.draft.read_keys.push(self.erase_key);
         Ok(())
+    }
+
+    fn describe_match(&self, memory: &MatchedMemory) -> StorageResult<Provenance> {
+        let mut replaced = ReplacedState::default();
+        if memory.versions.iter().any(|version| version.is_update()) {
+            replaced = self.read_replaced_state(&self.find_memory(&memory.id)?)?;
+            reduce_memory_charge(self.draft.builder.byte_count());
+        } else {
+            replaced.generation = memory.versions.first().map(|version| version.generation);
+        }
+        Ok(replaced.into())
     }
 
     fn has_changed(&self, id: &str, key: RowKey, since: LogPosition) -> StorageResult<bool> {

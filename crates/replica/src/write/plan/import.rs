@@ -13,8 +13,8 @@ use recallstore_model::{
 use recallstore_storage::reduce_memory_charge;
 
 use super::Planner;
-use super::batch::{Record, Target};
-use super::operation::{apply_update, build_fields};
+use super::batch::Target;
+use super::operation::build_fields;
 use crate::MemoryInput;
 use crate::error::Failure;
 use crate::stored_memory::StoredMemory;
@@ -72,25 +72,23 @@ impl Planner<'_> {
         let sources = stored.read_sources(self.context.snapshot, self.context.mode)?;
         reduce_memory_charge(0);
         let target = Target { memory: stored, sources };
-        let Record { fields: base, ancestor, entity_tag } =
-            target.to_record().expect("a live memory has a source");
-        let outcome = compare_fields(&base, fields);
-        let is_replaceable = replaces == entity_tag
-            && is_written_by_imports(&base)
+        let mut base = target.to_record().expect("a live memory has a source");
+        let outcome = compare_fields(&base.fields, fields);
+        let is_replaceable = replaces == base.entity_tag
+            && is_written_by_imports(&base.fields)
             && !self.draft.written_keys.contains(&target.memory.key);
         if outcome == ImportOutcome::Unchanged || !is_replaceable {
             return Ok(outcome);
         }
         let revision = Revision {
-            timestamp: Timestamp(base.revisions.get_latest_revision().timestamp.0 + 1),
+            timestamp: Timestamp(base.fields.revisions.get_latest_revision().timestamp.0 + 1),
             writer: fields.revisions.get_revision(FieldId::ROOT).writer,
         };
         // The imported memory is complete, so it keeps neither the metadata nor the embedding.
         operation.metadata.get_or_insert("{}");
-        let base = Fields { embedding_kind: EmbeddingKind::None, ..base };
-        let fields = apply_update(operation, revision, base, self.context.config.dimension)?;
-        let (id, record) =
-            (operation.id.unwrap_or_default(), Record { fields, ancestor, entity_tag: None });
+        base.fields.embedding_kind = EmbeddingKind::None;
+        let record = base.apply_update(operation, revision, self.context.config.dimension)?;
+        let id = operation.id.unwrap_or_default();
         self.draft.read_keys.push(self.erase_key);
         self.draft.timing.record_held_version(target.memory.get_timestamp());
         self.push_record(OperationKind::Update, id, Some(&target.memory), &record);

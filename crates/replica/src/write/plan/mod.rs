@@ -5,7 +5,9 @@ mod batch;
 mod erase;
 mod filter_delete;
 mod import;
+mod merge;
 mod operation;
+mod provenance;
 
 pub(super) use attempt::find_attempt;
 pub(super) use filter_delete::FilterMatches;
@@ -26,7 +28,8 @@ pub(super) struct FrameDraft {
     pub timing: WriteTiming,
     /// The frame is planned again if one of these keys changes before the commit.
     pub read_keys: Vec<RowKey>,
-    /// The frame's timestamp must follow the versions of these keys, whatever their content.
+    /// The frame's timestamp must follow the versions of these keys, whatever their content. It is
+    /// planned again if a peer's version arrives, so that it records that version as replaced.
     pub ordered_keys: Vec<RowKey>,
     /// The frame is planned again if one of these keys gets a client embedding before the commit.
     /// Other changes do not matter, so puts of one id can still share a commit.
@@ -89,6 +92,10 @@ impl<'a> Planner<'a> {
     }
 
     pub fn finish_draft(mut self) -> FrameDraft {
+        // A retry is not refused for what commits before it, but must record that it lost.
+        if self.draft.timing.key_timestamp().is_some() && !self.draft.timing.is_first_attempt() {
+            self.draft.read_keys.append(&mut self.draft.ordered_keys);
+        }
         if let Some(identity) = self.context.identity {
             let key = RowKey::for_request(self.assistant, identity.key);
             self.draft.read_keys.push(key);

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use recallstore_model::limits::{MAX_MERGED_PATCHED_KEYS, MAX_PATCHED_KEYS, check_range};
-use recallstore_model::metadata::{apply_patch, check_metadata_growth};
+use recallstore_model::metadata::{apply_patch, check_metadata_growth, list_keys};
 use recallstore_model::{EmbeddingKind, ErrorCode, FieldId, Fields, Revision, StoreError};
 use recallstore_vector::embed_text;
 
@@ -20,9 +20,26 @@ pub(super) fn build_fields(
     replace_values(operation, Fields { revisions, ..Fields::default() }, dimension)
 }
 
+/// Returns the fields that an update names, sorted.
+pub(super) fn list_written_fields(operation: OperationFields<'_>) -> Vec<FieldId> {
+    let fixed = [
+        (FieldId::TEXT, operation.text.is_some()),
+        (FieldId::EMBEDDING, operation.text.is_none() && operation.embedding.is_some()),
+        (FieldId::METADATA, operation.metadata.is_some()),
+        (FieldId::CREATED_AT, operation.created_at.is_some()),
+        (FieldId::UPDATED_AT, true),
+    ];
+    let mut written = Vec::from_iter(fixed.iter().filter(|item| item.1).map(|item| item.0));
+    let keys = operation.metadata_patch.map(list_keys).unwrap_or_default();
+    written.extend(keys.iter().map(|key| FieldId::for_metadata_key(key)));
+    written.sort_unstable();
+    written
+}
+
 /// Returns `base` after an update. A field that has a greater revision keeps its value.
 pub(super) fn apply_update<'a>(
     operation: OperationFields<'a>,
+    written: &[FieldId],
     revision: Revision,
     base: Fields<'a>,
     dimension: usize,
@@ -35,27 +52,14 @@ pub(super) fn apply_update<'a>(
         base.revisions.count_metadata_keys().clamp(MAX_PATCHED_KEYS, MAX_MERGED_PATCHED_KEYS);
     let mut fields = replace_values(operation, base, dimension);
     // Attempts of one text update can inherit different embedding kinds, which must differ in their ETags.
-    let inherits_no_embedding =
-        operation.embedding.is_none() && fields.embedding_kind == EmbeddingKind::None;
-    let writes_embedding = if operation.text.is_some() {
-        inherits_no_embedding
-    } else {
-        operation.embedding.is_some()
-    };
-    let written = [
-        (FieldId::TEXT, operation.text.is_some()),
-        (FieldId::EMBEDDING, writes_embedding),
-        (FieldId::METADATA, operation.metadata.is_some()),
-        (FieldId::CREATED_AT, operation.created_at.is_some()),
-        (FieldId::UPDATED_AT, true),
-    ];
-    let mut written = Vec::from_iter(written.iter().filter(|item| item.1).map(|item| item.0));
+    let inherits_no_embedding = operation.text.is_some()
+        && operation.embedding.is_none()
+        && fields.embedding_kind == EmbeddingKind::None;
     if let Some(patch) = operation.metadata_patch {
-        let (metadata, keys) = apply_patch(&fields.metadata, patch);
-        fields.metadata = metadata.into();
-        written.extend(keys.iter().map(|key| FieldId::for_metadata_key(key)));
+        fields.metadata = apply_patch(&fields.metadata, patch).0.into();
     }
-    fields.revisions.record_write(written, revision);
+    let embedding = inherits_no_embedding.then_some(FieldId::EMBEDDING);
+    fields.revisions.record_write(written.iter().copied().chain(embedding), revision);
     if let Some(later_state) = later_state {
         tracing::debug!("keeping fields that are later than a repeated update");
         fields = Fields::merge_states(&[later_state, fields]);

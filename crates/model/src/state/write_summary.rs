@@ -1,0 +1,131 @@
+//! What conflict detection keeps of one entry.
+
+use super::provenance::Position;
+use super::{FieldId, FieldRevisions, ReplacedState, Revision, WriterId};
+use crate::{Dependencies, Entry, Incarnation, OperationKind, Timestamp, Version, VersionVector};
+
+/// Equal for the attempts of one write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum WriteId {
+    /// The `ROOT` revision, which imports of equal content share.
+    Add(Revision),
+    /// An update, put or delete that has an idempotency key.
+    Keyed(WriterId),
+    KeylessUpdate(Revision),
+    /// The origin and the timestamp of a frame without an idempotency key.
+    KeylessFrame(Incarnation, Timestamp),
+}
+
+#[derive(Clone, Debug)]
+pub struct WriteSummary {
+    pub(super) id: WriteId,
+    pub(super) version: Version,
+    pub(super) creation: Timestamp,
+    pub(super) operation: OperationKind,
+    /// `None` for an older format, which did not record it.
+    pub(super) replaced: Option<ReplacedState>,
+    /// The parents, and the earlier entries of the same origin.
+    pub(super) seen: Dependencies,
+    revisions: FieldRevisions<'static>,
+    /// The fields that this update wrote or lost, sorted.
+    updated_fields: Vec<FieldId>,
+    lost_fields: Vec<FieldId>,
+}
+
+impl From<Entry<'_>> for WriteSummary {
+    fn from(entry: Entry<'_>) -> Self {
+        let (version, revisions) = (entry.version(), entry.field_revisions());
+        let (replaced, writer) = (entry.replaced_state(), entry.writer());
+        let request = entry.request().map(|request| WriterId::new(&request.to_seed(), 0));
+        let is_own = |revision: Revision| match replaced {
+            Some(_) => writer == Some(revision.writer),
+            None => {
+                revision.timestamp == entry.timestamp()
+                    || request.is_some_and(|request| request.is_same_request(revision.writer))
+            }
+        };
+        let written = Vec::from_iter(revisions.iter().filter(|(field, revision)| {
+            version.is_update() && field.can_conflict() && is_own(*revision)
+        }));
+        let id = match (request, written.first()) {
+            _ if entry.operation() == OperationKind::Add => {
+                WriteId::Add(revisions.get_revision(FieldId::ROOT))
+            }
+            (Some(request), _) if version.is_update() => WriteId::Keyed(writer.unwrap_or(request)),
+            (Some(request), _) => WriteId::Keyed(request.to_whole_request()),
+            (None, Some((_, revision))) => WriteId::KeylessUpdate(*revision),
+            (None, None) => WriteId::KeylessFrame(version.incarnation, entry.timestamp()),
+        };
+        let lost_fields = Vec::from_iter(entry.iter_lost_fields());
+        let mut updated_fields = Vec::from_iter(written.iter().map(|(field, _)| *field));
+        updated_fields.extend(&lost_fields);
+        updated_fields.sort_unstable();
+        Self {
+            id,
+            version,
+            creation: entry.creation(),
+            operation: entry.operation(),
+            replaced,
+            seen: entry.collect_seen_entries(),
+            revisions: revisions.iter().collect(),
+            updated_fields,
+            lost_fields,
+        }
+    }
+}
+
+impl WriteSummary {
+    /// Whether the header shows that the writer had seen the entry with `version`.
+    pub fn has_seen_entry(&self, version: Version) -> bool {
+        self.seen.contains(version.incarnation, version.sequence)
+    }
+
+    /// Whether `watermark` has all entries that the header shows as seen.
+    pub fn is_past_held(&self, watermark: &VersionVector) -> bool {
+        self.seen.iter().all(|(origin, sequence)| watermark.contains(origin, sequence))
+    }
+
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.version.revision_time().max(self.creation)
+    }
+
+    pub(super) fn get_position(&self, field: FieldId) -> Position {
+        Position::new(self.version.generation, &self.revisions, field)
+    }
+
+    pub(super) fn find_replaced_position(&self, field: FieldId) -> Option<Position> {
+        self.replaced.as_ref()?.find_position(field)
+    }
+
+    pub(super) fn find_replaced_generation(&self) -> Option<Timestamp> {
+        self.replaced.as_ref()?.generation
+    }
+
+    /// Returns the revision of the put or import that this entry descends from.
+    pub(super) fn get_root_revision(&self) -> Revision {
+        self.revisions.get_revision(FieldId::ROOT)
+    }
+
+    pub(super) fn iter_updated_keys(&self) -> impl Iterator<Item = FieldId> {
+        self.updated_fields.iter().copied().filter(|field| field.is_metadata_key())
+    }
+
+    pub(super) fn writes_field(&self, field: FieldId) -> bool {
+        if self.version.is_update() {
+            return covers_field(&self.updated_fields, field);
+        }
+        // A delete that arrived after a later delete had nothing to change or to lose.
+        self.find_replaced_generation() <= Some(self.version.generation)
+            || !self.lost_fields.is_empty()
+    }
+
+    /// Whether this attempt arrived superseded in `field`.
+    pub(super) fn is_late(&self, field: FieldId) -> bool {
+        self.lost_fields.first() == Some(&FieldId::ROOT) || covers_field(&self.lost_fields, field)
+    }
+}
+
+fn covers_field(sorted_fields: &[FieldId], field: FieldId) -> bool {
+    let mut candidates = [field].into_iter().chain(field.get_container());
+    candidates.any(|candidate| sorted_fields.binary_search(&candidate).is_ok())
+}

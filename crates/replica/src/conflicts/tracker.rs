@@ -1,0 +1,67 @@
+//! The worker that keeps the index of conflicts and their counter up to date.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use recallstore_model::{Origin, VersionVector};
+use recallstore_storage::StorageResult;
+
+use super::counter::ConflictCounter;
+use super::index::ConflictIndex;
+use crate::snapshot::Snapshot;
+
+pub(crate) struct ConflictTracker {
+    /// Only the worker replaces it.
+    index: ArcSwap<ConflictIndex>,
+    /// Used by the worker alone, also during I/O.
+    counter: Mutex<ConflictCounter>,
+    conflict_count: AtomicU64,
+}
+
+impl ConflictTracker {
+    pub fn new(snapshot: &Snapshot, capacity: usize) -> Self {
+        Self {
+            index: ArcSwap::from_pointee(ConflictIndex::new(snapshot, capacity)),
+            counter: Mutex::default(),
+            conflict_count: 0.into(),
+        }
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.conflict_count.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn copy_index(&self) -> ConflictIndex {
+        ConflictIndex::clone(&self.index.load())
+    }
+
+    /// Examines the new rows of `snapshot`, and returns whether to call again at once.
+    ///
+    /// `reports` has what each connected peer holds. A backlog waits while `is_catching_up`.
+    pub fn run_step(
+        &self,
+        snapshot: &Snapshot,
+        reports: &[(Origin, VersionVector)],
+        is_catching_up: bool,
+    ) -> StorageResult<bool> {
+        let (counter, mut index) = (&mut *self.counter.lock(), self.copy_index());
+        let mut result = index.examine_tails(snapshot).transpose();
+        let has_backlog = result.is_none() && !is_catching_up;
+        if has_backlog {
+            result = Some(index.examine_backlog(snapshot));
+        }
+        if let Some(Err(_)) = result {
+            // An unreadable entry must not stop the worker for good.
+            index.skip_rows(snapshot);
+        }
+        reports.iter().for_each(|(origin, held)| index.record_report(*origin, held));
+        self.index.store(Arc::new(index));
+        if let Some(candidates) = result {
+            let lost_count = counter.count_lost_writes(snapshot, candidates?)?;
+            self.conflict_count.fetch_add(lost_count as u64, Ordering::Relaxed);
+        }
+        Ok(has_backlog)
+    }
+}

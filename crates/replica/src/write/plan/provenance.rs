@@ -1,0 +1,99 @@
+//! Records what a write replaces, and whether it has arrived superseded.
+
+use recallstore_model::{
+    FieldId, FieldRevisions, Provenance, ReplacedState, Revision, Sequence, Version, is_erased,
+};
+use recallstore_storage::{StorageError, StorageResult};
+
+use super::Planner;
+use crate::stored_memory::StoredMemory;
+
+impl Planner<'_> {
+    /// Returns the positions of all fields of `memory`. It reads entries only after an update.
+    pub(super) fn read_replaced_state(
+        &self,
+        memory: &StoredMemory,
+    ) -> StorageResult<ReplacedState> {
+        let Some(winner) = memory.heads.winner() else { return Ok(ReplacedState::default()) };
+        let generation = Some(winner.version.generation);
+        if !winner.version.is_update() {
+            return Ok(ReplacedState { generation, revisions: FieldRevisions::default() });
+        }
+        let snapshot = self.context.snapshot;
+        let heads =
+            snapshot.has_entry(winner).then(|| memory.read_heads(snapshot, self.context.mode));
+        let revisions = match heads {
+            Some(Ok(entries)) => {
+                let tables = entries.iter().map(|entry| entry.as_entry().field_revisions());
+                FieldRevisions::merge_tables(Vec::from_iter(tables).iter())
+            }
+            // A corrupt memory can still be deleted. None of its revisions exceeds its timestamp.
+            None | Some(Err(StorageError::Damaged(_))) => {
+                let bound = Revision::get_greatest_at(winner.timestamp());
+                let fields = [FieldId::TEXT, FieldId::METADATA, FieldId::CREATED_AT];
+                fields.into_iter().map(|field| (field, bound)).collect()
+            }
+            Some(Err(error)) => return Err(error),
+        };
+        Ok(ReplacedState { generation, revisions })
+    }
+
+    /// Describes an add, a put or delete over `stored`, or an update in the batch of its put.
+    pub(super) fn describe_replacement(
+        &self,
+        revision: Revision,
+        has_content: bool,
+        stored: Option<&StoredMemory>,
+    ) -> StorageResult<Provenance> {
+        let replaced = stored.map(|memory| self.read_replaced_state(memory)).transpose()?;
+        let replaced = replaced.unwrap_or_default();
+        let version = Version {
+            generation: revision.timestamp,
+            revision: revision.timestamp,
+            incarnation: self.context.config.origin.incarnation,
+            sequence: Sequence(u64::MAX),
+        };
+        // An update of an earlier attempt of this put can arrive before that attempt.
+        let root = replaced.revisions.get_revision(FieldId::ROOT);
+        let is_below_winner =
+            (stored.and_then(|memory| memory.heads.winner())).is_some_and(|winner| {
+                winner.version > version && (has_content || winner.has_content())
+            }) && !root.writer.is_same_request(revision.writer);
+        let is_hidden = has_content
+            && self.erase.is_some_and(|erase| is_erased(revision.timestamp, erase.timestamp()));
+        let lost_fields = Vec::from_iter((is_below_winner || is_hidden).then_some(FieldId::ROOT));
+        Ok(Provenance { lost_fields, ..replaced.into() })
+    }
+}
+
+/// Describes an update with `revision` of the sorted `written` fields, which led from the state
+/// with the revisions `before` and the provenance `base` to the revisions `after`.
+pub(super) fn describe_update(
+    revision: Revision,
+    written: &[FieldId],
+    base: Provenance,
+    [before, after]: [&FieldRevisions<'_>; 2],
+) -> Provenance {
+    let is_named = |field: FieldId| written.binary_search(&field).is_ok();
+    let is_written = |field: FieldId| {
+        field.can_conflict() && (is_named(field) || field.get_container().is_some_and(is_named))
+    };
+    let containers =
+        Vec::from_iter([FieldId::TEXT, FieldId::METADATA].into_iter().filter(|container| {
+            written.iter().any(|field| field.get_container() == Some(*container))
+        }));
+    let revisions = before.select_fields(|field| is_written(field) || containers.contains(&field));
+    // Another attempt of the same batch can have written the field again, which is no loss.
+    let is_lost = |field: &FieldId| {
+        let source = after.get_revision(after.find_listed_field(*field));
+        is_written(*field) && !source.writer.is_same_request(revision.writer)
+    };
+    let listed = after.iter().map(|(field, _)| field);
+    let mut lost_fields = Vec::from_iter(listed.chain(written.iter().copied()).filter(is_lost));
+    lost_fields.sort_unstable();
+    lost_fields.dedup();
+    let mut field_writers = base.field_writers;
+    field_writers.retain(|each| before.get_revision(each.field) == after.get_revision(each.field));
+    let replaced = ReplacedState { revisions, ..base.replaced };
+    Provenance { replaced, lost_fields, writer: Some(revision.writer), field_writers }
+}
