@@ -22,7 +22,7 @@ const DATE_TIME: SchemaFormat = SchemaFormat::KnownFormat(KnownFormat::DateTime)
 const INT64: SchemaFormat = SchemaFormat::KnownFormat(KnownFormat::Int64);
 
 implement_schema!(DateTime: String, "RFC 3339, kept to the microsecond.", format = DATE_TIME);
-implement_schema!(EntityTag: String, "Identifies one version of a memory, for `If-Match`.");
+implement_schema!(EntityTag: String, "Identifies one version of a memory, for `If-Match`.", pattern = "^[0-9a-f]{32}$");
 implement_schema!(KeyId: String, "The public part of a key.", pattern = "^[0-9a-fA-F]{24}$");
 implement_schema!(
     Origin: String,

@@ -1,7 +1,7 @@
 //! Reads that need only the rows and the log: get, trace, and a page of an origin's entries.
 
 use recallstore_model::limits::{
-    MAX_BODY_BYTES, MAX_LIST_LIMIT, NO_MATCH_ID, check_assistant, check_id, check_range,
+    MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
 };
 use recallstore_model::{
     KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list_field_writers, merge_entries,
@@ -108,9 +108,7 @@ impl Replica {
                     };
                     for entry in span.frames().iter().take(limit - entries.len()) {
                         after = entry.sequence();
-                        let is_hidden = entry.is_skip()
-                            || entry.assistant() == KEY_ASSISTANT
-                            || entry.id() == NO_MATCH_ID;
+                        let is_hidden = entry.is_skip() || entry.assistant() == KEY_ASSISTANT;
                         entries.extend((!is_hidden).then(|| entry.to_owned_entry()));
                     }
                     byte_count += span.byte_count();

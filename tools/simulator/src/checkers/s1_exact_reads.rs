@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 
-use recallstore_model::limits::NO_MATCH_ID;
 use recallstore_model::{
     DateTime, EmbeddingKind, KEY_ASSISTANT, OwnedEntry, Sequence, VersionVector,
 };
@@ -54,9 +53,10 @@ pub fn check_log_page(
     let is_removed = |sequence| {
         let id = (first.0, Sequence(sequence));
         simulation.observations.compacted.removed.contains(&id)
-            || simulation.model.find_entry(id).is_some_and(|entry| {
-                entry.assistant() == KEY_ASSISTANT || entry.id() == NO_MATCH_ID
-            })
+            || simulation
+                .model
+                .find_entry(id)
+                .is_some_and(|entry| entry.assistant() == KEY_ASSISTANT)
     };
     let mut next = first.1.0;
     let is_ordered = page.entries.iter().map(OwnedEntry::as_entry).all(|entry| {
@@ -64,7 +64,6 @@ pub fn check_log_page(
         entry.incarnation() == first.0
             && !entry.is_skip()
             && entry.assistant() != KEY_ASSISTANT
-            && entry.id() != NO_MATCH_ID
             && is_known_form(simulation, entry)
             && omitted.start <= omitted.end
             && omitted.all(is_removed)
