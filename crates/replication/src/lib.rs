@@ -1,6 +1,7 @@
 //! The anti-entropy protocol. It does no I/O: messages, commits and the time go in, and
 //! [`Action`]s come out. [`Replicator`] states the calling order.
 
+mod backpressure;
 mod catch_up;
 mod clock;
 mod config;
@@ -20,6 +21,7 @@ mod stall;
 mod version_clock;
 mod view;
 
+pub use backpressure::HIGH_INDEX_BACKLOG;
 pub use clock::{ClockReport, PeerClocks};
 pub use config::{Durability, ProtocolSettings};
 pub use lost_writes::{LossCheck, LostWrite};

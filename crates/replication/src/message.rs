@@ -74,6 +74,8 @@ pub struct Heartbeat {
     pub finished: Vec<Incarnation>,
     /// `None` from a peer of wire version 2, which has no version clock.
     pub version_clock: Option<VersionReport>,
+    /// The sender's pending flushes and merges. At 100, it refuses writes.
+    pub index_backlog_percent: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -44,6 +44,7 @@ pub(crate) struct Report {
     pub is_filling: bool,
     pub is_salvaging: bool,
     pub is_disk_full: bool,
+    pub index_backlog_percent: u16,
     pub blocked_duration: Duration,
     pub membership_digest: Option<u64>,
     pub round: u64,

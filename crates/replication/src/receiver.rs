@@ -31,6 +31,8 @@ pub(crate) struct Inbound {
     stall: StallTimer,
     replacement_until: Duration,
     relay_monitor: RelayMonitor,
+    /// Whether the stream has caught up, and has neither been interrupted nor fallen far behind since.
+    is_live: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -145,6 +147,11 @@ impl Replicator {
         })
     }
 
+    /// Whether the received frames of `origin` are recent writes, and not a backlog.
+    pub fn is_live(&self, origin: Origin) -> bool {
+        self.inbound.get(&origin).is_some_and(|inbound| inbound.is_live)
+    }
+
     pub(crate) fn send_progress(&mut self, origin: Origin) {
         let Some(&mut Inbound {
             subscription: Some(ref mut current),
@@ -184,6 +191,7 @@ impl Replicator {
         origins.dedup();
         let missing_count = self.count_missing_entries();
         for origin in origins {
+            self.update_liveness(origin, now);
             self.monitor_relay(origin, missing_count, now);
             self.update_subscription(origin, now);
         }
@@ -220,6 +228,19 @@ impl Replicator {
     /// Returns the last sequence of `origin` that a connected peer holds.
     pub(crate) fn find_offered_sequence(&self, origin: Incarnation) -> Sequence {
         self.iter_contacts().map(|peer| peer.durable.get(origin)).max().unwrap_or_default()
+    }
+
+    /// What an origin writes while its replica is silent arrives as a backlog.
+    fn update_liveness(&mut self, origin: Origin, now: Duration) {
+        let is_heard = (self.find_owner(origin).and_then(|owner| owner.connection.as_ref()))
+            .is_some_and(|connection| {
+                now < connection.last_received_at + self.settings.stall_timeout
+            });
+        let offered = self.find_offered_sequence(origin.incarnation);
+        let missing_count = offered.0.saturating_sub(self.durable.get(origin.incarnation).0);
+        let inbound = self.get_inbound(origin);
+        let max_missing_count = if inbound.is_live { MAX_URGENT_ENTRY_COUNT } else { 0 };
+        inbound.is_live = is_heard && missing_count <= max_missing_count;
     }
 
     fn monitor_relay(&mut self, origin: Origin, missing_count: u64, now: Duration) {
@@ -330,6 +351,7 @@ impl Replicator {
             stall: StallTimer::default(),
             replacement_until: Duration::ZERO,
             relay_monitor: RelayMonitor::default(),
+            is_live: false,
         })
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
 
+use crate::backpressure::BacklogMeasurement;
 use crate::clock::{ClockSample, OwnClock};
 use crate::membership::Membership;
 use crate::peer::{Connection, Peer, Report, find_connection, find_peer, select_channel};
@@ -58,7 +59,8 @@ pub struct Replicator {
     /// See `Self::is_filling`.
     pub(crate) is_filling: bool,
     pub(crate) is_complete: bool,
-    is_disk_full: bool,
+    pub(crate) is_disk_full: bool,
+    pub(crate) index_backlog: BacklogMeasurement,
     pub(crate) staleness: Staleness,
     pub(crate) durable: VersionVector,
     pub(crate) pruning: Pruning,
@@ -106,6 +108,7 @@ impl Replicator {
             is_filling: durable.is_empty(),
             is_complete: true,
             is_disk_full: false,
+            index_backlog: BacklogMeasurement::default(),
             staleness: Staleness::default(),
             active_origins: durable.iter().map(|(origin, _)| origin).chain([origin]).collect(),
             durable,
@@ -295,6 +298,7 @@ impl Replicator {
             self.iter_contacts().map(|peer| peer.member.name).collect();
         let (state, membership_digest) =
             (self.get_announced_state(), self.compute_membership_digest());
+        let index_backlog_percent = self.get_index_backlog_percent();
         let blocked_duration = self.get_blocked_duration(self.clock.get_monotonic_time());
         let Some(peer) = self.find_linked_peer(link) else { return };
         let clock = self.clock.build_report(peer.clock.filter(|_| peer.is_in_contact()));
@@ -316,6 +320,7 @@ impl Replicator {
             is_filling: self.is_filling,
             is_salvaging: self.pruning.is_salvaging,
             is_disk_full: self.is_disk_full,
+            index_backlog_percent,
             blocked_duration,
             membership_digest,
             round: self.round,
@@ -352,6 +357,7 @@ impl Replicator {
             is_filling: heartbeat.is_filling,
             is_salvaging: heartbeat.is_salvaging,
             is_disk_full: heartbeat.is_disk_full,
+            index_backlog_percent: heartbeat.index_backlog_percent,
             blocked_duration: heartbeat.blocked_duration,
             membership_digest: heartbeat.membership_digest,
             round: heartbeat.round,

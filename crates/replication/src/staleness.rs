@@ -3,6 +3,7 @@
 //! Each replica announces for how long it has had entries to apply without applying any. It is
 //! stale if that exceeds the duration of a ready peer by `stale_timeout`. So the replica that
 //! stopped last always serves, and a fault that stops all at once takes none out of service.
+//! An index backlog that its region shares does not count, because `backpressure` slows the writes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -99,6 +100,9 @@ impl Replicator {
     }
 
     fn update_waits(&mut self, now: Duration) {
+        if !self.staleness.is_stale() && !self.is_disk_full && self.is_own_region_behind() {
+            return self.staleness.waits.clear();
+        }
         let waits = self.inbound.iter().filter_map(|(&origin, inbound)| {
             let durable = self.durable.get(origin.incarnation);
             let is_waiting = inbound.get_received_sequence() > durable

@@ -154,19 +154,25 @@ impl Replicator {
         holders.map(|peer| (peer.member.name, peer.link())).collect()
     }
 
-    /// The entries that this replica and all peers in contact hold, if one of those is ready.
+    /// Returns the entries that this replica and its current peers hold, if a peer is ready.
+    ///
+    /// Compaction waits for these peers, so that they get whole entries. It does not wait for one
+    /// that is out of service or far behind, as with a full disk, or its own disk would fill too.
     pub fn compute_held_by_contacts(&self) -> Option<VersionVector> {
+        let count_lag =
+            |peer: &Peer| self.sum_differences(|origin, own| (own, peer.durable.get(origin)));
+        let ready = self.peers.iter().filter(|peer| peer.is_ready());
+        let max_lag = ready.clone().map(count_lag).min()?.max(self.settings.replay_entry_count);
+        let current = Vec::from_iter(ready.filter(|peer| count_lag(peer) <= max_lag));
         let get_common = |(origin, own): (Origin, Sequence)| {
             (
                 origin,
-                self.iter_contacts()
-                    .map(|peer| peer.durable.get(origin.incarnation))
-                    .fold(own, Ord::min),
+                current.iter().map(|peer| peer.durable.get(origin.incarnation)).fold(own, Ord::min),
             )
         };
         let mut held = VersionVector::default();
         held.extend(self.durable.iter().map(get_common));
-        self.peers.iter().any(Peer::is_ready).then_some(held)
+        Some(held)
     }
 
     /// Whether two ready peers hold each entry that this replica holds.

@@ -38,6 +38,7 @@ pub struct Endpoint {
     /// The state in the last heartbeat that this end received.
     pub peer_state: Option<ReplicaState>,
     pub peer_blocked_duration: Duration,
+    pub peer_backlog_percent: u16,
     is_peer_disk_full: bool,
     /// What the peer reported up to its first heartbeat as a ready replica.
     pub reported_when_ready: Option<VersionVector>,
@@ -208,7 +209,10 @@ impl Simulation {
         message: &Message,
     ) {
         let Some(address) = self.network.find_peer_address(node, link.id, channel) else { return };
-        if !matches!(message, Message::Heartbeat(_)) {
+        if let Message::Heartbeat(heartbeat) = message {
+            self.get_process_mut(node).apply_delays.announced_backlog_percent =
+                heartbeat.index_backlog_percent;
+        } else {
             self.network.last_activity_at = self.now;
         }
         let (head, payload) = message.encode();
@@ -328,6 +332,7 @@ impl Simulation {
                     Message::Heartbeat(heartbeat) => {
                         end.peer_state = Some(heartbeat.state);
                         end.peer_blocked_duration = heartbeat.blocked_duration;
+                        end.peer_backlog_percent = heartbeat.index_backlog_percent;
                         end.is_peer_disk_full = heartbeat.is_disk_full;
                         end.reported.extend(heartbeat.durable.iter().copied());
                         if heartbeat.state == ReplicaState::Ready {

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, StoreError};
+use recallstore_model::{ErrorCode, ReplicaName, StoreError};
+use recallstore_replication::HIGH_INDEX_BACKLOG;
 
 use crate::Settings;
 use crate::snapshot::Snapshot;
 
 const MAX_UNFLUSHED_TAIL_COUNT: u64 = 4;
 const MAX_RUN_COUNT: usize = 64;
-/// Replays and rebuilds stop here, which reserves the remaining capacity for local writes.
-const BACKGROUND_LIMIT: f64 = 0.55;
+/// New writes are refused at 1. The rest is for those that other replicas have already accepted.
+const APPLY_LIMIT: f64 = 1.25;
 const DELAY_THRESHOLD: f64 = 0.7;
 /// Low-priority writes have their full delay before the others have any.
 const EARLY_DELAY_THRESHOLD: f64 = 0.35;
@@ -36,11 +37,17 @@ impl IndexBacklog {
     pub fn can_hold(unflushed_bytes: u64, settings: &Settings) -> bool {
         let commit_bytes = 2 * (settings.write_queue_bytes + settings.backlog_commit_bytes) as u64
             + 2 * settings.protocol.stream_window_bytes;
-        unflushed_bytes <= MAX_UNFLUSHED_TAIL_COUNT * settings.tail_bytes + commit_bytes
+        let limit_bytes = APPLY_LIMIT * (MAX_UNFLUSHED_TAIL_COUNT * settings.tail_bytes) as f64;
+        unflushed_bytes <= limit_bytes as u64 + commit_bytes
     }
 
+    /// Replays and rebuilds wait, which reserves the remaining capacity for new writes.
     pub fn allows_background_work(self) -> bool {
-        self.0 < BACKGROUND_LIMIT
+        self.0 < HIGH_INDEX_BACKLOG
+    }
+
+    pub fn allows_replicated_writes(self) -> bool {
+        self.0 < APPLY_LIMIT
     }
 
     pub fn delays_writes(self) -> bool {
@@ -56,12 +63,13 @@ impl IndexBacklog {
         MAX_DELAY.mul_f64(((self.0 - threshold) / (1.0 - DELAY_THRESHOLD)).clamp(0.0, 1.0))
     }
 
-    pub fn check_capacity(self) -> Result<(), StoreError> {
+    /// Refuses a write if this backlog, which is that of `replica`, is full.
+    pub fn check_capacity(self, replica: ReplicaName) -> Result<(), StoreError> {
         if !self.is_full() {
             return Ok(());
         }
         let message = format!(
-            "index compaction is behind: its backlog is {:.0}% of the limit",
+            "index compaction is behind on replica {replica}: its backlog is {:.0}% of the limit",
             self.0 * 100.0
         );
         Err(StoreError::new(ErrorCode::IndexBacklog, message))

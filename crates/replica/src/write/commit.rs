@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, ErrorCode, LogPosition, Stamp, StoreError, Timestamp, VersionVector,
+    Dependencies, Entries, ErrorCode, KEY_ASSISTANT, LogPosition, Stamp, StoreError, Timestamp,
+    VersionVector,
 };
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, Row, StorageError, StorageResult};
@@ -52,8 +53,14 @@ impl Replica {
         }
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         self.update_core(|core, now| {
+            // No peer may block the revocation of a key, or its own removal.
+            let (replica, backlog) = (core.replicator.find_limiting_backlog())
+                .filter(|(_, other)| *other > backlog.0 && write.request.assistant != KEY_ASSISTANT)
+                .map_or((self.config.origin.replica, backlog), |(peer, other)| {
+                    (peer, IndexBacklog(other))
+                });
             let admission = (self.stalls.check_not_stalled(now))
-                .and_then(|()| backlog.check_capacity())
+                .and_then(|()| backlog.check_capacity(replica))
                 .and_then(|()| check_peer_admission(core, &write.request))
                 .and_then(|()| {
                     core.queue.check_capacity(&write, self.config.settings.write_queue_bytes)
@@ -80,6 +87,7 @@ impl Replica {
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         let mut space = self.disk_space.measure_budget(&*self.volume.disk)?;
         let (mut local, foreign, is_filling) = self.update_core(|core, now| {
+            core.replicator.set_index_backlog(backlog.0, now);
             let max_bytes = self.config.settings.backlog_commit_bytes;
             let foreign = core.queue.take_foreign_spans(
                 &core.replicator,

@@ -23,7 +23,7 @@ const FULL_GROUP_BYTES: usize = 1 << 20;
 const UNCONFIRMED_BYTES_FACTOR: usize = 16;
 /// For this long after a small write, large ones have low priority (journal/isolation.md).
 const PRIORITY_DURATION: Duration = Duration::from_millis(200);
-/// While the index backlog holds back the frames of other regions, one message is still committed
+/// While the index backlog holds back a replay, one message is still committed
 /// at this interval. A replica that applied none during a long flush would go out of service.
 const THROTTLED_SPAN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -218,7 +218,8 @@ impl CommitQueue {
         let is_throttled_span_due = now >= self.next_throttled_span_at
             && !backlog.is_full()
             && (!backlog.delays_writes() || self.throttle_debt_bytes == 0);
-        let mut urgent_bytes = get_budget(!backlog.is_full());
+        let [mut urgent_bytes, mut live_bytes] =
+            [get_budget(backlog.allows_replicated_writes()); 2];
         let mut other_bytes = get_budget(!is_throttled).max(is_throttled_span_due.into());
         let excludes_others = other_bytes == 0;
         let mut queues: Vec<_> = self.foreign.iter_mut().collect();
@@ -227,8 +228,14 @@ impl CommitQueue {
         let (mut spans, mut has_excluded_origin) = (Vec::new(), false);
         for (&origin, queue) in queues {
             let is_urgent = replicator.is_urgent(origin);
-            has_excluded_origin |= !is_urgent && excludes_others;
-            let budget = if is_urgent { &mut urgent_bytes } else { &mut other_bytes };
+            // The throttle holds back only backlogs, so that searches still see recent writes.
+            let is_exempt = is_urgent || is_throttled && replicator.is_live(origin);
+            has_excluded_origin |= !is_exempt && excludes_others;
+            let budget = match (is_urgent, is_exempt) {
+                (true, _) => &mut urgent_bytes,
+                (_, true) => &mut live_bytes,
+                _ => &mut other_bytes,
+            };
             while *budget > 0 && !queue.is_empty() {
                 let Some(item) = queue.pop_front_if(|(span, _)| {
                     space.try_admit_span(span) || replicator.may_catch_up_in_reserve()
@@ -240,6 +247,8 @@ impl CommitQueue {
                 *budget = budget.saturating_sub(byte_count);
                 if !is_urgent {
                     self.last_served = Some(origin);
+                }
+                if !is_exempt {
                     self.next_throttled_span_at = now + THROTTLED_SPAN_INTERVAL;
                     self.throttle_debt_bytes = if is_throttled { 2 * byte_count } else { 0 };
                 }

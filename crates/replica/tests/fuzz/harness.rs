@@ -103,6 +103,7 @@ impl Harness {
             is_filling: false,
             is_salvaging: false,
             is_disk_full: false,
+            index_backlog_percent: 0,
             blocked_duration: Duration::ZERO,
             membership_digest: Some(
                 PEERS.iter().fold(own, |digest, peer| digest ^ get_origin(*peer).incarnation.0),

@@ -357,6 +357,11 @@ pub fn check_steady_state(simulation: &mut Simulation) {
     if simulation.parameters.disk.max_latency_micros < 10_000 {
         simulation.check_slow_heal(1, 20);
     }
+    simulation.check_starved_regions(
+        &simulation.list_nodes().collect::<Vec<_>>(),
+        simulation.list_nodes().as_slice()[0],
+    );
+    simulation.check_recovery();
     w4_availability::check_partitioned_writes(simulation);
 }
 

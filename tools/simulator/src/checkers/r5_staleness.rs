@@ -1,4 +1,5 @@
-//! R5: a replica that has stopped applying its peers' entries stops serving.
+//! R5: a replica that has stopped applying its peers' entries stops serving, unless the cause is
+//! an index backlog of its whole region. W5 then requires that it serves.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -16,6 +17,9 @@ const MAX_STALE_DURATION: Duration = Duration::from_millis(4300);
 /// A shorter wait for the next entry of an origin is no cause to stop serving.
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(2);
 
+/// The documented index backlog from which a replica counts as behind.
+const HIGH_BACKLOG_PERCENT: u16 = 55;
+
 /// What one process was offered and has not applied, as the network saw it.
 #[derive(Default)]
 pub struct ApplyDelays {
@@ -27,6 +31,8 @@ pub struct ApplyDelays {
     /// Since when received entries have waited while no foreign origin's watermark moved.
     blocked_since: Option<Duration>,
     has_waited_since_serving: bool,
+    /// The index backlog in the last heartbeat that the process sent, which slows its peers.
+    pub announced_backlog_percent: u16,
 }
 
 impl ApplyDelays {
@@ -98,8 +104,10 @@ impl ApplyDelays {
 /// Call after each tick.
 pub fn check_serving_state(simulation: &mut Simulation, node: usize) {
     let (now, is_serving) = (simulation.now, simulation.get_replica(node).check_ready().is_ok());
+    let is_region_behind = is_region_behind(simulation, node);
     let process = simulation.get_process_mut(node);
     let delays = &mut process.apply_delays;
+    delays.blocked_since.take_if(|_| is_region_behind);
     delays.has_waited_since_serving &= !is_serving;
     let has_unapplied_entries = (delays.waiting_since.keys())
         .any(|&origin| delays.received.get(origin) > process.watermark.get(origin));
@@ -115,4 +123,14 @@ pub fn check_serving_state(simulation: &mut Simulation, node: usize) {
         tracing::debug!("check: a blocked replica does not serve");
         require!("R5", !is_serving, "node {node} serves, but has applied nothing for {duration:?}");
     }
+}
+
+/// Whether the index of `node` is behind, and so is another of its region or none is ready there.
+fn is_region_behind(simulation: &Simulation, node: usize) -> bool {
+    let process = simulation.get_process(node);
+    let endpoints = process.links.iter().map(|link| simulation.network.get_endpoints(node, *link));
+    let mut region = endpoints.filter(|(_, peer)| simulation.is_same_region(node, peer.node));
+    process.apply_delays.announced_backlog_percent >= HIGH_BACKLOG_PERCENT
+        && (region.clone().any(|(own, _)| own.peer_backlog_percent >= HIGH_BACKLOG_PERCENT)
+            || region.all(|(own, _)| own.peer_state != Some(ReplicaState::Ready)))
 }

@@ -1,11 +1,15 @@
-//! W5: memory stays bounded while flushes are starved. R3's wait demands the recovery.
+//! W5: while flushes are starved, memory stays bounded, writes are refused and reads go on.
+//! R3's wait demands the recovery.
 
-use recallstore_replica::Status;
+use std::time::Duration;
+
+use recallstore_model::ErrorCode;
+use recallstore_replica::{Status, Worker};
 
 use crate::Simulation;
 
-/// Writes are refused at this many unflushed tails.
-const MAX_TAIL_COUNT: u64 = 4;
+/// New writes are refused at four unflushed tails, and those of peers are applied up to this many.
+const MAX_TAIL_COUNT: u64 = 5;
 
 pub fn check_memory_bounds(simulation: &Simulation, node: usize, status: &Status) {
     let (settings, index) = (&simulation.parameters.settings, status.index);
@@ -25,4 +29,28 @@ pub fn check_memory_bounds(simulation: &Simulation, node: usize, status: &Status
         index.cache_bytes <= settings.cache_bytes,
         "node {node} exceeds its cache capacity: {index:?}"
     );
+}
+
+impl Simulation {
+    /// Stops the flushes of `nodes`, which are whole regions, and writes on `writer` until that is
+    /// refused. The refusal must name the cause, and every replica must go on serving.
+    pub fn check_starved_regions(&mut self, nodes: &[usize], writer: usize) {
+        let duration = Duration::from_secs(3600);
+        nodes.iter().for_each(|node| self.starve_worker(*node, Worker::Flush, duration));
+        let refusal = (0..500).find_map(|_| {
+            self.run_for(Duration::from_millis(50));
+            self.put_batch(writer, 2).err()
+        });
+        self.run_for(Duration::from_secs(5));
+        for node in self.list_nodes() {
+            let result = self.get_text(node, "batch0");
+            require!("W5", result.is_ok(), "node {node} answered a read with {result:?}");
+        }
+        require!(
+            "W5",
+            refusal == Some(ErrorCode::IndexBacklog),
+            "the writes ended with {refusal:?}"
+        );
+        tracing::debug!("check: reads go on while flushes are starved");
+    }
 }

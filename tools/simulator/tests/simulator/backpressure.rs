@@ -1,6 +1,6 @@
 //! W5: starved flushes and a full disk cause refusals that end unaided.
 
-use recallstore_model::ErrorCode::{DiskFull, IndexBacklog};
+use recallstore_model::ErrorCode::{CatchingUp, DiskFull, IndexBacklog};
 use recallstore_replica::{MemoryChanges, Operation, Precondition, Worker};
 use recallstore_simulator::{Crash, DiskFaults, Parameters, RetryStyle, Simulation, get_count};
 
@@ -13,6 +13,69 @@ fn starved_flushes_refuse_writes_until_they_run_again() {
     let refusal = (0..100).find_map(|_| cluster.put_memory(0, "drink", "tea").err());
     assert_eq!(refusal, Some(IndexBacklog));
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
+    cluster.check_recovery();
+}
+
+/// The throttle of the other regions' frames counted as a hung disk, so whole regions stopped.
+#[test]
+fn starved_regions_refuse_writes_everywhere_and_serve_every_acknowledged_one() {
+    for (region_sizes, starved) in
+        [(&[2, 2][..], &[0, 1, 2, 3][..]), (&[2, 3], &[2, 3, 4]), (&[2, 1], &[2]), (&[2], &[1])]
+    {
+        let mut cluster = Simulation::start_cluster(region_sizes);
+        cluster.check_starved_regions(starved, 0);
+        assert!(cluster.list_nodes().all(|node| cluster.get_replica(node).get_status().lag == 0));
+        cluster.check_recovery();
+    }
+}
+
+#[test]
+fn one_starved_replica_stops_serving_instead_of_slowing_the_others() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.starve_worker(3, Worker::Flush, UNTIL_HEALED);
+    for _ in 0..200 {
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        cluster.run_for(SECOND / 20);
+    }
+    assert_eq!(cluster.get_text(3, "drink"), Err(CatchingUp));
+    // Its region has one replica left, so that one's backlog limits all writes.
+    cluster.starve_worker(2, Worker::Flush, UNTIL_HEALED);
+    let refusal = (0..200).find_map(|_| {
+        cluster.run_for(SECOND / 20);
+        cluster.put_memory(0, "drink", "tea").err()
+    });
+    assert_eq!(refusal, Some(IndexBacklog));
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.get_text(2, "drink").is_ok() && cluster.get_text(3, "drink").is_err());
+    // A hung commit thread is a faulty disk, whatever the backlog is.
+    cluster.starve_worker(2, Worker::Commit, UNTIL_HEALED);
+    cluster.run_for(4 * SECOND);
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    cluster.check_recovery();
+}
+
+#[test]
+fn a_starved_region_serves_while_a_backlog_waits_for_it() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], 20 * SECOND);
+    cluster.run_for(3 * SECOND);
+    put_memories(&mut cluster, 0, 100);
+    cluster.put_memory(0, "batch0", "tea").unwrap();
+    cluster.check_starved_regions(&[2, 3], 2);
+    cluster.run_for(20 * SECOND);
+    cluster.check_starved_regions(&[2, 3], 0);
+    assert!(cluster.get_replica(2).get_status().lag > 0);
+    cluster.check_recovery();
+}
+
+#[test]
+fn a_peer_with_a_full_disk_stops_no_purge() {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.fill_disk(2, 0);
+    cluster.put_memory(0, "drink", "a secret tea").unwrap();
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    cluster.compact_nodes([0, 1]);
+    assert!(!cluster.is_stored(0, "a secret tea"));
     cluster.check_recovery();
 }
 

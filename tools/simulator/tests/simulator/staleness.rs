@@ -81,6 +81,7 @@ fn a_backlog_that_waits_for_a_long_flush_takes_no_replica_out_of_service() {
     let mut cluster = Simulation::new(parameters);
     cluster.wait_for_convergence();
     cluster.partition_nodes(&[0], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
     put_memories(&mut cluster, 1, 300);
     cluster.starve_worker(0, Worker::Flush, UNTIL_HEALED);
     cluster.heal_network();
