@@ -1,6 +1,8 @@
 //! Parses and validates lines. A replica refuses a whole batch for one invalid memory, so the
 //! limits are checked here, where the line number is known.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Result, anyhow};
 use recallstore_client::api::{MemoryRecord, parse_object};
 use recallstore_model::limits::{
@@ -83,6 +85,25 @@ fn remove_optional_escapes(json: &RawValue) -> Box<RawValue> {
     RawValue::from_string(output + remainder).expect("the value is unchanged")
 }
 
+/// Lists the path and the digits of each integer in `json` that a `Value` rounds, in key order.
+fn list_long_integers(json: &str, path: &str) -> Vec<String> {
+    const MIN_DIGIT_COUNT: usize = 19;
+    let mut digit_runs = json.as_bytes().split(|byte| !byte.is_ascii_digit());
+    if digit_runs.all(|run| run.len() < MIN_DIGIT_COUNT) {
+        return Vec::new();
+    }
+    if json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()) {
+        let is_rounded = json.parse::<i64>().is_err() && json.parse::<u64>().is_err();
+        return Vec::from_iter(is_rounded.then(|| format!("{path}={json}")));
+    }
+    let mut children: BTreeMap<String, &RawValue> = serde_json::from_str(json).unwrap_or_default();
+    let elements: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+    children.extend((0..).map(|index: usize| index.to_string()).zip(elements));
+    (children.iter())
+        .flat_map(|(key, child)| list_long_integers(child.get(), &format!("{path}{key:?}")))
+        .collect()
+}
+
 /// Ignores spacing, key order and the embedding's encoding, which tools change when they rewrite a
 /// file. Ids derive from the result, so this function is part of the format.
 fn hash_content(record: &MemoryRecord) -> ContentHash {
@@ -91,7 +112,7 @@ fn hash_content(record: &MemoryRecord) -> ContentHash {
         |_| json.to_owned(),
         |mut value: Value| {
             value.sort_all_objects();
-            value.to_string()
+            value.to_string() + &list_long_integers(json, "").concat()
         },
     );
     let embedding: &[u8] = match &record.embedding {
@@ -104,4 +125,22 @@ fn hash_content(record: &MemoryRecord) -> ContentHash {
     let [assistant, text, metadata] =
         [&record.assistant, &record.text, &metadata].map(String::as_bytes);
     hash_parts(&[assistant, text, metadata, embedding, created_at, updated_at])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_content_hash_covers_every_digit_of_an_integer() {
+        let hash_metadata = |json: &str| {
+            let line = format!(r#"{{"assistant": "a", "text": "", "metadata": {json}}}"#);
+            hash_content(&serde_json::from_str(&line).unwrap())
+        };
+        let hash = hash_metadata(r#"{"a":[123456789012345678901234567890],"b":1}"#);
+        assert_eq!(hash, hash_metadata(r#"{"b": 1, "a": [ 123456789012345678901234567890 ]}"#));
+        assert_ne!(hash, hash_metadata(r#"{"a":[123456789012345678901234567891],"b":1}"#));
+        let exact = r#"{"a":18446744073709551615,"b":"123456789012345678901234567890"}"#;
+        assert!(list_long_integers(exact, "").is_empty());
+    }
 }
