@@ -37,7 +37,7 @@ pub enum Outcome {
 }
 
 impl From<StoreError> for ErrorDetail {
-    fn from(StoreError { code, message, timestamp }: StoreError) -> Self {
+    fn from(StoreError { code, message, timestamp, .. }: StoreError) -> Self {
         let outcome = if code.is_refusal() { Outcome::Refused } else { Outcome::Unknown };
         Self { code, message, outcome, retryable: code.is_retryable(), timestamp }
     }

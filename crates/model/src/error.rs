@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Timestamp;
+use crate::{Incarnation, Sequence, Timestamp};
 
 /// Machine-readable cause of a failed request.
 #[derive(
@@ -95,15 +95,17 @@ pub struct StoreError {
     pub message: String,
     /// With `InvalidTimestamp`, a time that the replica accepts for this request.
     pub timestamp: Option<Timestamp>,
+    /// With `BehindToken`, the entry to wait for, unless waiting cannot help.
+    pub missing_entry: Option<(Incarnation, Sequence)>,
 }
 
 impl StoreError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), timestamp: None }
+        Self { code, message: message.into(), timestamp: None, missing_entry: None }
     }
 
     pub fn invalid_timestamp(message: String, suggested: Timestamp) -> Self {
-        Self { code: ErrorCode::InvalidTimestamp, message, timestamp: Some(suggested) }
+        Self { timestamp: Some(suggested), ..Self::new(ErrorCode::InvalidTimestamp, message) }
     }
 
     pub fn invalid_request(message: impl Into<String>) -> Self {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::Timestamp;
+use recallstore_model::{Timestamp, VersionVector};
 use recallstore_replication::{Call, Channel, Link, Message};
 
 /// A kind of blocking work. The host calls `Replica::run_worker` for each kind until it returns
@@ -75,7 +75,7 @@ pub trait Host: Send + Sync {
     /// Makes at least one thread of this kind call `Replica::run_worker` again.
     fn wake_worker(&self, worker: Worker);
     /// Signals that the watermark advanced, so a request refused as `behind_token` may now pass.
-    fn notify_watermark(&self);
+    fn notify_watermark(&self, watermark: &VersionVector);
     /// Calls each task once, on two threads if it can. Unlike the other methods, it waits for them.
     fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send));
 }

@@ -3,6 +3,7 @@
 //! A tenant may hold a fixed fraction of what the other tenants leave. With a fraction of one
 //! half, one busy tenant gets half of the capacity and two get a third each, so a newcomer finds
 //! free units even if no holder ever finishes. Released units go to the waiter that holds least.
+//! Where holders always finish soon, the fraction applies only while another tenant holds units.
 
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,6 +16,8 @@ use tokio::sync::oneshot;
 use crate::tenant::Tenant;
 
 const QUEUE_SHARES: Shares = Shares { tenant_divisor: 2, assistant_divisor: 4 };
+/// A tenant without contention leaves the capacity divided by this to a newcomer.
+const RESERVE_DIVISOR: usize = 8;
 
 /// A tenant, and one assistant within it, may hold the available units divided by these numbers.
 #[derive(Clone, Copy)]
@@ -63,6 +66,8 @@ pub(crate) struct FairLimits {
 /// While nobody waits, different tenants share no lock, only one atomic counter.
 pub(crate) struct FairSemaphore {
     limits: FairLimits,
+    /// The units that a tenant may hold, whatever its share, while no other holds any.
+    uncontended_limit: usize,
     free_count: AtomicUsize,
     /// Makes the check of a tenant's share and the increase of its counters one step.
     tenant_locks: Box<[Mutex<()>]>,
@@ -87,6 +92,7 @@ impl FairSemaphore {
         let create_counters = || (0..Tenant::BUCKET_COUNT).map(|_| AtomicUsize::new(0)).collect();
         Self {
             limits,
+            uncontended_limit: 0,
             free_count: limits.capacity.into(),
             tenant_locks: (0..Tenant::BUCKET_COUNT).map(|_| Mutex::new(())).collect(),
             held_by_tenant: create_counters(),
@@ -94,6 +100,11 @@ impl FairSemaphore {
             waiter_count: 0.into(),
             waiters: Mutex::default(),
         }
+    }
+
+    /// Applies the shares only under contention, which suits units that are always released soon.
+    pub fn with_uncontended_limit(self) -> Self {
+        Self { uncontended_limit: self.capacity() - self.capacity() / RESERVE_DIVISOR, ..self }
     }
 
     pub fn capacity(&self) -> usize {
@@ -183,7 +194,7 @@ impl FairSemaphore {
             let free_count = self.free_count.load(SeqCst);
             let candidates = waiters.iter().enumerate().filter_map(|(index, waiter)| {
                 let usage = self.get_usage(waiter.tenant);
-                let fits = self.limits.shares.allows(usage, waiter.unit_count, free_count);
+                let fits = self.allows_units(usage, waiter.unit_count, free_count);
                 fits.then_some((usage, index))
             });
             let Some((_, index)) = candidates.min() else { return };
@@ -195,6 +206,12 @@ impl FairSemaphore {
                 _ = waiter.sender.send(permit);
             }
         }
+    }
+
+    fn allows_units(&self, usage: Usage, unit_count: usize, free_count: usize) -> bool {
+        let is_only_holder = usage.tenant_count + free_count == self.capacity();
+        is_only_holder && usage.tenant_count + unit_count <= self.uncontended_limit
+            || self.limits.shares.allows(usage, unit_count, free_count)
     }
 
     fn get_usage(&self, tenant: Tenant) -> Usage {
@@ -214,10 +231,7 @@ impl FairSemaphore {
         let _guard = self.tenant_locks[usize::from(tenant.scope_bucket())].lock();
         let usage = self.get_usage(tenant);
         let take_units = |free_count| {
-            self.limits
-                .shares
-                .allows(usage, unit_count, free_count)
-                .then(|| free_count - unit_count)
+            self.allows_units(usage, unit_count, free_count).then(|| free_count - unit_count)
         };
         let is_taken = self.free_count.fetch_update(SeqCst, SeqCst, take_units).is_ok();
         if is_taken {
@@ -317,6 +331,16 @@ mod tests {
         drop(permits);
         let mut permit = semaphore.try_acquire(TENANTS[0], 16).unwrap();
         assert_eq!([17, 2, 9, 8].map(|count| permit.try_resize(count)), [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_share_of_short_lived_units_applies_only_under_contention() {
+        let limits = create_semaphore(16, Shares::HALF).limits;
+        let semaphore = &*Box::leak(Box::new(FairSemaphore::new(limits).with_uncontended_limit()));
+        let [first, second, _] = TENANTS.map(|tenant| acquire_all(semaphore, tenant));
+        assert_eq!((first.len(), second.len()), (14, 1));
+        drop(first);
+        assert!(acquire_all(semaphore, TENANTS[0]).len() <= 8);
     }
 
     #[test]

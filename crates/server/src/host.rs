@@ -6,16 +6,17 @@ use std::thread;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::{Condvar, Mutex};
-use recallstore_model::Timestamp;
+use recallstore_model::{Timestamp, VersionVector};
 use recallstore_replica::{
     Call, Channel, Host, Link, Message, Replica, StorageError, TICK_INTERVAL, Worker,
 };
 use recallstore_storage::ReadCause;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 
 use crate::peer::LinkTable;
 use crate::peer_calls::PeerCalls;
+use crate::token_waiters::TokenWaiters;
 
 /// A gap between ticks that may be a process pause. It is below the replica's own threshold.
 const SUSPECTED_STALL: Duration = Duration::from_millis(500);
@@ -60,7 +61,7 @@ struct TickHistory {
 pub(crate) struct ProcessHost {
     pub links: LinkTable,
     pub calls: PeerCalls,
-    pub watermark_advanced: Notify,
+    pub token_waiters: TokenWaiters,
     start: Duration,
     /// Indexed by `Worker as usize`.
     signals: [WakeSignal; Worker::ALL.len()],
@@ -73,7 +74,7 @@ impl ProcessHost {
         Self {
             links: LinkTable::default(),
             calls: PeerCalls::new(),
-            watermark_advanced: Notify::new(),
+            token_waiters: TokenWaiters::default(),
             start,
             signals: Worker::ALL.map(|worker| WakeSignal {
                 thread_count: worker.get_thread_count(core_count),
@@ -181,7 +182,7 @@ impl Host for ProcessHost {
         });
     }
 
-    fn notify_watermark(&self) {
-        self.watermark_advanced.notify_waiters();
+    fn notify_watermark(&self, watermark: &VersionVector) {
+        self.token_waiters.advance_watermark(watermark);
     }
 }

@@ -24,6 +24,7 @@ mod server;
 mod tenant;
 mod throttle;
 mod tls;
+mod token_waiters;
 mod x509;
 
 pub use config::{ServerConfig, Tuning, read_file};

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use recallstore_model::{StoreError, Timestamp};
+use recallstore_model::{StoreError, Timestamp, VersionVector};
 use recallstore_replica::{Channel, Host, Link, Message, Worker, WriteResponse};
 
 use crate::AttemptIndex;
@@ -83,7 +83,7 @@ impl Host for SimulatedHost {
         first();
     }
 
-    fn notify_watermark(&self) {
+    fn notify_watermark(&self, _: &VersionVector) {
         self.push_output(Output::WatermarkChanged);
     }
 }

@@ -124,7 +124,10 @@ fn build_behind_error(snapshot: &Snapshot, origin: Incarnation, sequence: Sequen
         "Recall-Token needs sequence {sequence} of incarnation {origin}, but the watermark is {}",
         snapshot.watermark.get(origin)
     );
-    StoreError::new(ErrorCode::BehindToken, message)
+    StoreError {
+        missing_entry: Some((origin, sequence)),
+        ..StoreError::new(ErrorCode::BehindToken, message)
+    }
 }
 
 pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {

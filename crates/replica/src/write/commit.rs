@@ -309,7 +309,7 @@ impl Replica {
                 Arc::make_mut(&mut next.layout).start_tail(end, &self.config);
             }
         });
-        self.host.notify_watermark();
+        self.host.notify_watermark(&self.snapshot.load().watermark);
         if is_tail_full {
             self.host.wake_worker(Worker::Flush);
         }

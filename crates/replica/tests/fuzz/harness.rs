@@ -6,7 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use recallstore_model::filter::Filter;
-use recallstore_model::{ClusterId, Incarnation, Origin, OwnedEntry, Sequence, Timestamp, Token};
+use recallstore_model::{
+    ClusterId, Incarnation, Origin, OwnedEntry, Sequence, Timestamp, Token, VersionVector,
+};
 use recallstore_replica::*;
 use recallstore_replication::{ClockReport, Heartbeat};
 use recallstore_storage::MemoryDisk;
@@ -62,7 +64,7 @@ impl Host for FakeHost {
 
     fn wake_worker(&self, _: Worker) {}
 
-    fn notify_watermark(&self) {}
+    fn notify_watermark(&self, _: &VersionVector) {}
 
     fn run_concurrently(&self, first: &mut dyn FnMut(), second: &mut (dyn FnMut() + Send)) {
         first();

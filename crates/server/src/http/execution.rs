@@ -13,7 +13,7 @@ use recallstore_replica::{
 use recallstore_storage::{MemoryUsage, ReadCause, meter_memory};
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::disk_admission::DiskPermit;
 use super::request_memory::Reservation;
@@ -120,8 +120,8 @@ impl RequestExecutor {
     }
 
     /// Runs `call`, which must write nothing, and repeats it as needed: after its disk reads, on a
-    /// blocking thread if it is long, after a wait for memory, and after each advance of a
-    /// watermark that is behind its token. The memory of its result stays reserved.
+    /// blocking thread if it is long, after a wait for memory, and once the watermark has the
+    /// entry that its token needs. The memory of its result stays reserved.
     pub async fn call_replica<T: Send + 'static>(
         &mut self,
         workload: Workload,
@@ -133,8 +133,6 @@ impl RequestExecutor {
         let (mut deadline, mut reads, mut read_round_count) = (None, Vec::new(), 0);
         let mut disk_permit: Option<DiskPermit> = None;
         loop {
-            // Created before the call, so that an advance during the call is not missed.
-            let advanced = api.host.watermark_advanced.notified();
             let (result, usage);
             if is_inline {
                 workload.get_read_cause().assign_to_thread();
@@ -177,11 +175,18 @@ impl RequestExecutor {
                     is_inline = !reads.is_empty();
                 }
                 Err(RequestError::WouldBlock) => (reads, is_inline) = (Vec::new(), false),
-                Err(RequestError::Failed(error)) if error.code == ErrorCode::BehindToken => {
+                Err(RequestError::Failed(
+                    error @ StoreError { missing_entry: Some(entry), .. },
+                )) => {
                     (reads, disk_permit) = (Vec::new(), None);
                     let now = Instant::now();
                     let deadline = *deadline.get_or_insert(now + TOKEN_TIMEOUT);
-                    if now >= deadline || timeout_at(deadline, advanced).await.is_err() {
+                    let wait = api.host.token_waiters.wait_for_entry(
+                        entry,
+                        api.pools.max_token_waiter_count,
+                        deadline,
+                    );
+                    if now >= deadline || !wait.await {
                         return Err(error);
                     }
                 }

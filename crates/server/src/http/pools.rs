@@ -27,6 +27,8 @@ pub(super) struct Pools {
     pub small_writes: FairSemaphore,
     pub large_writes: FairSemaphore,
     pub http2_streams: FairSemaphore,
+    /// Leaves most connections and streams to the requests that can be answered.
+    pub max_token_waiter_count: usize,
 }
 
 impl Pools {
@@ -37,7 +39,7 @@ impl Pools {
             resource_name: "a commit",
             capacity: settings.write_queue_bytes,
             shares: Shares::HALF,
-            queue_length: 128,
+            queue_length: REQUEST_QUEUE_LENGTH,
             timeout: Some(Duration::from_secs(1)),
         };
         Ok(Self {
@@ -66,8 +68,9 @@ impl Pools {
                 timeout: None,
             })?,
             disk_reads: DiskAdmission::new(),
-            small_writes: FairSemaphore::new(write_limits),
-            large_writes: FairSemaphore::new(write_limits),
+            small_writes: FairSemaphore::new(write_limits).with_uncontended_limit(),
+            large_writes: FairSemaphore::new(write_limits).with_uncontended_limit(),
+            max_token_waiter_count: resources.compute_connection_limit() / 4,
             http2_streams: FairSemaphore::new(FairLimits {
                 resource_name: "an HTTP/2 stream",
                 capacity: STREAMS_PER_CONNECTION_SLOT * resources.compute_connection_limit(),
