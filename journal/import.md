@@ -58,4 +58,8 @@ So the CLI records, in a temporary hash table, the content hash of each id's lat
 with `If-Match`. Skipped lines are reported at the end, because on a second run the early lines of such an id differ although the last one is stored.
 The cost is one read and one write of the table for each line, and two more requests for each repeated id.
 
-Such a replacement is an ordinary update. During a partition it can beat an earlier update that its replica lacks, and is then listed as a conflict.
+At first such a replacement was an ordinary update. That was wrong twice: it replaced a user's update that had an earlier line's content, and during a partition it beat updates that its replica lacked.
+Spooling a pipe for two passes would need disk space for the whole input. So the replica now makes the replacement, only over a version that imports alone wrote, and its field revisions count from zero.
+
+An export can hold metadata that concurrent patches merged beyond 64 KiB. Each of 64 members can add that much, so imports and entries accept 4 MiB.
+Above 64 KiB an update may enlarge no key. Comparing only the total would let repeated merges grow without a bound.

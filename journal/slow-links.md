@@ -46,3 +46,11 @@ One 2 s timeout covered the lookup and all addresses. With a preloaded `getaddri
 | First write after a peer's pause | none in 12 s | 0.1 s |
 | First write after a restart | none in 12 s | 5.2 s |
 | Lookups a second for a stopped peer | 19 | 1 |
+
+## A slow relay
+
+A replica waited for its relay while that one received anything, so limiting only the relay's links left its peer without 70% of the entries. From the peer, that looks like a slow link between the regions.
+A limit on the lag would send every slow backlog several times. A handover must first drain the relay's window, which takes 16 s for 8 MiB at 500 KB/s. Both were rejected on paper.
+
+Instead, a replica that stays 2 s behind, and would need over 40 s to catch up, probes another source for 1 s. The probe's window is half a second of the relay's rate, which bounds the waste.
+At twice the relay's rate, the relay is excluded for five minutes. In the simulator, the peers of a slow relay end without lag, and on a shared link both probes fail, as they should.
