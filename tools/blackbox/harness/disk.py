@@ -126,11 +126,14 @@ class LoopDisk:
                 fcntl.ioctl(canary.fileno(), FITHAW)
 
     @contextlib.contextmanager
-    def fail_block(self, path: Path, offset: int) -> Iterator[Callable[[], bool]]:
+    def fail_block(
+        self, path: Path, offset: int, intact_bytes: int = 0
+    ) -> Iterator[Callable[[], bool]]:
         """Destroys the block of `path` at `offset`, whose reads then fail with EIO in the kernel.
 
         The block moves to the end of the device, which then shrinks. Yields a function that returns
         whether the file still has the block. On exit the block is usable again, and holds zeros.
+        The sectors within its first `intact_bytes` stay readable.
         """
         index = offset // BLOCK_BYTES
         with path.open("r+b") as file, self._spare.open("r+b") as spare:
@@ -146,15 +149,15 @@ class LoopDisk:
                 mapping = fcntl.ioctl(descriptor, FIBMAP, struct.pack("I", index))
                 return os.fstat(descriptor).st_nlink > 0 and mapping == struct.pack("I", block)
 
-            self._set_capacity(block)
+            self._set_capacity(block * BLOCK_BYTES + intact_bytes)
             try:
                 os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
                 yield is_in_use
             finally:
-                self._set_capacity(self._block_count)
+                self._set_capacity(self._block_count * BLOCK_BYTES)
 
-    def _set_capacity(self, block_count: int) -> None:
-        os.truncate(self._image, block_count * BLOCK_BYTES)
+    def _set_capacity(self, size_bytes: int) -> None:
+        os.truncate(self._image, size_bytes)
         device = run_command(
             "losetup", "--noheadings", "--output=NAME", "--associated", self._image
         )

@@ -84,9 +84,10 @@ async def wait_for_loss(cluster: Cluster) -> None:
     cluster.recorder.record_control("loss_declared")
 
 
-async def accept_loss(cluster: Cluster, receipt: Json) -> None:
+async def accept_loss(cluster: Cluster, *receipts: Json) -> None:
     """Records what each replica reports before and after the operator's acceptance."""
-    losses = await record_loss_reports(cluster, [(receipt["origin"], receipt["sequence"])])
+    entry_ids = [(receipt["origin"], receipt["sequence"]) for receipt in receipts]
+    losses = await record_loss_reports(cluster, entry_ids)
     body = {"ids": [loss["id"] for loss in losses]}
     await cluster.send_until_accepted(cluster.replicas[0], "POST", "/v1/losses/accept", body)
     cluster.recorder.record_control("loss_acceptance", replica=cluster.replicas[0].name)

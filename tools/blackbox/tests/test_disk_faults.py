@@ -1,13 +1,15 @@
 """Old, empty, full, damaged and powerless disks."""
 
 import asyncio
+import itertools
 import os
 import random
+import re
 from pathlib import Path
 
 import pytest
 
-from tools.blackbox.harness.disk import LoopDisk
+from tools.blackbox.harness.disk import BLOCK_BYTES, LoopDisk
 from tools.blackbox.harness.faults import cut_power, partition_links
 from tools.blackbox.harness.read_errors import inject_read_error
 from tools.blackbox.operations.disks import (
@@ -34,6 +36,7 @@ from tools.blackbox.tests.scenario import (
     write_until,
 )
 
+SECTOR_BYTES = 512
 LOOP_DISK_OPTIONS = {
     "loop_disk_bytes": 128 * MIB,
     "tuning": {"tail_bytes": 256 * KIB, "reserved_disk_bytes": 16 * MIB},
@@ -215,6 +218,52 @@ async def test_corruption_of_the_last_copy_loses_only_that_entry(tmp_path):
             await get_until(cluster, wiped, "m99")
             await wait_for_loss(cluster)
         await accept_loss(cluster, receipts[10])
+
+
+async def test_unreadable_sector_of_the_last_copy_loses_only_its_entries(tmp_path):
+    require_loop_mounts()
+    async with run_scenario(
+        tmp_path, replicas_per_region=2, dimension=32, **LOOP_DISK_OPTIONS
+    ) as cluster:
+        corrupt, wiped = cluster.replicas
+        receipts = [
+            await write_until(cluster, corrupt, create_put(f"m{index:02}", f"text {index:02}."))
+            for index in range(50)
+        ]
+        await cluster.wait_until_recorded(corrupt)
+        for replica in cluster.replicas:
+            await replica.kill()
+        await wiped.delete_data()
+        # The first compaction can close a segment after any entry.
+        path, offset = next(
+            (path, offset)
+            for index in range(len(receipts))
+            for path, offset in corrupt.find_in_log(f"text {index:02}.".encode())
+            if offset % BLOCK_BYTES < BLOCK_BYTES // 2
+            and offset + BLOCK_BYTES + SECTOR_BYTES < path.stat().st_size
+        )
+        content, sector_end = path.read_bytes(), (offset // BLOCK_BYTES + 1) * BLOCK_BYTES
+        # The cluster id is at offset 8 of the file, and at offset 4 of each entry.
+        offsets = [match.start() - 4 for match in re.finditer(re.escape(content[8:16]), content)]
+        # The sequence is at offset 40 of each entry.
+        sequences = {
+            int.from_bytes(content[start + 40 : start + 48], "little")
+            for start, end in itertools.pairwise([*offsets, len(content)])
+            if start < sector_end and end > sector_end - SECTOR_BYTES
+        }
+        destroyed = [receipt for receipt in receipts if receipt["sequence"] in sequences]
+        cluster.has_unlisted_entries = True
+        for receipt in destroyed:
+            cluster.recorder.record_control(
+                "destroyed_entry", origin=receipt["origin"], sequence=receipt["sequence"]
+            )
+        with corrupt.disk.fail_block(path, sector_end - 1, BLOCK_BYTES - SECTOR_BYTES):
+            for replica in cluster.replicas:
+                await cluster.restart_replica(replica)
+            await get_until(cluster, wiped, "m49")
+            await wait_for_loss(cluster)
+        assert (await cluster.wait_until_ready(wiped))["lost_entry_count"] == len(destroyed)
+        await accept_loss(cluster, *destroyed)
 
 
 async def test_replica_that_is_catching_up_is_not_a_second_copy(tmp_path):
