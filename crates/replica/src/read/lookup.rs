@@ -2,12 +2,9 @@
 
 use recallstore_model::limits::{
     MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
-<<<<<<< Updated upstream
 };
 use recallstore_model::{
     KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list_field_writers, merge_entries,
-=======
->>>>>>> Stashed changes
 };
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
