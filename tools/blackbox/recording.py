@@ -24,6 +24,8 @@ KEY_STREAM = "keys"
 ROLES = ("read", "write", "admin")
 STATUS_NOT_SENT = -1
 STATUS_NO_RESPONSE = 0
+TEXT_MARKER_SUFFIX = "#text"
+"""Distinguishes a marker in a text from the same marker in the metadata."""
 CLOCK_BOUND_NS = 500_000_000
 """The documented distance between a key's time and the version time that a replica accepts."""
 STEP_LIMIT_NS = 1_000_000

@@ -86,6 +86,8 @@ def list_commits(entries: dict[EntryId, Entry], attempts: AttemptIndex) -> list[
     """The log does not show where a request's entries end, so their timestamps and requests do."""
     groups: list[Commit] = []
     for _, entry in sorted(entries.items()):
+        if entry.is_merged:
+            continue
         if groups and not attempts.has_receipt(entry) and can_continue(groups[-1], entry):
             groups[-1].append(entry)
         else:

@@ -1,211 +1,237 @@
-"""Checks the conflicts that traces mark and `GET /v1/conflicts` lists.
+"""Checks the conflicts of traces and of `GET /v1/conflicts`, and `superseded` in receipts.
 
-The history only bounds what a write had seen. A conflict must be reported if its winner certainly
-had not seen the loser, once the replica holds all that the winner had seen. It must not be reported
-if the winner certainly had seen the loser.
+The history only bounds what a write had seen. A lost field must be reported if its next writer
+certainly had not seen it, and must not be reported if the named winner certainly had.
 """
 
-import bisect
 import functools
-from collections import defaultdict
+import itertools
+from collections import Counter
 from collections.abc import Iterator
+from typing import NamedTuple
 
-import numpy as np
-
-from tools.blackbox.checks.events import Attempt, Entry, Read, Sequences
+from tools.blackbox.checks.causality import Causality
+from tools.blackbox.checks.events import Entry, Read, Sequences
 from tools.blackbox.checks.history import TenantHistory
-from tools.blackbox.checks.inference import get_held_watermark
 from tools.blackbox.checks.model import get_recorded_watermark
-from tools.blackbox.recording import Json
+from tools.blackbox.checks.positions import (
+    KEY_PREFIX,
+    list_overridden_fields,
+    list_positions,
+    list_written_fields,
+    writes_field,
+)
+
+TOMBSTONES = ("delete", "erase")
+UNNAMED_KEY = f"{KEY_PREFIX}{None}"
 
 
-def have_common_key(left: Json, right: Json) -> bool:
-    left_keys, right_keys = (each.get("metadata_patch", {}).keys() for each in (left, right))
-    return bool(
-        left_keys & right_keys
-        or ("metadata" in left and ("metadata" in right or right_keys))
-        or ("metadata" in right and left_keys)
-    )
+class RequiredReport(NamedTuple):
+    loser: Entry
+    field: str
+    winners: list[Entry]
+    """The report names one of these."""
+    watermark: Sequences
+    """A replica that holds this must have the report."""
 
 
-def can_override(winner: Entry, loser: Entry) -> bool:
-    """Equal timestamps count, since either request can win that tie."""
-    if winner.write_key == loser.write_key or not (winner.change or loser.change):
-        return False
-    if winner.op == "erase":
-        return any(state.creation_timestamp < winner.write_timestamp for state in loser.states)
-    if winner.op != "update":
-        return winner.version[0] > loser.version[0] or winner.version > loser.version
-    if winner.version[0] != loser.version[0] or not winner.change or not loser.change:
-        return False
-    written, lost = winner.change.operation, loser.change.operation
-    is_later = not loser.change.overrides(winner.change)
-    if is_later and have_common_key(written, lost):
-        return True
-    if "embedding" not in written or not lost.keys() & {"text", "embedding"}:
-        return False
-    # An embedding counts only for the text that it was written for.
-    texts = {loser.change} if "text" in lost else {state.text for state in loser.states}
-    if "text" in written:
-        return any(text != winner.change and not text.overrides(winner.change) for text in texts)
-    return is_later and any(state.text in texts for state in winner.states)
-
-
-def find_generation(versions: list[Entry], generation: int) -> int:
-    """Returns the index of the first of `versions` whose generation is at least `generation`."""
-    return bisect.bisect_left(versions, generation, key=lambda each: each.version[0])
+def can_be_late(entry: Entry) -> bool:
+    """Whether `entry` can have arrived superseded."""
+    if not (attempt := entry.attempt) or not attempt.is_identified:
+        return not entry.is_merged
+    if entry.entry_id in attempt.receipts:
+        return entry.entry_id in attempt.superseded_receipts
+    return attempt.is_retry
 
 
 class ConflictModel:
     def __init__(self, history: TenantHistory) -> None:
         self._history = history
-        self._session_requests: dict[str, list[Attempt | Read]] = defaultdict(list)
-        for request, is_start in history.iterate_timeline():
-            if is_start:
-                self._session_requests[request.session].append(request)
-        self.list_overriders = functools.cache(self._list_overriders)
-        self.get_seen_limit = functools.cache(self._get_seen_limit)
+        self._causality = Causality(history)
         self.list_required = functools.cache(self._list_required)
+        self.verify_report = functools.cache(self._verify_report)
+        self.list_intermediates = functools.cache(self._list_intermediates)
 
-    def has_seen(self, winner: Entry, loser: Entry) -> bool:
-        origins = self._history.origins
-        is_descendant = winner.op == "update" and loser.op != "update"
-        return is_descendant or origins.is_covered(
-            loser.entry_id, get_held_watermark(origins, winner)
+    def _list_required(self, assistant: str, memory_id: str) -> list[RequiredReport]:
+        versions, erases = (self._history.list_versions(assistant, id_) for id_ in (memory_id, ""))
+        entries = versions + erases
+        keys = Counter(each.write_key for each in entries)
+        timestamps = Counter(each.write_timestamp for each in entries)
+        # Of several attempts, or of writes with one timestamp, any can stand for the others.
+        unique = {e for e in entries if keys[e.write_key] == timestamps[e.write_timestamp] == 1}
+        reports: list[RequiredReport] = []
+        for field in frozenset[str]().union(*map(list_written_fields, versions)):
+            for loser, winner in iterate_successors(versions, erases, field):
+                if unique.issuperset((loser, winner)) and self._is_concurrent(loser, winner):
+                    limit = self._causality.get_seen_limit(winner)
+                    reports.append(RequiredReport(loser, field, [winner], limit))
+        for loser in versions:
+            if loser in unique and loser.op != "delete" and can_be_late(loser):
+                reports += self._iterate_late_reports(loser, entries)
+        return reports
+
+    def _is_concurrent(self, loser: Entry, winner: Entry) -> bool:
+        if can_be_late(loser) or can_be_late(winner) or are_tombstones(loser, winner):
+            return False
+        # `winner` can also have seen the value in an update that stores it.
+        return not any(
+            each is winner or self._causality.can_have_seen(winner, each)
+            for each in self._history.list_generation(loser)
+            if each is loser or any(loser.change in state.get_changes() for state in each.states)
         )
 
-    def _list_overriders(self, loser: Entry, timestamp: int) -> list[Entry]:
-        """Returns the entries up to `timestamp` that override `loser` wholly or in a field."""
-        entries = []
-        for memory_id in (loser.id, ""):
-            versions = self._history.list_versions(loser.assistant, memory_id)
-            start, end = (
-                find_generation(versions, each) for each in (loser.version[0], timestamp + 1)
-            )
-            entries += versions[start:end]
+    def _iterate_late_reports(self, loser: Entry, entries: list[Entry]) -> Iterator[RequiredReport]:
+        causality = self._causality
+        winners = list_held_overriders(causality, loser, entries)
+        held = (each for each in winners if causality.has_held(loser, each))
+        for field in set[str]().union(*(list_overridden_fields(e, loser, True) for e in held)):
+            yield RequiredReport(loser, field, winners, causality.get_seen_limit(loser))
+
+    def _list_operations(self, entry: Entry) -> list[Entry]:
+        """The operations of a batch on one id are one write, which its last entry names."""
+        versions = self._history.list_versions(entry.assistant, entry.id)
+        return [entry, *(e for e in versions if entry.attempt and e.attempt is entry.attempt)]
+
+    def _verify_report(self, loser: Entry, winner: Entry, fields: frozenset[str]) -> str | None:
+        pairs = itertools.product(self._list_operations(winner), self._list_operations(loser))
+        possible = {field for pair in pairs for field in list_overridden_fields(*pair)}
+        if any(field.startswith(KEY_PREFIX) for field in possible):
+            possible.add(UNNAMED_KEY)
+        if are_tombstones(loser, winner) or not fields or not fields <= possible:
+            return f"which overrides only {sorted(possible)}"
+        if not self._causality.has_seen(winner, loser):
+            return None
+        # A late attempt can have met another attempt of `winner` than the named one.
+        if can_be_late(loser) and any(
+            each.write_key == winner.write_key and not self._causality.has_seen(each, loser)
+            for each in self._history.list_versions(winner.assistant, winner.id)
+        ):
+            return None
+        return "which had seen it"
+
+    def _list_intermediates(self, loser: Entry, winner: Entry, field: str) -> list[Entry]:
+        """Returns the writes of `field` that certainly follow `loser` before `winner` does."""
+        if can_be_late(loser):
+            return []
+        lost, won = max(list_positions(loser, field)), min(list_positions(winner, field))
         return [
             each
-            for each in entries
-            if each.write_timestamp <= timestamp and can_override(each, loser)
+            for each in self._history.list_versions(loser.assistant, loser.id)
+            if each.version[0] >= loser.version[0]
+            and not can_be_late(each)
+            and writes_field(each, field)
+            and all(
+                lost < position and (position < won or winner.op == "erase")
+                for position in list_positions(each, field)
+            )
         ]
 
-    def _list_required(self, assistant: str, memory_id: str) -> list[tuple[Entry, Entry]]:
-        """Returns each entry whose first overrider had not seen it, with that overrider."""
-        history, conflicts = self._history, []
-        versions = history.list_versions(assistant, memory_id)
-        for index, loser in enumerate(versions):
-            generation = history.list_generation(loser)
-            following = (versions[i] for i in range(index, len(versions)))
-            successor = next(
-                (each for each in following if each.version[0] > loser.version[0]), None
-            )
-            erases = history.list_versions(assistant, "")
-            start = find_generation(erases, min(each.timestamp for each in generation))
-            entries = [*generation, *erases[start : start + 2]]
-            entries += history.list_generation(successor) if successor else []
-            overriders = [each for each in entries if can_override(each, loser)]
-            # A delete or another attempt that follows `loser` ends it without a conflict.
-            others = [each for each in entries if each is not loser and each not in overriders]
-            # Within the conflict order, the updates of its own generation come first.
-            overriders = [each for each in overriders if each.op == "update"] or overriders
-            first = min((each.write_timestamp for each in overriders), default=0)
-            winners = [each for each in overriders if each.write_timestamp == first]
-            if (
-                len(winners) == 1
-                and not any(self._can_hide_conflict(each, loser, winners[0]) for each in others)
-                and self._is_unseen(loser, winners[0])
-                and not any(self._has_duplicate(each, versions) for each in (loser, winners[0]))
-            ):
-                conflicts.append((loser, winners[0]))
-        return conflicts
 
-    def _has_duplicate(self, entry: Entry, versions: list[Entry]) -> bool:
-        """Another attempt of its request, or an entry with an equal timestamp, can stand for it."""
-        return any(
-            other.write_key == entry.write_key or other.write_timestamp == entry.write_timestamp
-            for other in (*versions, *self._history.list_versions(entry.assistant, ""))
-            if other is not entry
-        )
+def are_tombstones(*entries: Entry) -> bool:
+    return all(entry.op in TOMBSTONES for entry in entries)
 
-    def _can_hide_conflict(self, other: Entry, loser: Entry, winner: Entry) -> bool:
-        """`winner` can have seen the fields of `loser` in an update that stores them."""
-        if other.op == "update":
-            return any(loser.change in state.get_changes() for state in other.states)
-        return loser.version[0] < other.version[0] <= winner.write_timestamp
 
-    def _is_unseen(self, loser: Entry, winner: Entry) -> bool:
-        origins = self._history.origins
-        # A late attempt is not concurrent with the later version that its replica held.
-        can_be_late = winner.earliest_time < loser.latest_time
-        if can_be_late and origins.is_covered(winner.entry_id, self.get_seen_limit(loser)):
-            return False
-        if any(winner.change in state.get_changes() for state in loser.states):
-            return False
-        is_covered = origins.is_covered(loser.entry_id, self.get_seen_limit(winner))
-        return not is_covered or winner.latest_time < loser.earliest_time
+def iterate_successors(
+    versions: list[Entry], erases: list[Entry], field: str
+) -> Iterator[tuple[Entry, Entry]]:
+    """Pairs each write of `field` with the next one, and the last with the erase that hides it."""
+    positions = {e: list_positions(e, field) for e in versions if writes_field(e, field)}
+    ambiguous = {entry.version[0] for entry, each in positions.items() if len(each) > 1}
+    writers = sorted(positions, key=lambda entry: min(positions[entry]))
+    writers += [each for each in erases if list_overridden_fields(each, writers[-1])][:1]
+    for loser, winner in itertools.pairwise(writers):
+        is_overridden = field in list_overridden_fields(winner, loser, is_certain=True)
+        if is_overridden and loser.version[0] not in ambiguous:
+            yield loser, winner
 
-    def _get_seen_limit(self, winner: Entry) -> Sequences:
-        """Returns the most that the process and the session of `winner` can have seen."""
-        attempt, origins = winner.attempt, self._history.origins
-        next_read = self._history.find_next_read(attempt) if attempt else None
-        if not attempt or attempt.status < 200 or not next_read:
-            return ~origins.encode_watermark({})
-        limit = next_read.watermark
-        for request in self._session_requests[attempt.fields.get("token_session", attempt.session)]:
-            if request.end < attempt.start and isinstance(request, Read):
-                limit = np.maximum(limit, request.watermark)
-            elif request.end < attempt.start and isinstance(request, Attempt):
-                limit = np.maximum(limit, origins.encode_watermark(dict(request.receipts)))
-        return limit
+
+def list_held_overriders(causality: Causality, entry: Entry, entries: list[Entry]) -> list[Entry]:
+    """Returns the `entries` that can have superseded `entry` when it arrived."""
+    return [
+        each
+        for each in entries
+        if (each.version[0] >= entry.version[0])
+        and causality.can_have_seen(entry, each)
+        and list_overridden_fields(each, entry)
+    ]
 
 
 def check_conflicts(history: TenantHistory) -> Iterator[str]:
     model, recorded = ConflictModel(history), get_recorded_watermark(history)
     for read in history.reads:
-        if "conflicts" not in read.details or (read.watermark > recorded).any():
-            continue
-        history.counts["total", "reported_conflicts"] += len(read.details["conflicts"])
-        for entry_ids in read.details["conflicts"].items():
-            loser, winner = map(history.entries.get, entry_ids)
-            if not loser or not winner:
-                yield f"{read} reports a conflict between unknown entries {entry_ids}"
-            elif problem := verify_conflict(history, model, read, loser, winner):
-                yield f"{read} reports that {loser} lost to {winner}, {problem}"
-        for loser, winner in list_expected_conflicts(history, model, read):
-            history.counts["total", "required_conflicts"] += 1
-            if loser.entry_id not in read.details["conflicts"]:
-                yield f"{read} does not report that {loser} lost to the concurrent {winner}"
+        if "conflicts" in read.details and (read.watermark <= recorded).all():
+            yield from verify_reported_conflicts(history, model, read)
+            yield from verify_required_conflicts(history, model, read)
 
 
-def verify_conflict(
-    history: TenantHistory, model: ConflictModel, read: Read, loser: Entry, winner: Entry
-) -> str | None:
-    if not all(
-        history.origins.is_covered(each.entry_id, read.watermark) for each in (loser, winner)
-    ):
-        return "but its watermark does not cover both"
-    overriders = model.list_overriders(loser, max(winner.write_timestamp, winner.version[0]))
-    # An update stands for the put of its generation until that arrives.
-    if winner not in overriders and (
-        winner.op != "update" or winner.version[0] <= loser.version[0]
-    ):
-        return "which does not override it"
-    if all(model.has_seen(each, loser) for each in overriders):
-        return "but no write that overrode it until then was concurrent"
-    return None
+def is_retained(history: TenantHistory, read: Read, entry: Entry) -> bool:
+    is_covered = history.origins.is_covered(entry.entry_id, read.watermark)
+    return is_covered and not history.cluster.is_past_retention(entry, read.end)
 
 
-def list_expected_conflicts(
+def verify_reported_conflicts(
     history: TenantHistory, model: ConflictModel, read: Read
-) -> Iterator[tuple[Entry, Entry]]:
+) -> Iterator[str]:
+    conflicts = read.details["conflicts"]
+    history.counts["total", "reported_conflicts"] += len(conflicts)
+    if (marks := read.details.get("lost_to")) is not None:
+        losers = {loser for loser, _ in conflicts}.intersection(read.details["trace"])
+        if marks.keys() != losers or not marks.items() <= conflicts.keys():
+            yield f"{read} has lost_to {marks}, but the conflicts {list(conflicts)}"
+    for entry_ids, fields in conflicts.items():
+        loser, winner = map(history.entries.get, entry_ids)
+        is_covered = all(history.origins.is_covered(each, read.watermark) for each in entry_ids)
+        if not loser or not winner or not is_covered:
+            yield f"{read} reports a conflict between {entry_ids}, but does not reflect both"
+            continue
+        report = f"{read} reports that {loser} lost {sorted(fields)} to {winner}"
+        if problem := model.verify_report(loser, winner, fields):
+            yield f"{report}, {problem}"
+        for field in fields - {UNNAMED_KEY}:
+            for entry in model.list_intermediates(loser, winner, field):
+                if is_retained(history, read, entry):
+                    yield f"{report}, but {entry} wrote {field} before that"
+
+
+def verify_required_conflicts(
+    history: TenantHistory, model: ConflictModel, read: Read
+) -> Iterator[str]:
     if read.details.get("is_truncated") or read.details.get("next_cursor"):
         return
-    [assistant] = read.assistants
+    [assistant], conflicts = read.assistants, read.details["conflicts"]
     for memory_id in [read.query["id"]] if read.kind == "trace" else history.list_ids(assistant):
-        for conflict in model.list_required(assistant, memory_id):
-            if all(
-                history.origins.is_covered(each.entry_id, read.watermark)
-                and not history.cluster.is_past_retention(each, read.end)
-                for each in conflict
-            ) and all(model.get_seen_limit(conflict[1]) <= read.watermark):
-                yield conflict
+        for loser, field, winners, watermark in model.list_required(assistant, memory_id):
+            if not all(is_retained(history, read, each) for each in (loser, *winners)):
+                continue
+            if (watermark > read.watermark).any():
+                continue
+            history.counts["total", "required_conflict_fields"] += 1
+            names = {field, "metadata", UNNAMED_KEY} if field.startswith(KEY_PREFIX) else {field}
+            reported = (conflicts.get((loser.entry_id, each.entry_id), ()) for each in winners)
+            if all(map(names.isdisjoint, reported)):
+                yield f"{read} does not report that {loser} lost {field} to {winners[0]}"
+
+
+def check_superseded_receipts(history: TenantHistory) -> Iterator[str]:
+    """A receipt has `superseded` exactly if its replica held a later write of one of its fields."""
+    causality = Causality(history)
+    flags: dict[Entry, bool] = {}
+    for attempt in history.attempts:
+        for entry in filter(None, map(history.entries.get, attempt.receipts)):
+            is_superseded = entry.entry_id in attempt.superseded_receipts
+            if flags.setdefault(entry, is_superseded) != is_superseded:
+                yield f"{attempt} changes superseded to {is_superseded} in the receipt of {entry}"
+            if attempt.is_replayed or entry.op == "erase":
+                continue
+            winners = []
+            for memory_id in (entry.id, "") if attempt.is_retry else ():
+                entries = history.list_versions(entry.assistant, memory_id)
+                winners += list_held_overriders(causality, entry, entries)
+            history.counts["total", "superseded_receipts"] += is_superseded
+            if is_superseded and not winners:
+                yield f"{attempt} has superseded for {entry}, but met no later write"
+            for winner in [] if is_superseded else winners:
+                is_certain = list_overridden_fields(winner, entry, is_certain=True)
+                has_effect = (entry.op, winner.op) != ("delete", "erase")
+                if is_certain and has_effect and causality.has_held(entry, winner):
+                    yield f"{attempt} lacks superseded for {entry}, but its process held {winner}"

@@ -7,7 +7,7 @@ from collections.abc import Iterator
 from tools.blackbox.checks.events import Entry, Sequences
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
 from tools.blackbox.checks.model import list_versions_at
-from tools.blackbox.recording import Json, Outcome
+from tools.blackbox.recording import TEXT_MARKER_SUFFIX, Json, Outcome
 
 TEXT_MARKER_PATTERN = re.compile(r"Note (\S+) on ")
 
@@ -16,36 +16,24 @@ def list_markers(body: Json) -> list[str]:
     """Returns the markers of the text, the metadata and each patched metadata key."""
     metadata = body.get("metadata", {}) | body.get("metadata_patch", {})
     values = [metadata, *(each for each in metadata.values() if isinstance(each, dict))]
-    markers = TEXT_MARKER_PATTERN.findall(body.get("text", ""))
+    markers = [
+        each + TEXT_MARKER_SUFFIX for each in TEXT_MARKER_PATTERN.findall(body.get("text", ""))
+    ]
     return [*markers, *filter(None, (each.get("marker") for each in values))]
 
 
-def find_live_entries(history: TenantHistory, watermark: Sequences) -> set[Entry]:
-    """An entry also stays whole while it supplies a field that the greatest version lacks."""
-    live = set()
-    for version in list_versions_at(history, watermark):
-        live.add(version.entry)
-        for state in version.entry.states:
-            missing = version.state.get_changes() - state.get_changes()
-            live.update(
-                entry
-                for entry in (history.list_generation(version.entry) if missing else [])
-                if any(missing & each.get_changes() for each in entry.states)
-            )
-    return live
-
-
 def find_dead_markers(history: TenantHistory, watermark: Sequences) -> dict[str, Entry]:
-    """Returns the markers that occur only in versions which are dead at `watermark`."""
-    live = find_live_entries(history, watermark)
+    """Returns the values that are superseded at `watermark`, unless a later write kept them."""
+    versions = list_versions_at(history, watermark)
+    live = {marker for version in versions for marker in list_markers(version.state.body)}
     owners = defaultdict(list)
-    for entry in history.entries.values():
+    for entry in (each for each in history.entries.values() if not each.is_merged):
         for marker in {marker for state in entry.states for marker in list_markers(state.body)}:
             owners[marker].append(entry)
     return {
         marker: entries[0]
         for marker, entries in owners.items()
-        if live.isdisjoint(entries)
+        if marker not in live
         and all(history.origins.is_covered(entry.entry_id, watermark) for entry in entries)
     }
 
@@ -68,7 +56,7 @@ def check_erased_content(history: TenantHistory) -> Iterator[str]:
         for file_name, markers in scan["files"].items():
             for marker in markers:
                 if marker in dead:
-                    yield f"{file_name} of {scan['replica']} has {marker} of dead {dead[marker]}"
+                    yield f"{scan['replica']}/{file_name} has dead {marker} of {dead[marker]}"
                 elif outcomes[marker] == {Outcome.REFUSED}:
                     yield f"{file_name} of {scan['replica']} has {marker} of a refused write"
 

@@ -16,6 +16,8 @@ EntryId = tuple[str, int]
 """An origin and a sequence."""
 Sequences = NDArray[np.uint32]
 """A watermark, indexed by `OriginTable`."""
+MERGING_CHANGE = Change(0, "", 0, {})
+"""A merging update writes no field."""
 
 
 class OriginTable:
@@ -58,6 +60,8 @@ class Entry:
     logged_body: tuple[str, Json] | None
     latest_time: float
     """A time at which the entry was already committed."""
+    is_merged: bool
+    """Whether it is the update in which an erasure stores a merged memory."""
     earliest_time: float = 0.0
     """A time at which it was not committed yet."""
     attempt: "Attempt | None" = None
@@ -102,6 +106,8 @@ class Entry:
             (int(event["generation"]), revision, incarnation, event["sequence"]),
             (event["text"], event["metadata"]) if event.get("text") is not None else None,
             event["time"],
+            event.get("merged", False),
+            change=MERGING_CHANGE if event.get("merged") else None,
         )
 
     def __str__(self) -> str:
@@ -182,6 +188,10 @@ class Attempt(Request):
     @property
     def receipts(self) -> list[EntryId]:
         return [parse_entry_id(each) for each in self._get_results() if "sequence" in each]
+
+    @property
+    def superseded_receipts(self) -> list[EntryId]:
+        return [parse_entry_id(each) for each in self._get_results() if each.get("superseded")]
 
     @property
     def is_replayed(self) -> bool:

@@ -20,6 +20,7 @@ from tools.blackbox.checks.events import (
 )
 from tools.blackbox.checks.filters import COSTLY_CONDITION_LIMIT, count_costly_conditions
 from tools.blackbox.checks.inference import infer_states
+from tools.blackbox.checks.positions import KEY_PREFIX
 from tools.blackbox.recording import (
     Json,
     Outcome,
@@ -233,15 +234,17 @@ class TenantHistory:
             entries = list(filter(None, [response["current"], *response["history"]]))
             details["trace"] = list(map(parse_entry_id, entries))
             details["is_truncated"] = response.get("history_truncated", False)
-            details["conflicts"] = {
+            details["lost_to"] = {
                 parse_entry_id(each): parse_entry_id(each["lost_to"])
                 for each in entries
                 if each.get("lost_to")
             }
-        elif "conflicts" in response:
+        if "history" in response or "conflicts" in response:
             details["conflicts"] = {
-                parse_entry_id(each["lost"]): parse_entry_id(each["winner"])
-                for each in response["conflicts"]
+                (parse_entry_id(each["lost"]), parse_entry_id(each["winner"])): frozenset(
+                    [*each["fields"], *(f"{KEY_PREFIX}{key}" for key in each["metadata_keys"])]
+                )
+                for each in response.get("conflicts", ())
             }
         read = Read(
             *request,

@@ -95,8 +95,8 @@ PROMISES = [
     ),
     Promise(
         "C5",
-        "A write that lost to a concurrent one is marked and listed",
-        [conflicts.check_conflicts],
+        "Exactly the writes that lost are reported, with their fields",
+        [conflicts.check_conflicts, conflicts.check_superseded_receipts],
     ),
     Promise(
         "C2",

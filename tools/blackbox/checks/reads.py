@@ -213,7 +213,7 @@ def verify_trace(
 
 
 def verify_fields(history: TenantHistory, read: Read, live: list[Version]) -> str | None:
-    """For each field, a trace names a listed entry that stores the winning change."""
+    """For each field, a trace names the entry that wrote its value."""
     fields = read.details.get("fields")
     if not fields or not live:
         return (
@@ -227,13 +227,22 @@ def verify_fields(history: TenantHistory, read: Read, live: list[Version]) -> st
     sources += [(traced_keys[key], change) for key, change in keys.items()]
     for source, change in sources:
         entry_id = parse_entry_id(source)
-        if entry_id not in read.details["trace"] or not can_store(history, entry_id, change):
-            return f"traced the fields {fields}, but {entry_id} does not supply {change}"
+        if not can_be_named(history, read, entry_id, change):
+            return f"traced the fields {fields}, but {entry_id} did not write {change}"
     return None
 
 
-def can_store(history: TenantHistory, entry_id: EntryId, change: Change) -> bool:
-    return any(change in state.get_changes() for state in history.entries[entry_id].states)
+def can_be_named(history: TenantHistory, read: Read, entry_id: EntryId, change: Change) -> bool:
+    """An update that kept a value stands for its writer while the replica lacks that origin."""
+    if not (entry := history.entries.get(entry_id)):
+        return False
+    if entry.change == change:
+        return True
+    return any(change in state.get_changes() for state in entry.states) and any(
+        not history.origins.is_covered((each.entry_id[0], 1), read.watermark)
+        for each in history.list_generation(entry)
+        if each.change == change
+    )
 
 
 def get_vector_key(body: Json) -> VectorKey:

@@ -67,12 +67,8 @@ def list_update_times(history: TenantHistory, version: Version) -> list[range]:
 
 
 def list_creation_times(history: TenantHistory, version: Version) -> list[range]:
-    """An update keeps the time of the earliest add attempt that its own replica held."""
-    entries, timestamps = history.list_generation(version.entry), {version.state.creation_timestamp}
-    if version.entry.op == "update":
-        updates = (each for each in entries if each.op == "update")
-        timestamps.update(state.creation_timestamp for each in updates for state in each.states)
-    return list_default_times(history, (each for each in entries if each.timestamp in timestamps))
+    entries, timestamp = history.list_generation(version.entry), version.state.creation_timestamp
+    return list_default_times(history, (each for each in entries if each.timestamp == timestamp))
 
 
 def verify_times(history: TenantHistory, memory: Memory, versions: list[Version]) -> Iterator[str]:

@@ -8,6 +8,7 @@ import numpy as np
 from tools.blackbox.checks.attribution import matches_request
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
+from tools.blackbox.checks.model import list_versions_at
 from tools.blackbox.recording import STEP_LIMIT_NS, Json, Outcome
 
 # The workload sends only valid requests, so any other error is the product's.
@@ -51,7 +52,7 @@ def check_durability(history: TenantHistory) -> Iterator[str]:
 
 
 def check_deletion_snapshots(history: TenantHistory) -> Iterator[str]:
-    """A delete by filter is acknowledged only when the winners that it read have two copies."""
+    """A delete by filter is acknowledged only when all values that it read have two copies."""
     final = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
     for read in history.reads:
         if read.kind != "delete_by_filter" or (read.watermark <= final).all():
@@ -62,6 +63,14 @@ def check_deletion_snapshots(history: TenantHistory) -> Iterator[str]:
             held = (each for each in versions if origins.is_covered(each.entry_id, read.watermark))
             if (winner := next(held, None)) and not origins.is_covered(winner.entry_id, final):
                 yield f"{read} relied on the {winner}, which was lost"
+        surviving = list_versions_at(history, np.minimum(read.watermark, final))
+        states = {version.state for version in surviving}
+        live = [
+            v for v in list_versions_at(history, read.watermark) if v.entry.assistant == assistant
+        ]
+        durable = {version.entry for version in live if version.state in states}
+        for entry in {version.entry for version in live} - durable:
+            yield f"{read} relied on a lost entry that was merged with the {entry}"
 
 
 def check_second_copy(history: TenantHistory) -> Iterator[str]:
@@ -132,6 +141,8 @@ def check_version_fields(history: TenantHistory) -> Iterator[str]:
             is_valid = (generation, revision) == (0, -entry.timestamp)
         elif entry.op != "update":
             is_valid = generation == revision == entry.timestamp
+        elif entry.is_merged:
+            is_valid = revision == entry.timestamp and len(history.list_generation(entry)) > 2
         elif entry.base:
             is_valid = (generation, revision) == (entry.base.version[0], entry.timestamp)
         else:

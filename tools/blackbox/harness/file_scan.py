@@ -3,6 +3,7 @@
 import re
 
 from tools.blackbox.harness.replica import Replica
+from tools.blackbox.recording import TEXT_MARKER_SUFFIX
 
 # A marker is `TENANT:OPERATION`. `RequestGenerator` puts it into a text and into the metadata.
 MARKER = rb"(t\d+:[\w./]+)"
@@ -13,9 +14,9 @@ SECRET_PATTERN = re.compile(rb"\brs_[0-9A-Za-z]+_[\w-]{16,}|PRIVATE KEY")
 def find_markers(replica: Replica) -> dict[str, str]:
     """Maps each marker in the files of `replica` to the name of one file that has it."""
     return {
-        marker.decode(): file_name
+        marker.decode() + suffix: file_name
         for file_name, content in replica.read_files()
-        for pattern in MARKER_PATTERNS
+        for pattern, suffix in zip(MARKER_PATTERNS, (TEXT_MARKER_SUFFIX, ""), strict=True)
         for marker in pattern.findall(content)
     }
 

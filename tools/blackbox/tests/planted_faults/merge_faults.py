@@ -1,8 +1,8 @@
 """Faults in a history's concurrent updates, repeated adds and conflicts."""
 
-from tools.blackbox.checks import conflicts, held_versions, reads, versions, writes
+from tools.blackbox.checks import conflicts, erasure, held_versions, reads, versions, writes
 from tools.blackbox.tests.planted_faults.registry import detected_by
-from tools.blackbox.tests.planted_faults.time_faults import add_clock_reading
+from tools.blackbox.tests.planted_faults.time_faults import add_clock_reading, add_late_put
 from tools.blackbox.tests.sample_history import FIRST, SECOND, create_operation
 
 
@@ -20,6 +20,23 @@ def add_merged_updates(history):
     history.include_in_final_state(row_count=4)
 
 
+def add_merging_update(history):
+    """Two regions update different fields of "a", and an erasure then stores the result."""
+    base = history.commits["second patch"][0]
+    history.add_patch("metadata", base, changes={"metadata": {}})
+    changes = {"text": "edited", "embedding": 9}
+    text = history.add_patch("text", base, SECOND, changes=changes, session="other")
+    history.add_patch("merge", text, changes={"metadata": {}})["merged"] = True
+    del history.requests["merge"]
+    history.include_in_final_state(row_count=4)
+    history.file_scan.update(watermark=history.get_last_control("final")["watermark"], files={})
+
+
+def create_conflict(loser, winner):
+    fields = ["text", "embedding", "metadata", "created_at"]
+    return {"lost": loser, "winner": winner, "fields": fields, "metadata_keys": []}
+
+
 def add_conflict(history):
     """Two regions replace "b", and a read shows that the second lacked the first one's put."""
     history.add_write("loser", "put", [create_operation("put", "b", 20)])
@@ -33,8 +50,9 @@ def add_conflict(history):
         "history": [loser | {"lost_to": winner}, dict(history.commits["batch"][1])],
         "fields": dict.fromkeys(("text", "embedding", "metadata"), winner) | {"metadata_keys": {}},
     }
+    trace["conflicts"] = [create_conflict(loser, winner)]
     history.add_read("conflict trace", "trace", {"id": "b"}, trace)
-    page = {"conflicts": [{"lost": loser, "winner": winner}], "next_cursor": None}
+    page = {"conflicts": [create_conflict(loser, winner)], "next_cursor": None}
     history.add_read("conflicts", "conflicts", {}, page)
     history.include_in_final_state(row_count=4)
 
@@ -119,12 +137,70 @@ def omit_conflict_from_list(history):
 
 
 @detected_by(conflicts.check_conflicts)
-def mark_ordinary_overwrite_as_conflict(history):
+def report_ordinary_overwrite(history):
     add_conflict(history)
-    history.get_response("conflict trace")["history"][1]["lost_to"] = history.commits["loser"][0]
+    conflict = create_conflict(history.commits["batch"][1], history.commits["loser"][0])
+    history.get_response("conflicts")["conflicts"].append(conflict)
 
 
 @detected_by(conflicts.check_conflicts)
-def mark_merged_update_as_conflict(history):
+def report_updates_of_different_fields(history):
     add_merged_updates(history)
-    history.get_response("merged trace")["history"][0]["lost_to"] = history.commits["key"][0]
+    conflict = create_conflict(history.commits["text"][0], history.commits["key"][0])
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": [conflict | {"fields": ["text"]}]})
+
+
+@detected_by(conflicts.check_conflicts)
+def omit_lost_field(history):
+    add_conflict(history)
+    history.get_response("conflicts")["conflicts"][0]["fields"].remove("metadata")
+
+
+@detected_by(conflicts.check_conflicts)
+def name_winner_that_had_seen_the_loser(history):
+    add_conflict(history)
+    history.add_write("later", "put", [create_operation("put", "b", 22)])
+    loser, *winners = (history.commits[name][0] for name in ("loser", "winner", "later"))
+    page = {"conflicts": [create_conflict(loser, winner) for winner in winners]}
+    history.add_read("later conflicts", "conflicts", {}, page)
+
+
+@detected_by(conflicts.check_conflicts)
+def omit_late_write_from_list(history):
+    add_late_put(history)
+    history.add_write("newer", "put", [create_operation("put", "n", 22)])
+    timestamp = history.commits["newer"][0]["timestamp"] - 1
+    operations = [create_operation("put", "n", 23)]
+    history.add_write("older", "put", operations, timestamp=timestamp, session="other")
+    history.get_response("older")["receipts"][0]["superseded"] = True
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": []})
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def omit_superseded_from_receipt(history):
+    add_late_put(history)
+    del history.get_response("late")["receipts"][0]["superseded"]
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def mark_effective_retry_as_superseded(history):
+    history.get_response("retry")["receipts"][0]["superseded"] = True
+
+
+@detected_by(erasure.check_erased_content)
+def keep_superseded_field_of_a_live_entry(history):
+    add_merging_update(history)
+    del history.commits["merge"]
+    history.file_scan["files"] = {"log/1": ["marker 4"]}
+
+
+@detected_by(writes.check_stored_updates)
+def change_text_in_a_merging_update(history):
+    add_merging_update(history)
+    history.commits["merge"][0]["text"] = history.commits["patch"][0]["text"]
+
+
+@detected_by(reads.check_exact_reads)
+def trace_field_to_an_update_that_only_kept_it(history):
+    add_merged_updates(history)
+    history.get_response("merged trace")["fields"]["metadata"] = history.commits["text"][0]

@@ -36,6 +36,7 @@ def add_late_put(history):
     timestamp = history.commits["batch"][1]["timestamp"] - 1
     operations = [create_operation("put", "b", 20)]
     history.add_write("late", "put", operations, timestamp=timestamp, session="other")
+    history.get_response("late")["receipts"][0]["superseded"] = True
     history.add_read("after late", "get", {"id": "b"}, history.create_memory("batch", 1))
     history.include_in_final_state(row_count=4)
 

@@ -158,10 +158,13 @@ impl Provenances {
 fn is_late_replacement(commit: &Commit<'_>, record: &Record, held: Option<&Record>) -> bool {
     let (assistant, operation) = (record.entry.as_entry().assistant(), record.get_operation());
     let erase = commit.simulation.model.iter_versions(assistant, "", commit.held).next();
-    let is_below = |held: &Record| {
-        held.get_rank() > record.get_rank()
-            && (operation.has_content() || held.get_operation().has_content())
+    let is_below = |held: &Record| match operation {
+        OperationKind::Add => held.generation > record.generation,
+        _ => {
+            held.get_rank() > record.get_rank()
+                && (operation.has_content() || held.get_operation().has_content())
+        }
     };
-    operation != OperationKind::Add && held.is_some_and(is_below)
+    held.is_some_and(is_below)
         || operation.has_content() && erase.is_some_and(|erase| record.creation < erase.revision)
 }

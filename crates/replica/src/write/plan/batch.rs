@@ -102,11 +102,15 @@ impl<'a> Planner<'a> {
             targets.iter().filter_map(|(id, target)| Some((*id, (target.to_record()?, None)))),
         );
         for (index, operation) in operations.clone().enumerate() {
-            let id = match operation.id {
-                Some(id) => Cow::Borrowed(id),
-                None => Cow::Owned(self.choose_add_id(index)?),
+            let repeated_add;
+            let (id, stored) = match operation.id {
+                Some(id) => (Cow::Borrowed(id), Some(&targets[id].memory)),
+                None => {
+                    let id;
+                    (id, repeated_add) = self.choose_add_id(index)?;
+                    (Cow::Owned(id), repeated_add.as_ref())
+                }
             };
-            let stored = operation.id.map(|id| &targets[id].memory);
             let previous = records.remove(&*id).map(|(mut record, record_index)| {
                 if let Some(record_index) = record_index {
                     let (writers, revisions) =
@@ -127,8 +131,7 @@ impl<'a> Planner<'a> {
             let mut record = (self.apply_operation(operation, revision, previous))
                 .map_err(|error| add_operation_index(error, index, operations.len()))?;
             if operation.kind != OperationKind::Update {
-                record.provenance =
-                    self.describe_replacement(revision, operation.kind.has_content(), stored)?;
+                record.provenance = self.describe_replacement(revision, operation.kind, stored)?;
             }
             self.push_record(operation.kind, &id, stored, &record);
             let subject = "the size in bytes of the memories that the batch stores";
@@ -171,20 +174,25 @@ impl<'a> Planner<'a> {
         Ok(targets)
     }
 
-    /// Returns the id of the add at `batch_index`, which all attempts of the request share.
+    /// Returns the id of the add at `batch_index`, which all attempts of the request share, and the
+    /// memory if another attempt has created it.
     ///
     /// Once an opaque key has expired and its memory is gone, the request is a new write. It gets
     /// the next id of a fixed series, because the old id's tombstone would hide it.
-    fn choose_add_id(&mut self, batch_index: usize) -> StorageResult<String> {
+    fn choose_add_id(
+        &mut self,
+        batch_index: usize,
+    ) -> StorageResult<(String, Option<StoredMemory>)> {
         let PlanContext { snapshot, identity, mode, .. } = self.context;
         let mut id = generate_id(self.context.request_seed, batch_index);
-        if identity.is_none() || self.draft.timing.is_first_attempt() {
-            return Ok(id);
+        if identity.is_none() {
+            return Ok((id, None));
         }
         loop {
             let memory = self.find_memory(&id)?;
+            self.draft.read_keys.push(memory.key);
             if memory.heads.is_empty() {
-                return Ok(id);
+                return Ok((id, None));
             }
             let is_expired = |row: &Row| snapshot.aged.contains(row.version);
             if self.draft.timing.key_timestamp().is_some()
@@ -192,7 +200,7 @@ impl<'a> Planner<'a> {
                 || snapshot.rows().select_rows(memory.key, is_expired, 1, mode)?.is_empty()
             {
                 self.draft.outcome.is_replay = true;
-                return Ok(id);
+                return Ok((id, Some(memory)));
             }
             tracing::debug!("giving a new id to an add whose key has expired");
             id = generate_id(id.as_bytes(), batch_index);
@@ -236,6 +244,8 @@ impl<'a> Planner<'a> {
         record: &Record<'_>,
     ) {
         let Record { fields, ancestor, provenance, .. } = record;
+        // An add names no version, so it replaces none knowingly.
+        let stored = stored.filter(|_| operation != OperationKind::Add);
         let heads = stored.iter().flat_map(|stored| stored.heads.iter());
         let mut parents = self.list_parents(heads.map(|row| row.version));
         if operation != OperationKind::Add && self.iter_session_parents().next().is_some() {

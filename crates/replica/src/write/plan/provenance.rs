@@ -1,9 +1,9 @@
 //! Records what a write replaces, and whether it has arrived superseded.
 
 use recallstore_model::{
-    FieldId, FieldRevisions, Provenance, ReplacedState, Revision, Sequence, Version, is_erased,
+    FieldId, FieldRevisions, OperationKind, Provenance, ReplacedState, Revision, Sequence, Timestamp, Version, is_erased,
 };
-use recallstore_storage::{StorageError, StorageResult};
+use recallstore_storage::{Row, StorageError, StorageResult};
 
 use super::Planner;
 use crate::stored_memory::StoredMemory;
@@ -42,7 +42,7 @@ impl Planner<'_> {
     pub(super) fn describe_replacement(
         &self,
         revision: Revision,
-        has_content: bool,
+        operation: OperationKind,
         stored: Option<&StoredMemory>,
     ) -> StorageResult<Provenance> {
         let replaced = stored.map(|memory| self.read_replaced_state(memory)).transpose()?;
@@ -55,10 +55,17 @@ impl Planner<'_> {
         };
         // An update of an earlier attempt of this put can arrive before that attempt.
         let root = replaced.revisions.get_revision(FieldId::ROOT);
-        let is_below_winner =
-            (stored.and_then(|memory| memory.heads.winner())).is_some_and(|winner| {
-                winner.version > version && (has_content || winner.has_content())
-            }) && !root.writer.is_same_request(revision.writer);
+        let has_content = operation.has_content();
+        let is_below = |winner: &Row| match operation {
+            // Generation 0 holds only this add's own attempts and their updates.
+            OperationKind::Add => winner.version.generation > Timestamp(0),
+            _ => {
+                winner.version > version
+                    && (has_content || winner.has_content())
+                    && !root.writer.is_same_request(revision.writer)
+            }
+        };
+        let is_below_winner = stored.and_then(|memory| memory.heads.winner()).is_some_and(is_below);
         let is_hidden = has_content
             && self.erase.is_some_and(|erase| is_erased(revision.timestamp, erase.timestamp()));
         let lost_fields = Vec::from_iter((is_below_winner || is_hidden).then_some(FieldId::ROOT));
