@@ -177,10 +177,11 @@ def matches_request(attempt: Attempt, commit: Commit) -> bool:
         return False
     if attempt.kind == "delete_by_filter":
         if [(entry.op, entry.id) for entry in commit] == [("delete", NO_MATCH_ID)]:
-            has_opaque_key = attempt.fields.get("has_key") and "timestamp" not in attempt.fields
-            return bool(has_opaque_key) and not attempt.fields["response"].get("deleted_count")
+            return attempt.has_opaque_key and not attempt.fields["response"].get("deleted_count")
         deleted_count = attempt.fields["response"].get("deleted_count", len(commit))
-        return deleted_count == len(commit) and all(entry.op == "delete" for entry in commit)
+        return deleted_count == len(commit) and all(
+            entry.op == "delete" and entry.id != NO_MATCH_ID for entry in commit
+        )
     operations = attempt.fields["operations"]
     return len(operations) == len(commit) and all(
         matches_operation(attempt, *each) for each in zip(commit, operations, strict=True)

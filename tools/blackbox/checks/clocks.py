@@ -76,7 +76,7 @@ class Clocks:
         maximum = LEAD_TOLERANCE_NS + (self._lead_limits[index - 1][1] if index else 0)
         first, last = self._get_process_numbers(replica, start, end)
         if first == last and (clock := self._processes.get((replica, first))):
-            minimum = clock.get_minimum_lead(start, minimum)
+            minimum = max(minimum, clock.get_minimum_lead(start, minimum))
             maximum = min(maximum, clock.get_maximum_lead(end, maximum))
         return range(minimum, maximum)
 
@@ -86,18 +86,30 @@ class Clocks:
 
     def list_dates(self, timestamp: int, replica: str, start: float, end: float) -> list[range]:
         """Returns the default dates that `replica` can give `timestamp` from `start` to `end`."""
-        first, last = self._get_process_numbers(replica, start, end)
         leads, dates = self.get_leads(replica, start, end), []
-        # A replica with a wrong clock corrects its date only as far as its measurements prove.
-        offsets = [0, *self._offsets_ns[replica][max(0, first - 1) : last]]
-        minimum = leads.start - max(offsets) - DATE_TOLERANCE_NS
-        maximum = leads.stop - min(offsets) + DATE_TOLERANCE_NS
-        # A difference of less than a second between the two clocks counts as zero.
-        if minimum < SECOND_NS and maximum > -SECOND_NS:
-            dates.append(range(timestamp, timestamp + 1))
-        if minimum <= -SECOND_NS or maximum >= SECOND_NS:
-            dates.append(range(timestamp - maximum, timestamp - minimum))
+        for min_error, max_error in self._list_date_errors(replica, start, end):
+            minimum = leads.start - max_error - DATE_TOLERANCE_NS
+            maximum = leads.stop - min_error + DATE_TOLERANCE_NS
+            # A difference of less than a second between the two clocks counts as zero.
+            if minimum < SECOND_NS and maximum > -SECOND_NS:
+                dates.append(range(timestamp, timestamp + 1))
+            if minimum <= -SECOND_NS or maximum >= SECOND_NS:
+                dates.append(range(timestamp - maximum, timestamp - minimum))
         return dates
+
+    def _list_date_errors(self, replica: str, start: float, end: float) -> set[tuple[int, int]]:
+        """Returns the bounds of a date less the true time, for the own clock and for the median.
+
+        A measured median deviates toward the own clock, by at most the uptime of the process.
+        """
+        first, last = self._get_process_numbers(replica, start, end)
+        errors = {(0, 0)}
+        for index in range(max(0, first - 1), last):
+            offset = self._offsets_ns[replica][index]
+            uptime_ns = int((end - self._start_times[replica][index]) * 1e9)
+            deviation = max(-uptime_ns, min(uptime_ns, offset))
+            errors |= {(offset, offset), (min(0, deviation), max(0, deviation))}
+        return errors
 
     def _get_process_numbers(self, replica: str, start: float, end: float) -> tuple[int, int]:
         times = self._start_times[replica]

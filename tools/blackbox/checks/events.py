@@ -182,6 +182,10 @@ class Attempt(Request):
         return "timestamp" in self.fields and not self.fields.get("is_first_attempt")
 
     @property
+    def has_opaque_key(self) -> bool:
+        return bool(self.fields.get("has_key")) and "timestamp" not in self.fields
+
+    @property
     def outcome(self) -> Outcome:
         return classify_outcome(self.status, self.fields["response"])
 

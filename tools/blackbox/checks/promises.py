@@ -111,7 +111,7 @@ PROMISES = [
     Promise(
         "T1",
         "A repeat is not a second write",
-        [ordering.check_idempotency, writes.check_generated_ids],
+        [ordering.check_idempotency, writes.check_generated_ids, writes.check_no_match_entries],
     ),
     Promise(
         "T2",

@@ -5,11 +5,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
-from tools.blackbox.checks.attribution import matches_request
+from tools.blackbox.checks.attribution import NO_MATCH_ID, matches_request
 from tools.blackbox.checks.events import Attempt, Entry
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.model import list_versions_at
-from tools.blackbox.recording import STEP_LIMIT_NS, Json, Outcome
+from tools.blackbox.recording import STEP_LIMIT_NS, Json, Outcome, get_replica_name
 
 # The workload sends only valid requests, so any other error is the product's.
 EXPECTED_ERRORS = {
@@ -71,6 +71,27 @@ def check_deletion_snapshots(history: TenantHistory) -> Iterator[str]:
         durable = {version.entry for version in live if version.state in states}
         for entry in {version.entry for version in live} - durable:
             yield f"{read} relied on a lost entry that was merged with the {entry}"
+
+
+def check_no_match_entries(history: TenantHistory) -> Iterator[str]:
+    """A delete by filter with an opaque key and no match logs an entry that identifies a repeat."""
+    final = history.origins.encode_watermark(history.cluster.events["final"][0]["watermark"])
+    for attempt in history.attempts:
+        if attempt.kind != "delete_by_filter" or attempt.status != 200 or attempt.is_replayed:
+            continue
+        if not attempt.has_opaque_key or attempt.fields["response"]["deleted_count"]:
+            continue
+        history.counts["total", "no_match_entries"] += 1
+        replica = attempt.replica
+        times = history.cluster.clocks.get_version_times(replica, attempt.start, attempt.end)
+        if not any(
+            get_replica_name(entry.entry_id[0]) == replica
+            and entry.timestamp in times
+            and not history.origins.is_covered(entry.entry_id, attempt.held)
+            and history.origins.is_covered(entry.entry_id, final)
+            for entry in history.list_versions(attempt.fields["assistant"], NO_MATCH_ID)
+        ):
+            yield f"{attempt} had no match, but the final log has no delete of {NO_MATCH_ID} for it"
 
 
 def check_second_copy(history: TenantHistory) -> Iterator[str]:

@@ -9,6 +9,7 @@ from tools.blackbox.checks.report import REQUIRED_KEY_RESULTS, check_key_progres
 from tools.blackbox.tests.planted_faults import PLANTED_FAULTS, merge_faults, time_faults
 from tools.blackbox.tests.planted_faults.key_faults import send_limited_requests
 from tools.blackbox.tests.planted_faults.memory_faults import (
+    add_delete_without_a_match,
     destroy_last_write,
     omit_sequences,
     read_without_last_write,
@@ -50,6 +51,9 @@ def test_valid_history_has_no_violations(tmp_path):
         merge_faults.add_erase_between_attempts,
         time_faults.add_put_after_clock_jump,
         time_faults.add_late_put,
+        time_faults.add_put_with_corrected_date,
+        time_faults.add_old_first_attempt,
+        add_delete_without_a_match,
     ],
 )
 def test_history_is_valid_before_a_fault_is_planted(tmp_path, extend_history):

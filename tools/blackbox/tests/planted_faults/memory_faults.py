@@ -10,6 +10,7 @@ from tools.blackbox.checks import (
     versions,
     writes,
 )
+from tools.blackbox.checks.attribution import NO_MATCH_ID
 from tools.blackbox.tests.planted_faults.registry import detected_by
 from tools.blackbox.tests.sample_history import (
     FIRST,
@@ -376,6 +377,27 @@ def acknowledge_empty_delete_that_read_an_unreplicated_entry(history):
     history.add_write("empty", "delete_by_filter", [], filter={"n": 6})
     watermark = {FIRST: history.commits["unreplicated"][0]["sequence"], SECOND: 1}
     history.get_response("empty").update(deleted_count=0, has_more=False, watermark=watermark)
+
+
+def add_delete_without_a_match(history):
+    operations = [{"op": "delete", "id": NO_MATCH_ID}]
+    watermark = dict(history.get_last_control("final")["watermark"])
+    history.add_write("no match", "delete_by_filter", operations, filter={"n": 99}, has_key=True)
+    response = {"deleted_count": 0, "has_more": False, "watermark": watermark}
+    history.requests["no match"].update(operations=[], response=response)
+    history.include_in_final_state(row_count=4)
+
+
+@detected_by(writes.check_no_match_entries)
+def omit_entry_of_a_delete_without_a_match(history):
+    add_delete_without_a_match(history)
+    del history.commits["no match"]
+
+
+@detected_by(writes.check_commit_sources)
+def log_entry_of_a_delete_without_a_match_or_a_key(history):
+    add_delete_without_a_match(history)
+    history.requests["no match"]["has_key"] = False
 
 
 def report_lost_write(history):

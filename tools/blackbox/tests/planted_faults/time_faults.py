@@ -4,7 +4,7 @@ import base64
 
 from tools.blackbox.checks import held_versions, ordering, reads, timestamps, versions, writes
 from tools.blackbox.tests.planted_faults.registry import detected_by
-from tools.blackbox.tests.sample_history import SECOND, SECOND_NS, create_operation
+from tools.blackbox.tests.sample_history import SECOND, SECOND_NS, create_operation, format_time
 
 DAY_S = 86_400
 DAY_NS = DAY_S * SECOND_NS
@@ -38,6 +38,25 @@ def add_late_put(history):
     history.add_write("late", "put", operations, timestamp=timestamp, session="other")
     history.get_response("late")["receipts"][0]["superseded"] = True
     history.add_read("after late", "get", {"id": "b"}, history.create_memory("batch", 1))
+    history.include_in_final_state(row_count=4)
+
+
+def add_put_with_corrected_date(history, error_s=3):
+    """The wall clock of r2-1 is a day ahead, and its date is `error_s` ahead."""
+    history.get_last_control("start").update(clock_offset_s=DAY_S, has_ready_peer=True)
+    history.add_write("dated", "put", [create_operation("put", "f", 20)], SECOND)
+    date = format_time(history.commits["dated"][0]["timestamp"] + error_s * SECOND_NS)
+    memory = history.create_memory("dated") | {"created_at": date, "updated_at": date}
+    history.add_read("dated get", "get", {"id": "f"}, memory)
+    history.include_in_final_state(row_count=5)
+
+
+def add_old_first_attempt(history, age_ms=500):
+    """The key is `age_ms` old when the client sends the attempt."""
+    add_clock_reading(history, "r1-1", 0)
+    timestamp = (history.get_last_control("clock")["time"] + 1) * SECOND_NS - age_ms * 10**6
+    operations = [create_operation("put", "b", 20)]
+    history.add_write("old", "put", operations, timestamp=timestamp, is_first_attempt=True)
     history.include_in_final_state(row_count=4)
 
 
@@ -75,6 +94,24 @@ def follow_the_time_of_a_key(history):
 def set_clock_back(history):
     add_clock_reading(history, "r1-1", DAY_S)
     add_put_after_clock_jump(history)
+
+
+@detected_by(timestamps.check_server_times)
+def start_with_a_clock_that_lags_by_more_than_a_heartbeat(history):
+    add_clock_reading(history, "r1-1", -5)
+    history.add_read("lagging", "get", {"id": "absent"}, {})
+    request = history.requests["lagging"]
+    request["server_time"] = (request["end"] - 5) * SECOND_NS
+
+
+@detected_by(timestamps.check_timestamp_bounds)
+def accept_stale_first_attempt(history):
+    add_old_first_attempt(history, age_ms=501)
+
+
+@detected_by(versions.check_memory_times)
+def write_date_between_a_wrong_clock_and_the_median(history):
+    add_put_with_corrected_date(history, error_s=DAY_S // 2)
 
 
 @detected_by(timestamps.check_final_clocks)
