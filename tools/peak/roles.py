@@ -97,7 +97,8 @@ def run_steady_state(arguments: argparse.Namespace) -> None:
         )
         cluster = disk / "cluster"
         options = ["--regions=2", "--replicas-per-region=1", f"--base-port={arguments.base_port}"]
-        create_cluster(arguments.binary, cluster, *options)
+        # Members with the same host would divide the measured replica's memory limit.
+        create_cluster(arguments.binary, cluster, *options, "--hosts=127.0.0.1,127.0.0.2")
         stack.enter_context(start_replica(arguments, cluster / "r1-1", tmpfs, None))
         process = stack.enter_context(
             start_replica(arguments, cluster / "r2-1", disk, arguments.memory_limit_mb)
