@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use recallstore_index::CacheSettings;
 use recallstore_model::{ClusterId, DateTime, Origin, VersionVector};
 use recallstore_replication::{Member, ProtocolSettings};
 
@@ -40,8 +41,9 @@ pub struct Settings {
     pub rebuild_piece_bytes: u64,
     /// Index runs that a replay or rebuild may leave unmerged until it ends.
     pub max_deferred_run_count: usize,
-    /// Capacity of the caches of assistants' index data and of search results' entries.
+    /// Capacity of the cache of assistants' index records and entries.
     pub cache_bytes: u64,
+    pub cache: CacheSettings,
     /// Bytes of local writes that may wait for a commit before more are refused as `overloaded`.
     pub write_queue_bytes: usize,
     /// Larger writes, such as those of an import, have their own queue and a lower priority.
@@ -83,6 +85,7 @@ impl Settings {
             // With 320 B of RAM per memory, the whole log is about 200 tails.
             max_deferred_run_count: 256,
             cache_bytes: budget_bytes * 2 / 3,
+            cache: CacheSettings::default(),
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
             small_write_bytes: 128 << 10,
             backlog_commit_bytes: 0,

@@ -7,7 +7,7 @@ use crate::Replica;
 impl Replica {
     /// The host sets the cache's capacity to the memory that the other parts leave.
     pub fn cache(&self) -> &AssistantCache {
-        &self.views
+        &self.cache
     }
 
     /// Returns the name and the size in bytes of each part.
@@ -18,8 +18,7 @@ impl Replica {
             core.queue.count_foreign_bytes() + core.replicator.count_recent_frame_bytes()
         });
         vec![
-            ("cache_index", self.cache().byte_count()),
-            ("cache_entries", snapshot.entries.byte_count()),
+            ("cache", self.cache.byte_count()),
             ("memtables", index_tails.sum::<usize>() as u64),
             ("compaction", self.count_compaction_bytes()),
             ("replication", replication_bytes),

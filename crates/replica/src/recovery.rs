@@ -5,19 +5,18 @@
 
 use std::sync::Arc;
 
-use recallstore_index::IndexRun;
+use recallstore_index::{AssistantCache, IndexRun};
 use recallstore_model::{LogPosition, VersionVector};
 use recallstore_storage::{
     Damage, Directory, LogRange, LogReader, RowRun, RowTable, Run, RunSet, StorageError,
     StorageResult, Volume, open_log, remove_run_file, truncate_log,
 };
 
-use crate::ReplicaConfig;
 use crate::keys::KeyTable;
 use crate::maintenance::{count_deferrable_runs, derive_row_run};
-use crate::read::entry_cache::EntryCache;
 use crate::snapshot::{DerivedBatch, Layout, Snapshot};
 use crate::write::IndexBacklog;
+use crate::{ReplicaConfig, Settings};
 
 pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Snapshot> {
     let mut log = open_log(volume)?;
@@ -44,9 +43,10 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
     }
     missing_dependencies.remove_satisfied(&watermark);
     let (layout, (cluster, keys, aged)) = (Arc::new(layout), Default::default());
-    let entries = Arc::new(EntryCache::new(config.settings.cache_bytes / 5, config.dimension));
+    let Settings { cache_bytes, cache, .. } = config.settings;
+    let cache = AssistantCache::new(cache_bytes, cache, config.hash_seed());
     let snapshot =
-        Snapshot { log, layout, watermark, missing_dependencies, entries, cluster, keys, aged };
+        Snapshot { log, layout, watermark, missing_dependencies, cache, cluster, keys, aged };
     let mut keys = KeyTable::default();
     // After a failure the scrub worker reports the damage, and tries again until its repair.
     _ = keys.load_entries(&snapshot);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
 use parking_lot::Mutex;
-use recallstore_index::{AssistantCache, CacheSettings};
+use recallstore_index::AssistantCache;
 use recallstore_model::{ErrorCode, StoreError, Timestamp, VersionVector};
 use recallstore_replication::{
     Action, ClockSynchronizer, Message, ReplicaState, Replicator, VersionClock,
@@ -47,7 +47,7 @@ pub struct Replica {
     core: Mutex<Core>,
     /// Used by the commit worker alone, also during I/O.
     pub(crate) log_writer: Mutex<LogWriter>,
-    pub(crate) views: AssistantCache,
+    pub(crate) cache: AssistantCache,
     pub(crate) conflicts: ConflictTracker,
     pub(crate) stalls: StallDetector,
     pub(crate) version_clock: Arc<VersionClock>,
@@ -128,11 +128,7 @@ impl Replica {
         }
         writer.record_recovered_entries(&unflushed);
         let replica = Self {
-            views: AssistantCache::new(
-                settings.cache_bytes / 5 * 4,
-                CacheSettings::default(),
-                config.hash_seed(),
-            ),
+            cache: snapshot.cache.clone(),
             conflicts: ConflictTracker::new(&snapshot, settings.conflict_index_capacity),
             stalls: StallDetector::new(now),
             version_clock,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use recallstore_index::{EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail};
+use recallstore_index::{
+    AssistantCache, EntrySource, IndexBatch, IndexRun, IndexSnapshot, IndexTail,
+};
 use recallstore_model::{
     Dependencies, Entries, ErrorCode, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence,
     StoreError, VersionVector,
@@ -16,7 +18,6 @@ use recallstore_storage::{
 use crate::ReplicaConfig;
 use crate::config::estimate_entry_count;
 use crate::keys::KeyTable;
-use crate::read::entry_cache::EntryCache;
 use crate::time::AgedState;
 
 /// The largest default tail.
@@ -35,7 +36,7 @@ pub(crate) struct Snapshot {
     pub keys: KeyTable,
     pub aged: Arc<AgedState>,
     /// Shared by all snapshots.
-    pub entries: Arc<EntryCache>,
+    pub cache: AssistantCache,
 }
 
 /// The structures that are derived from the log.
@@ -215,23 +216,6 @@ impl EntrySource for Snapshot {
         tracing::debug!("building an assistant from rows during a rebuild");
         let rows = self.rows().list_assistant_rows(assistant, range)?;
         Ok(rows.iter().filter(|row| self.has_entry(row)).map(Row::location).collect())
-    }
-}
-
-/// Reads the live entries of a snapshot through its cache.
-pub(crate) struct CachedEntries<'a>(pub &'a Snapshot);
-
-impl EntrySource for CachedEntries<'_> {
-    fn read_entries(
-        &self,
-        locations: &[LogLocation],
-        mode: ReadMode,
-    ) -> StorageResult<Vec<OwnedEntry>> {
-        self.0.entries.read_entries(&self.0.log, locations, mode)
-    }
-
-    fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>> {
-        self.0.locate_entries(assistant, range)
     }
 }
 

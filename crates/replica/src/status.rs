@@ -85,7 +85,7 @@ impl Replica {
             backlog: IndexBacklog::measure(&snapshot, &self.config.settings).0,
             unflushed_bytes: snapshot.log.end() - flushed.end,
             run_count: snapshot.layout.index_runs.len(),
-            cache_bytes: self.views.byte_count() + snapshot.entries.byte_count(),
+            cache_bytes: self.cache.byte_count(),
             kernel: recallstore_vector::get_kernel_name(),
         };
         let losses = snapshot.keys.losses.iter_unaccepted();

@@ -7,7 +7,8 @@ use crate::error::Failure;
 use crate::snapshot::{Snapshot, build_bare_winner_error, check_row_entry};
 
 /// The rows that determine a memory's state in one snapshot.
-pub(crate) struct StoredMemory {
+pub(crate) struct StoredMemory<'a> {
+    pub assistant: &'a str,
     pub key: RowKey,
     /// Empty if the id was never written.
     pub heads: Heads<Row>,
@@ -20,19 +21,19 @@ impl Snapshot {
         self.rows().find_winner(RowKey::for_erase(assistant), mode)
     }
 
-    pub fn find_memory(
+    pub fn find_memory<'a>(
         &self,
-        assistant: &str,
+        assistant: &'a str,
         id: &str,
         mode: ReadMode,
-    ) -> StorageResult<StoredMemory> {
+    ) -> StorageResult<StoredMemory<'a>> {
         let key = RowKey::for_memory(assistant, id);
         let heads = self.rows().find_heads(key, mode)?;
-        Ok(StoredMemory { key, heads, erase: self.find_erase(assistant, mode)? })
+        Ok(StoredMemory { assistant, key, heads, erase: self.find_erase(assistant, mode)? })
     }
 }
 
-impl StoredMemory {
+impl StoredMemory<'_> {
     pub fn is_live(&self) -> bool {
         self.heads.is_live(self.erase.as_ref().map(Row::timestamp).unwrap_or_default())
     }
@@ -56,7 +57,8 @@ impl StoredMemory {
         let siblings = self.heads[1..].iter().filter(|row| snapshot.has_entry(row));
         let rows = self.heads[..1].iter().chain(siblings);
         let locations = Vec::from_iter(rows.clone().map(Row::location));
-        let entries = snapshot.entries.read_entries(&snapshot.log, &locations, mode)?;
+        let entries =
+            snapshot.cache.read_entries(&snapshot.index(), self.assistant, &locations, mode)?;
         entries.into_iter().zip(rows).map(|(entry, row)| check_row_entry(row, entry)).collect()
     }
 

@@ -157,18 +157,18 @@ mod tests {
                 |offset: usize| file.read_bytes_at(offset as u64, 1850, ReadMode::NonBlocking).ok();
             let read_ranges = || Vec::from_iter(offsets.iter().copied().map(read_range));
 
-            let (_, deferred) = collect_deferred_reads(Vec::new(), read_ranges);
+            let (_, deferred) = collect_deferred_reads(&mut Vec::new(), read_ranges);
             assert!(!deferred.is_empty());
             let completed = perform_reads(deferred).await;
             assert_eq!(completed.is_some(), IoUring::new(1).is_ok());
-            let Some(completed) = completed else { return };
-            let (results, _) = collect_deferred_reads(completed, read_ranges);
+            let Some(mut completed) = completed else { return };
+            let (results, _) = collect_deferred_reads(&mut completed, read_ranges);
             for (offset, bytes) in offsets.iter().zip(results) {
                 assert!(bytes.unwrap() == content[*offset..][..1850]);
             }
 
             let (_, deferred) =
-                collect_deferred_reads(Vec::new(), || read_range(content.len() - 1849));
+                collect_deferred_reads(&mut Vec::new(), || read_range(content.len() - 1849));
             assert!(perform_reads(deferred).await.is_none());
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use recallstore_replica::{ProtocolSettings, Settings, TICK_INTERVAL};
+use recallstore_replica::{CacheSettings, ProtocolSettings, Settings, TICK_INTERVAL};
 
 use crate::faults::Fault;
 use crate::random::Draw;
@@ -171,6 +171,7 @@ fn draw_compaction_settings(settings: Settings, seed: u64) -> Settings {
     Settings {
         compaction_plan_bytes: rng.draw_item(&[64, 512, 1 << 20]),
         conflict_index_capacity: Rng::with_seed(!seed).fork().draw_item(&[2, 1000, 1000]),
+        cache: CacheSettings { view_part_bytes: rng.draw_item(&[1, 512, 2 << 20, 2 << 20]) },
         ..settings
     }
 }

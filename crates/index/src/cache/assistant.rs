@@ -1,31 +1,41 @@
-//! One cached assistant.
+//! One cached assistant: its index records, and some of its log entries.
 
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-use recallstore_model::LogPosition;
-use recallstore_storage::{ReadMode, StorageError, StorageResult};
+use parking_lot::{Mutex, RwLock};
+use recallstore_model::{Entry, LogLocation, LogPosition, OperationKind, OwnedEntry};
+use recallstore_storage::{ReadMode, StorageError, StorageResult, charge_memory};
 
 use super::CacheMiss;
+use super::entries::EntryMap;
+use super::priority::Footprint;
 use super::table::Table;
 use crate::budget::WorkBudget;
-use crate::{AssistantView, IndexSnapshot};
+use crate::{AssistantView, EntrySource, IndexSnapshot};
 
 /// The table slot, the `CachedAssistant` and the allocator's overhead, apart from the name.
-const ASSISTANT_OVERHEAD_BYTES: usize = 384;
+const ASSISTANT_OVERHEAD_BYTES: usize = 512;
 /// Exceeds a usual advance by far, so that concurrent readers stay on their event loops.
 const NON_BLOCKING_LOCK_TIMEOUT: Duration = Duration::from_micros(100);
 
-/// Its locks are taken in the order `state`, `charged_bytes`.
+/// Its locks are taken in the order `state`, `entries`, `footprint`.
 pub(crate) struct CachedAssistant {
     name: Arc<str>,
     name_hash: u64,
     table: Weak<Table>,
     /// Held while the view is loaded or advanced, but not while it is scanned.
     state: Mutex<ViewState>,
+    entries: RwLock<EntryState>,
     /// This assistant's part of the table's total. It is `None` after the eviction.
-    charged_bytes: Mutex<Option<usize>>,
+    footprint: Mutex<Option<Footprint>>,
+}
+
+#[derive(Default)]
+struct EntryState {
+    map: EntryMap,
+    /// Follows the last applied entry. A reader that has not seen it could insert a dead one.
+    written_end: LogPosition,
 }
 
 struct ViewState {
@@ -46,7 +56,8 @@ impl CachedAssistant {
         Arc::new_cyclic(|owner| {
             let view = Arc::new(AssistantView::new(name.clone(), dimension, owner.clone()));
             let state = Mutex::new(ViewState { view, end: LogPosition(0), needs_repack: false });
-            Self { name, name_hash, table, state, charged_bytes: Mutex::new(Some(0)) }
+            let footprint = Mutex::new(Some(Footprint::default()));
+            Self { name, name_hash, table, state, entries: RwLock::default(), footprint }
         })
     }
 
@@ -64,7 +75,115 @@ impl CachedAssistant {
     }
 
     pub(super) fn mark_evicted(&self, table: &Table) {
-        table.record_resize(self.charged_bytes.lock().take().unwrap_or(0), 0);
+        table.record_resize(self.footprint.lock().take().unwrap_or_default().byte_count(), 0);
+    }
+
+    pub(super) fn get_footprint(&self) -> Footprint {
+        self.footprint.lock().unwrap_or_default()
+    }
+
+    /// Returns the entries at `locations`, and reads those that are not cached from `source`.
+    ///
+    /// With `live_at`, a position before which the caller has seen every entry of this assistant,
+    /// it may cache the entries that it reads.
+    pub fn read_entries(
+        &self,
+        source: &dyn EntrySource,
+        locations: &[LogLocation],
+        live_at: Option<LogPosition>,
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        let hits = self.entries.read().map.find_entries(locations);
+        charge_memory(hits.iter().flatten().map(|hit| hit.as_entry().byte_count()).sum())?;
+        let misses = locations.iter().zip(&hits).filter(|(_, hit)| hit.is_none());
+        let misses = Vec::from_iter(misses.map(|(location, _)| *location));
+        let mut loaded = Vec::new();
+        if !misses.is_empty() {
+            loaded = source.read_entries(&misses, mode)?;
+            if let Some((table, live_at)) = self.table.upgrade().zip(live_at) {
+                self.insert_entries(&table, &misses, &loaded, live_at);
+            }
+        }
+        let mut loaded = loaded.into_iter();
+        Ok(hits.into_iter().filter_map(|hit| hit.or_else(|| loaded.next())).collect())
+    }
+
+    /// Drops the versions that `entry` replaces, and with `should_insert` keeps it instead.
+    pub(super) fn apply_entry(
+        &self,
+        table: &Table,
+        position: LogPosition,
+        entry: Entry<'_>,
+        should_insert: bool,
+    ) {
+        let should_insert = should_insert
+            && entry.operation().has_content()
+            && !entry.is_bare()
+            && table.may_admit_entry(self, entry.byte_count());
+        let id_hash = table.hash_text(entry.id());
+        self.update_entries(table, |EntryState { map, written_end }| {
+            *written_end = position + 1;
+            match entry.operation() {
+                OperationKind::Erase => *map = EntryMap::default(),
+                _ => map.remove_versions(id_hash),
+            }
+            if should_insert {
+                map.insert_entry(id_hash, position, entry);
+            }
+        });
+    }
+
+    pub(super) fn clear_entries(&self, table: &Table) {
+        // The entries are freed after the lock is released.
+        drop(self.update_entries(table, |state| std::mem::take(&mut state.map)));
+    }
+
+    /// Brings a loaded view up to `snapshot`, unless that would wait or read the disk.
+    pub(super) fn refresh_view(&self, table: &Table, snapshot: &IndexSnapshot<'_>) {
+        if let Some(mut state) = self.state.try_lock().filter(|state| state.end > LogPosition(0)) {
+            // The next reader repeats a failed advance, and reports its error.
+            _ = (self.advance_view(table, &mut state, snapshot, ReadMode::NonBlocking))
+                .inspect_err(|_| self.update_size(&state.view));
+        }
+    }
+
+    fn insert_entries(
+        &self,
+        table: &Table,
+        locations: &[LogLocation],
+        entries: &[OwnedEntry],
+        live_at: LogPosition,
+    ) {
+        if !table.may_admit_entry(self, entries[0].as_entry().byte_count()) {
+            return;
+        }
+        self.update_entries(table, |EntryState { map, written_end }| {
+            for (location, entry) in locations.iter().zip(entries.iter().map(OwnedEntry::as_entry))
+            {
+                if *written_end <= live_at && !entry.is_bare() && entry.assistant() == self.name() {
+                    map.insert_entry(table.hash_text(entry.id()), location.position, entry);
+                }
+            }
+        });
+        if !table.evict_excess() {
+            self.clear_entries(table);
+        }
+    }
+
+    fn update_entries<T>(&self, table: &Table, update: impl FnOnce(&mut EntryState) -> T) -> T {
+        let state = &mut *self.entries.write();
+        let value = update(state);
+        let (entry_count, entry_bytes) = (state.map.len(), state.map.byte_count());
+        self.update_footprint(table, |old| Footprint { entry_count, entry_bytes, ..old });
+        value
+    }
+
+    /// Returns false if the assistant was evicted.
+    fn update_footprint(&self, table: &Table, update: impl FnOnce(Footprint) -> Footprint) -> bool {
+        let Some(footprint) = &mut *self.footprint.lock() else { return false };
+        let old = std::mem::replace(footprint, update(*footprint));
+        table.record_resize(old.byte_count(), footprint.byte_count());
+        true
     }
 
     pub(super) fn get_view(
@@ -96,7 +215,7 @@ impl CachedAssistant {
     /// Accounts for `view`, which also grows when a query builds a filter column.
     pub fn update_size(&self, view: &AssistantView) {
         if let Some(table) = self.table.upgrade() {
-            self.resize_view(&table, view.byte_count());
+            self.resize_view(&table, view.byte_count(), view.live_count());
         }
     }
 
@@ -115,7 +234,10 @@ impl CachedAssistant {
                 let added_bytes = sources.estimate_bytes();
                 if added_bytes > table.settings.view_part_bytes {
                     let view_bytes = state.view.byte_count() + added_bytes;
-                    if !(table.may_admit(view_bytes) && self.resize_view(table, view_bytes)) {
+                    let live_count = state.view.live_count();
+                    if !table.may_admit_view(view_bytes)
+                        || !self.resize_view(table, view_bytes, live_count)
+                    {
                         return Ok(false);
                     }
                 }
@@ -129,21 +251,22 @@ impl CachedAssistant {
         if state.needs_repack {
             Arc::make_mut(&mut state.view).repack_segments(budget)?;
             state.needs_repack = false;
-            self.resize_view(table, state.view.byte_count());
+            self.resize_view(table, state.view.byte_count(), state.view.live_count());
         }
         Ok(true)
     }
 
     /// Evicts others to make room, or else this assistant. Returns whether it is still cached.
-    fn resize_view(&self, table: &Table, view_bytes: usize) -> bool {
-        let byte_count = ASSISTANT_OVERHEAD_BYTES + self.name.len() + view_bytes;
-        match &mut *self.charged_bytes.lock() {
-            Some(charged) => {
-                table.record_resize(std::mem::replace(charged, byte_count), byte_count)
-            }
-            None => return false,
+    pub(super) fn resize_view(&self, table: &Table, view_bytes: usize, live_count: usize) -> bool {
+        let view_bytes = ASSISTANT_OVERHEAD_BYTES + self.name.len() + view_bytes;
+        if !self.update_footprint(table, |old| Footprint { view_bytes, live_count, ..old }) {
+            return false;
         }
-        let has_room = byte_count <= table.capacity_bytes() && table.evict_excess();
+        let has_room = view_bytes <= table.capacity_bytes()
+            && (table.evict_excess() || {
+                self.clear_entries(table);
+                table.evict_excess()
+            });
         if !has_room {
             table.remove(self);
         }

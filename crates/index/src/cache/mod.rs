@@ -1,6 +1,10 @@
 //! The cache of assistants, bounded in bytes. Its capacity can change while it is in use.
+//!
+//! It holds each assistant's index records, and the log entries that are worth their memory.
+//! Commits update the cached assistants, so only an eviction makes one cold (journal/one-cache.md).
 
 mod assistant;
+mod entries;
 mod priority;
 mod table;
 
@@ -8,10 +12,11 @@ use std::fmt;
 use std::sync::Arc;
 
 pub(crate) use assistant::CachedAssistant;
+use recallstore_model::{Entries, LogLocation, LogPosition, OwnedEntry};
 use recallstore_storage::{ReadMode, StorageResult};
 use table::Table;
 
-use crate::{AssistantView, IndexSnapshot};
+use crate::{AssistantView, IndexSnapshot, IndexTail};
 
 #[derive(Clone, Copy, Debug)]
 pub struct CacheSettings {
@@ -35,6 +40,8 @@ pub enum CacheMiss {
     TooLarge,
 }
 
+/// A clone refers to the same cache.
+#[derive(Clone)]
 pub struct AssistantCache {
     table: Arc<Table>,
 }
@@ -75,6 +82,53 @@ impl AssistantCache {
         // The assistant is inserted before the load, so that concurrent readers wait for one load.
         let cached = self.table.get_or_insert(assistant, snapshot.dimension());
         cached.get_view(&self.table, snapshot, mode)
+    }
+
+    /// Makes `assistant` cached without loading its view, so that `read_entries` keeps its entries.
+    pub fn record_lookup(&self, assistant: &str, dimension: usize) {
+        let cached = self.table.get_or_insert(assistant, dimension);
+        if cached.get_footprint().view_bytes == 0 {
+            cached.resize_view(&self.table, 0, 0);
+        }
+    }
+
+    /// Reads entries of `assistant` that are live in `snapshot`, through the cache if it is there.
+    pub fn read_entries(
+        &self,
+        snapshot: &IndexSnapshot<'_>,
+        assistant: &str,
+        locations: &[LogLocation],
+        mode: ReadMode,
+    ) -> StorageResult<Vec<OwnedEntry>> {
+        match self.table.find_assistant(assistant) {
+            Some(cached) => {
+                cached.read_entries(snapshot.source, locations, Some(snapshot.end), mode)
+            }
+            None => snapshot.source.read_entries(locations, mode),
+        }
+    }
+
+    /// Removes the entries that synced `frames` at `position` replace. With `should_insert`, the
+    /// cached assistants get the new ones.
+    pub fn apply_frames(&self, frames: &Entries, position: LogPosition, should_insert: bool) {
+        for (offset, entry) in frames.iter_with_offsets().filter(|(_, entry)| !entry.is_skip()) {
+            if let Some(cached) = self.table.find_assistant(entry.assistant()) {
+                cached.apply_entry(&self.table, position + offset, entry, should_insert);
+                if !self.table.evict_excess() {
+                    cached.clear_entries(&self.table);
+                }
+            }
+        }
+    }
+
+    /// Adds the records of `tail` to the cached views, so that none has to read them from its run.
+    pub fn refresh_views(&self, snapshot: &IndexSnapshot<'_>, tail: &IndexTail) {
+        let mut assistants = Vec::new();
+        tail.visit_assistants(snapshot.end, |name| {
+            assistants
+                .extend(str::from_utf8(name).ok().and_then(|name| self.table.find_assistant(name)));
+        });
+        assistants.into_iter().for_each(|cached| cached.refresh_view(&self.table, snapshot));
     }
 }
 

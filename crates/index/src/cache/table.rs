@@ -3,19 +3,21 @@
 use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 
 use foldhash::quality::FixedState;
 use indexmap::IndexMap;
 use parking_lot::RwLock;
 use smallvec::SmallVec;
 
-use super::priority::LookupHistory;
+use super::priority::{LookupHistory, Part};
 use super::{CacheSettings, CachedAssistant};
 
 const SHARD_COUNT: usize = 64;
 /// An eviction takes the assistant with the lowest priority among this many.
 const SAMPLE_COUNT: usize = 16;
+/// The weight of the latest victim in the mean priority of victims.
+const VICTIM_WEIGHT: f32 = 1.0 / 16.0;
 
 /// Aligned, so that no two locks share a cache line.
 #[repr(align(128))]
@@ -28,7 +30,9 @@ pub(super) struct Table {
     hasher: FixedState,
     history: LookupHistory,
     capacity_bytes: AtomicUsize,
-    view_bytes: AtomicUsize,
+    used_bytes: AtomicUsize,
+    /// The bits of the moving mean of the victims' priorities. An entry below it is not admitted.
+    victim_priority: AtomicU32,
     /// Seeds the choice of each sample.
     sample_number: AtomicU64,
 }
@@ -43,13 +47,14 @@ impl Table {
             hasher: FixedState::with_seed(hash_seed),
             history: LookupHistory::new(capacity_bytes),
             capacity_bytes: capacity_bytes.into(),
-            view_bytes: 0.into(),
+            used_bytes: 0.into(),
+            victim_priority: 0.into(),
             sample_number: 0.into(),
         }
     }
 
     pub fn byte_count(&self) -> usize {
-        self.view_bytes.load(Relaxed)
+        self.used_bytes.load(Relaxed)
     }
 
     pub fn capacity_bytes(&self) -> usize {
@@ -63,12 +68,21 @@ impl Table {
 
     /// Replaces `old_bytes` by `new_bytes` in the total.
     pub fn record_resize(&self, old_bytes: usize, new_bytes: usize) {
-        self.view_bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+        self.used_bytes.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
+    }
+
+    pub fn hash_text(&self, text: &str) -> u64 {
+        self.hasher.hash_one(text)
+    }
+
+    /// Does not count as a use of the assistant.
+    pub fn find_assistant(&self, name: &str) -> Option<Arc<CachedAssistant>> {
+        self.get_shard(self.hash_text(name)).0.read().get(name).cloned()
     }
 
     /// Counts as a use of the assistant. A new one is empty.
     pub fn get_or_insert(self: &Arc<Self>, name: &str, dimension: usize) -> Arc<CachedAssistant> {
-        let name_hash = self.hasher.hash_one(name);
+        let name_hash = self.hash_text(name);
         self.history.record_lookup(name_hash);
         let shard = &self.get_shard(name_hash).0;
         if let Some(assistant) = shard.read().get(name) {
@@ -94,30 +108,46 @@ impl Table {
     }
 
     /// Whether a view of `view_bytes` may evict others. It must leave room for the small ones.
-    pub fn may_admit(&self, view_bytes: usize) -> bool {
+    pub fn may_admit_view(&self, view_bytes: usize) -> bool {
         view_bytes <= self.capacity_bytes() / 4 * 3
+    }
+
+    /// Whether an entry of `entry_bytes` would save more disk time than what it would evict.
+    pub fn may_admit_entry(&self, assistant: &CachedAssistant, entry_bytes: usize) -> bool {
+        self.byte_count() < self.capacity_bytes() / 16 * 15
+            || self.history.estimate_frequency(assistant.name_hash())
+                * assistant.get_footprint().estimate_entry_value(entry_bytes)
+                >= f32::from_bits(self.victim_priority.load(Relaxed))
     }
 
     /// Evicts until the cache is within its capacity. Returns false if the rest is in use.
     pub fn evict_excess(&self) -> bool {
         while self.byte_count() > self.capacity_bytes() {
-            let Some(victim) = self.select_victim() else { return false };
-            self.remove(&victim);
+            let Some((priority, part, victim)) = self.select_victim() else { return false };
+            let mean = f32::from_bits(self.victim_priority.load(Relaxed));
+            // The limit keeps one victim in a burst from blocking all admissions.
+            let priority = if mean > 0.0 { priority.min(4.0 * mean) } else { priority };
+            let mean = mean + (priority - mean) * VICTIM_WEIGHT;
+            self.victim_priority.store(mean.to_bits(), Relaxed);
+            match part {
+                Part::Entries => victim.clear_entries(self),
+                Part::Whole => self.remove(&victim),
+            }
         }
         true
     }
 
-    fn select_victim(&self) -> Option<Arc<CachedAssistant>> {
+    fn select_victim(&self) -> Option<(f32, Part, Arc<CachedAssistant>)> {
         let random = self.hasher.hash_one(self.sample_number.fetch_add(1, Relaxed));
         let shards = (0..SHARD_COUNT as u64).map(|step| self.get_shard(random.wrapping_add(step)));
         let candidates = shards.flat_map(|shard| shard.sample_assistants((random >> 32) as usize));
         let with_priority = |assistant: Arc<CachedAssistant>| {
-            (self.history.estimate_rate(assistant.name_hash()), assistant)
+            let (part, value) = assistant.get_footprint().select_cheapest_part();
+            (self.history.estimate_rate(assistant.name_hash()) * value, part, assistant)
         };
         (candidates.filter(|assistant| !assistant.is_in_use()).take(SAMPLE_COUNT))
             .map(with_priority)
-            .min_by(|(left, _), (right, _)| left.total_cmp(right))
-            .map(|(_, assistant)| assistant)
+            .min_by(|left, right| left.0.total_cmp(&right.0))
     }
 
     fn get_shard(&self, hash: u64) -> &Shard {

@@ -12,9 +12,11 @@ use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 use super::matcher::{Locations, Matcher};
 use crate::budget::Work;
 use crate::chunk::ChunkData;
-
 use crate::view::ViewChunk;
 use crate::{AssistantView, EntrySource};
+
+/// Longer pages are exports, which must not evict the entries that searches use.
+const MAX_CACHED_PAGE_LENGTH: usize = 200;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum ListOrder {
@@ -106,6 +108,7 @@ impl<'a> Listing<'a> {
     /// Call it once per assistant, in any order. After an error, discard the listing.
     pub fn scan_view(&mut self, view: &AssistantView) -> StorageResult<()> {
         self.matcher.budget.check_work(Work::ReadEntries(self.limit.min(view.live_count())))?;
+        self.matcher.attach_view(view, self.limit <= MAX_CACHED_PAGE_LENGTH);
         let result = match self.order {
             ListOrder::Id => self.scan_by_id(view),
             ListOrder::Newest => self.scan_by_date(view),

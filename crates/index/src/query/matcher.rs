@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
-use recallstore_model::{Entry, LogLocation, OwnedEntry, merge_entries};
+use recallstore_model::{Entry, LogLocation, LogPosition, OwnedEntry, merge_entries};
 use recallstore_storage::{Damage, ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
+use crate::cache::CachedAssistant;
 use crate::cancellation::check_not_cancelled;
 use crate::chunk::{Chunk, ChunkData};
 use crate::{AssistantView, EntrySource};
@@ -20,13 +21,27 @@ pub(super) type Locations = smallvec::SmallVec<[LogLocation; 1]>;
 pub(super) struct Matcher<'a> {
     filter: Option<&'a Filter>,
     source: &'a dyn EntrySource,
+    /// The owner of the current view, and the position up to which new entries may be cached.
+    cached: Option<(Arc<CachedAssistant>, Option<LogPosition>)>,
     pub budget: WorkBudget,
     has_built_column: bool,
 }
 
 impl<'a> Matcher<'a> {
     pub fn new(filter: Option<&'a Filter>, source: &'a dyn EntrySource, mode: ReadMode) -> Self {
-        Self { filter, source, budget: WorkBudget::new(mode), has_built_column: false }
+        Self {
+            filter,
+            source,
+            cached: None,
+            budget: WorkBudget::new(mode),
+            has_built_column: false,
+        }
+    }
+
+    /// Reads through the cached entries of `view` from now on. With `should_insert` it adds to them.
+    pub fn attach_view(&mut self, view: &AssistantView, should_insert: bool) {
+        let live_at = should_insert.then(|| view.content_end());
+        self.cached = view.find_owner().map(|owner| (owner, live_at));
     }
 
     /// Returns the subset of `slots` that may match.
@@ -89,7 +104,11 @@ impl<'a> Matcher<'a> {
         let byte_count = locations.iter().map(|location| location.byte_count as usize).sum();
         self.budget.record_work(Work::ReadEntries(locations.len()))?;
         self.budget.record_work(Work::LoadBlockBytes(byte_count))?;
-        self.source.read_entries(locations, self.budget.mode())
+        let mode = self.budget.mode();
+        match &self.cached {
+            Some((cached, live_at)) => cached.read_entries(self.source, locations, *live_at, mode),
+            None => self.source.read_entries(locations, mode),
+        }
     }
 
     /// Whether `entry`, which belongs to a selected slot, matches.

@@ -83,6 +83,7 @@ impl<'a> Search<'a> {
         self.matcher.budget.reserve_work(Work::ScanCodeBytes(code_bytes))?;
         self.matcher.budget.check_work(Work::ReadEntries(hit_count))?;
         self.results.hits.reserve(hit_count + 1);
+        self.matcher.attach_view(view, true);
         self.score_candidates(view.assistant(), CandidateQueue::new(self.query, &selections))
     }
 

@@ -153,8 +153,13 @@ impl AssistantView {
         self.segments.iter().flat_map(|segment| &segment.chunks)
     }
 
+    /// Returns `None` unless the view is cached.
+    pub(crate) fn find_owner(&self) -> Option<Arc<CachedAssistant>> {
+        self.owner.upgrade()
+    }
+
     pub(crate) fn report_size(&self) {
-        if let Some(owner) = self.owner.upgrade() {
+        if let Some(owner) = self.find_owner() {
             owner.update_size(self);
         }
     }

@@ -26,6 +26,9 @@ impl Replica {
             || rows.write_run(create_writer(Directory::Rows)?),
         )?;
         let (index_run, row_run) = (Arc::new(index_run), Arc::new(row_run?));
+        if !self.is_replaying() {
+            self.cache.refresh_views(&self.snapshot.load_full().index(), index);
+        }
         self.publish_layout(|layout| {
             layout.row_runs = layout.row_runs.replace_range(range, Some(row_run));
             layout.index_runs = layout.index_runs.replace_range(range, Some(index_run));

@@ -22,7 +22,7 @@ impl Replica {
     pub fn start_rebuild(&self) {
         tracing::info!("rebuilding the index on request");
         self.drop_index_runs(|_| true);
-        self.views.clear();
+        self.cache.clear();
     }
 
     pub(crate) fn rebuild_run(&self) -> StorageResult<bool> {

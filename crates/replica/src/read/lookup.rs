@@ -26,7 +26,11 @@ impl Replica {
         check_assistant(assistant)?;
         check_id(id)?;
         let mut response = self.execute_read(token, |attempt| {
-            attempt.find_memory(assistant, id, mode)?.read_entry(attempt.snapshot, mode)
+            let memory = attempt.find_memory(assistant, id, mode)?;
+            if memory.is_live() {
+                self.cache.record_lookup(assistant, self.config.dimension);
+            }
+            memory.read_entry(attempt.snapshot, mode)
         })?;
         response.context.record_entries(&response.value);
         Ok(response)

@@ -1,6 +1,5 @@
 //! Reads. Each one answers from a single snapshot, and reports that snapshot's watermark.
 
-pub(crate) mod entry_cache;
 pub(crate) mod export;
 mod lookup;
 pub(crate) mod request;
@@ -40,7 +39,12 @@ impl ReadAttempt<'_> {
         self.newest.update(|newest| newest.max((timestamp, version)));
     }
 
-    fn find_memory(self, assistant: &str, id: &str, mode: ReadMode) -> StorageResult<StoredMemory> {
+    fn find_memory<'n>(
+        self,
+        assistant: &'n str,
+        id: &str,
+        mode: ReadMode,
+    ) -> StorageResult<StoredMemory<'n>> {
         let memory = self.snapshot.find_memory(assistant, id, mode)?;
         for row in memory.heads.winner().into_iter().chain(&memory.erase) {
             self.observe_version(row.timestamp(), row.version);

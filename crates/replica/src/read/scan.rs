@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use recallstore_index::{
-    AssistantView, CacheMiss, EntrySource, ListOrder, ListPage, Listing, Search, SearchResults,
+    AssistantView, CacheMiss, ListOrder, ListPage, Listing, Search, SearchResults,
 };
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
@@ -20,7 +20,7 @@ use recallstore_vector::{Query, embed_text};
 
 use super::ReadAttempt;
 use crate::error::{Failure, require_blocking};
-use crate::snapshot::{CachedEntries, Snapshot, build_bare_winner_error};
+use crate::snapshot::{Snapshot, build_bare_winner_error};
 use crate::{
     AssistantPage, ListRequest, QueryInput, ReadResponse, Replica, RequestResult, Scope,
     SearchRequest,
@@ -28,8 +28,6 @@ use crate::{
 
 /// Assistant names that a prefix scan takes from the index at a time.
 const NAME_PAGE_SIZE: usize = 1024;
-/// Longer pages are exports, which must not evict the entries that searches use.
-const MAX_CACHED_PAGE_LENGTH: usize = 200;
 
 /// A prefix scan reads at most this much log to find the assistants in index gaps.
 const MAX_GAP_SCAN_BYTES: u64 = 256 << 20;
@@ -71,9 +69,8 @@ impl Replica {
             }
         };
         let mut response = self.execute_read(token, |attempt| {
-            let entries = CachedEntries(attempt.snapshot);
             let mut search =
-                Search::new(&query, kind, *k, filter.as_ref(), *min_score, &entries, mode);
+                Search::new(&query, kind, *k, filter.as_ref(), *min_score, attempt.snapshot, mode);
             self.visit_views(attempt, scope, None, mode, |_, view| {
                 search.scan_view(view).map(ControlFlow::Continue)
             })?;
@@ -141,7 +138,7 @@ impl Replica {
     pub(crate) fn load_view(&self, assistant: &str) -> RequestResult<Arc<AssistantView>> {
         let response = self.execute_read(&Token::default(), |attempt| {
             let index = attempt.snapshot.index();
-            let cached = self.views.get_view(&index, assistant, ReadMode::Blocking)?;
+            let cached = self.cache.get_view(&index, assistant, ReadMode::Blocking)?;
             Ok(cached.or_else(|_| index.build_view(assistant))?)
         })?;
         Ok(response.value)
@@ -155,11 +152,8 @@ impl Replica {
     ) -> Result<ListPage, Failure> {
         let is_by_id = matches!(order, ListOrder::Id);
         let start = cursor.as_ref().filter(|_| is_by_id).map(|cursor| cursor.assistant.as_str());
-        let is_cached = *limit <= MAX_CACHED_PAGE_LENGTH && matches!(scope, Scope::Named(_));
-        let entries: &dyn EntrySource =
-            if is_cached { &CachedEntries(attempt.snapshot) } else { attempt.snapshot };
         let mut listing =
-            Listing::new(*order, cursor.as_ref(), *limit, filter.as_ref(), entries, mode);
+            Listing::new(*order, cursor.as_ref(), *limit, filter.as_ref(), attempt.snapshot, mode);
         self.visit_views(attempt, scope, start, mode, |_, view| {
             listing.scan_view(view)?;
             Ok(stop_if(is_by_id && listing.is_full()))

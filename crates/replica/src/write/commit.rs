@@ -146,7 +146,7 @@ impl Replica {
                 || writer.append_frames(frames, self.select_cache_policy()),
                 || apply_group(&spans, batches, &snapshot),
             )?;
-            self.cache_local_entries(&spans[0], &snapshot);
+            self.update_cache(&spans, snapshot.log.end());
             self.publish_group(applied, &snapshot, writer);
             self.update_core(|core, now| {
                 core.replicator.handle_commit(spans, now);
@@ -284,12 +284,13 @@ impl Replica {
         (span, pending)
     }
 
-    /// A session usually searches where it wrote. An import must not evict what searches use.
-    fn cache_local_entries(&self, first_span: &FrameSpan, previous: &Snapshot) {
-        if first_span.origin() == self.config.origin
-            && first_span.frames().byte_count() <= self.config.settings.small_write_bytes
-        {
-            previous.entries.insert_frames(first_span.frames(), previous.log.end());
+    /// Applies the synced `spans`, which start at `position`, to the cached assistants.
+    fn update_cache(&self, spans: &[FrameSpan], mut position: LogPosition) {
+        // A backlog must not evict what searches use, and its copies would slow the replay.
+        let should_insert = !self.is_replaying();
+        for frames in spans.iter().map(FrameSpan::frames) {
+            self.cache.apply_frames(frames, position, should_insert);
+            position = position + frames.byte_count();
         }
     }
 

@@ -10,6 +10,8 @@ use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
     PreparedWrite, ReadMode, RequestError, RequestResult, WriteResponse, collect_deferred_reads,
 };
+#[cfg(target_os = "linux")]
+use recallstore_storage::DeferredRead;
 use recallstore_storage::{MemoryUsage, ReadCause, meter_memory};
 use serde_json::value::RawValue;
 use tokio::sync::oneshot;
@@ -134,12 +136,13 @@ impl RequestExecutor {
         let mut disk_permit: Option<DiskPermit> = None;
         loop {
             let (result, usage);
+            let mut deferred = Vec::new();
             if is_inline {
                 workload.get_read_cause().assign_to_thread();
                 // The closure captures nothing, so its box does not allocate.
                 let allowance = Box::new(|byte_count| byte_count <= MAX_INLINE_READ_BYTES);
                 let run_call = || meter_memory(allowance, || call(ReadMode::NonBlocking));
-                ((result, usage), reads) = collect_deferred_reads(reads, run_call);
+                ((result, usage), deferred) = collect_deferred_reads(&mut reads, run_call);
             } else {
                 disk_permit = None;
                 let run_call = move || (call(ReadMode::Blocking), call);
@@ -163,7 +166,9 @@ impl RequestExecutor {
                 Ok(value) => return Ok(value),
                 #[cfg(target_os = "linux")]
                 Err(RequestError::WouldBlock)
-                    if !reads.is_empty() && read_round_count < MAX_READ_ROUND_COUNT =>
+                    if !deferred.is_empty()
+                        && read_round_count < MAX_READ_ROUND_COUNT
+                        && self.retain_reads(&mut reads, base_bytes) =>
                 {
                     read_round_count += 1;
                     // A write makes few reads, and a repeat must get its receipt under overload.
@@ -171,8 +176,10 @@ impl RequestExecutor {
                         let permit = api.pools.disk_reads.acquire_permit(tenant, self.is_displaced);
                         disk_permit = Some(permit.await?);
                     }
-                    reads = api.pools.disk_reads.perform_reads(reads).await.unwrap_or_default();
-                    is_inline = !reads.is_empty();
+                    match api.pools.disk_reads.perform_reads(deferred).await {
+                        Some(completed) => reads.extend(completed),
+                        None => (reads, is_inline) = (Vec::new(), false),
+                    }
                 }
                 Err(RequestError::WouldBlock) => (reads, is_inline) = (Vec::new(), false),
                 Err(RequestError::Failed(
@@ -193,6 +200,15 @@ impl RequestExecutor {
                 Err(RequestError::Failed(error)) => return Err(error),
             }
         }
+    }
+
+    /// Reserves memory for the `completed` reads that the next round needs again, and drops the
+    /// others. The cache keeps all index blocks, but only the entries that are worth their memory.
+    #[cfg(target_os = "linux")]
+    fn retain_reads(&mut self, completed: &mut Vec<DeferredRead>, base_bytes: usize) -> bool {
+        completed.retain(|read| read.cause() != ReadCause::IndexBlocks);
+        let byte_count: usize = completed.iter().map(DeferredRead::count_buffer_bytes).sum();
+        self.memory.try_resize(self.tenant, base_bytes + byte_count)
     }
 
     /// Runs `job`, which parses or renders about `byte_count` bytes, inline if it is short.

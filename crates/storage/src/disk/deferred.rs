@@ -15,19 +15,20 @@ thread_local! {
 }
 
 struct Scope {
-    #[cfg_attr(not(target_os = "linux"), allow(dead_code))]
     completed: Vec<DeferredRead>,
     deferred: Vec<DeferredRead>,
 }
 
 /// Runs `call`, whose reads `completed` may serve, and returns the reads that it deferred.
 pub fn collect_deferred_reads<T>(
-    completed: Vec<DeferredRead>,
+    completed: &mut Vec<DeferredRead>,
     call: impl FnOnce() -> T,
 ) -> (T, Vec<DeferredRead>) {
-    SCOPE.set(Some(Scope { completed, deferred: Vec::new() }));
+    SCOPE.set(Some(Scope { completed: std::mem::take(completed), deferred: Vec::new() }));
     let value = call();
-    (value, SCOPE.take().expect("scopes are not nested").deferred)
+    let scope = SCOPE.take().expect("scopes are not nested");
+    *completed = scope.completed;
+    (value, scope.deferred)
 }
 
 /// A descriptor, and the multiple that its offsets, lengths and addresses must be.
@@ -49,6 +50,14 @@ pub struct DeferredRead {
 impl DeferredRead {
     pub fn byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn cause(&self) -> ReadCause {
+        self.cause
+    }
+
+    pub fn count_buffer_bytes(&self) -> usize {
+        self.buffer.len()
     }
 
     /// Returns the descriptor and the offset to read from, and the buffer to fill.

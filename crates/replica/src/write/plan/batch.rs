@@ -24,8 +24,8 @@ use crate::{EmbeddingInput, Operation, Precondition};
 const MAX_BATCH_STORED_BYTES: usize = MAX_FRAME_BYTES - 1024;
 
 /// What the snapshot has of an id that the batch names.
-pub(super) struct Target {
-    pub memory: StoredMemory,
+pub(super) struct Target<'a> {
+    pub memory: StoredMemory<'a>,
     /// The entries that supply its content, if it is live and an operation needs them.
     pub sources: Vec<OwnedEntry>,
 }
@@ -66,7 +66,7 @@ impl<'a> Record<'a> {
     }
 }
 
-impl Target {
+impl Target<'_> {
     pub fn to_record(&self) -> Option<Record<'_>> {
         let generation = self.sources.first()?.as_entry().version().generation;
         let creation = self.memory.heads.find_creation_source()?.creation;
@@ -147,7 +147,7 @@ impl<'a> Planner<'a> {
     fn read_targets(
         &mut self,
         operations: impl Iterator<Item = OperationFields<'a>>,
-    ) -> Result<BTreeMap<&'a str, Target>, Failure> {
+    ) -> Result<BTreeMap<&'a str, Target<'a>>, Failure> {
         let mut targets = BTreeMap::new();
         for operation in operations {
             let Some(id) = operation.id else { continue };
@@ -182,7 +182,7 @@ impl<'a> Planner<'a> {
     fn choose_add_id(
         &mut self,
         batch_index: usize,
-    ) -> StorageResult<(String, Option<StoredMemory>)> {
+    ) -> StorageResult<(String, Option<StoredMemory<'a>>)> {
         let PlanContext { snapshot, identity, mode, .. } = self.context;
         let mut id = generate_id(self.context.request_seed, batch_index);
         if identity.is_none() {
@@ -240,7 +240,7 @@ impl<'a> Planner<'a> {
         &mut self,
         operation: OperationKind,
         id: &str,
-        stored: Option<&StoredMemory>,
+        stored: Option<&StoredMemory<'_>>,
         record: &Record<'_>,
     ) {
         let Record { fields, ancestor, provenance, .. } = record;

@@ -56,7 +56,7 @@ impl Planner<'_> {
     /// Compares the imported `fields` with `stored`, and writes them if `replaces` allows it.
     fn import_existing_id(
         &mut self,
-        stored: StoredMemory,
+        stored: StoredMemory<'_>,
         mut operation: OperationFields<'_>,
         fields: &Fields<'_>,
         replaces: Option<EntityTag>,

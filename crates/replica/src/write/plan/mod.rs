@@ -104,10 +104,10 @@ impl<'a> Planner<'a> {
         self.draft
     }
 
-    fn find_memory(&self, id: &str) -> StorageResult<StoredMemory> {
+    fn find_memory(&self, id: &str) -> StorageResult<StoredMemory<'a>> {
         let key = RowKey::for_memory(self.assistant, id);
         let heads = self.context.snapshot.rows().find_heads(key, self.context.mode)?;
-        Ok(StoredMemory { key, heads, erase: self.erase })
+        Ok(StoredMemory { assistant: self.assistant, key, heads, erase: self.erase })
     }
 
     /// Dates the frame after the assistant's erase, which would otherwise hide what it creates.

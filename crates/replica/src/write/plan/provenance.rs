@@ -1,7 +1,8 @@
 //! Records what a write replaces, and whether it has arrived superseded.
 
 use recallstore_model::{
-    FieldId, FieldRevisions, OperationKind, Provenance, ReplacedState, Revision, Sequence, Timestamp, Version, is_erased,
+    FieldId, FieldRevisions, OperationKind, Provenance, ReplacedState, Revision, Sequence,
+    Timestamp, Version, is_erased,
 };
 use recallstore_storage::{Row, StorageError, StorageResult};
 
@@ -12,7 +13,7 @@ impl Planner<'_> {
     /// Returns the positions of all fields of `memory`. It reads entries only after an update.
     pub(super) fn read_replaced_state(
         &self,
-        memory: &StoredMemory,
+        memory: &StoredMemory<'_>,
     ) -> StorageResult<ReplacedState> {
         let Some(winner) = memory.heads.winner() else { return Ok(ReplacedState::default()) };
         let generation = Some(winner.version.generation);
@@ -43,7 +44,7 @@ impl Planner<'_> {
         &self,
         revision: Revision,
         operation: OperationKind,
-        stored: Option<&StoredMemory>,
+        stored: Option<&StoredMemory<'_>>,
     ) -> StorageResult<Provenance> {
         let replaced = stored.map(|memory| self.read_replaced_state(memory)).transpose()?;
         let replaced = replaced.unwrap_or_default();
