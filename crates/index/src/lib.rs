@@ -28,6 +28,6 @@ pub use cache::{AssistantCache, CacheMiss, CacheSettings};
 pub use cancellation::make_cancellable;
 pub use query::{ListCursor, ListOrder, ListPage, Listing, Search, SearchHit, SearchResults};
 pub use run::IndexRun;
-pub use snapshot::{EntrySource, IndexSnapshot};
+pub use snapshot::{AssistantSelection, EntrySource, IndexSnapshot};
 pub use tail::IndexTail;
 pub use view::{AssistantView, LiveMemory};

@@ -57,6 +57,12 @@ impl Slot {
         self.is_bare != 0 && !is_erased(self.creation, erase)
     }
 
+    /// Whether this slot is a delete or an erase, or is hidden by `erase`.
+    #[inline]
+    pub fn is_tombstone(&self, erase: Timestamp) -> bool {
+        !self.is_live(erase) && !self.lacks_content(erase)
+    }
+
     /// Whether this slot is a visible memory if it wins, given the assistant's latest `erase`.
     #[inline]
     pub fn is_live(&self, erase: Timestamp) -> bool {

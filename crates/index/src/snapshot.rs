@@ -27,6 +27,14 @@ pub trait EntrySource {
     fn locate_entries(&self, assistant: &str, range: LogRange) -> StorageResult<Vec<LogLocation>>;
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AssistantSelection {
+    /// Those that have any record, live or not.
+    All,
+    /// At least those that have a live memory, or one whose content has not arrived.
+    PossiblyLive,
+}
+
 /// The index as of the log position `end`.
 #[derive(Clone, Copy)]
 pub struct IndexSnapshot<'a> {
@@ -39,9 +47,15 @@ pub struct IndexSnapshot<'a> {
 }
 
 impl<'a> IndexSnapshot<'a> {
-    /// Returns the first `limit` names that start with `prefix`, follow `after` and have any
-    /// record, live or not. The snapshot must have no gap.
-    pub fn list_assistants(&self, prefix: &str, after: Option<&str>, limit: usize) -> Vec<String> {
+    /// Returns the first `limit` names of `selection` that start with `prefix` and follow `after`.
+    /// The snapshot must have no gap.
+    pub fn list_assistants(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+        limit: usize,
+        selection: AssistantSelection,
+    ) -> Vec<String> {
         let (prefix, after) = (prefix.as_bytes(), after.map(str::as_bytes));
         let mut names = BTreeSet::<Vec<u8>>::new();
         let mut add_name = |name: &[u8]| {
@@ -57,7 +71,9 @@ impl<'a> IndexSnapshot<'a> {
         let first = prefix.max(after.unwrap_or_default());
         for run in self.runs {
             // The first name may be `after` itself.
-            run.iter_assistants(first).take(limit.saturating_add(1)).for_each(&mut add_name);
+            run.iter_assistants(first, selection)
+                .take(limit.saturating_add(1))
+                .for_each(&mut add_name);
         }
         for tail in self.tails {
             tail.visit_assistants(self.end, &mut add_name);

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytemuck::bytes_of;
+use recallstore_index::AssistantSelection;
 use recallstore_model::{
     Entry, KEY_ASSISTANT, LogPosition, OperationKind, Sibling, SiblingRole, VersionVector,
     assign_roles,
@@ -269,7 +270,12 @@ impl Audit<'_> {
     fn check_index(&mut self) -> StorageResult<()> {
         let (index, mut after) = (self.snapshot.index(), None::<String>);
         loop {
-            let mut page = index.list_assistants("", after.as_deref(), ASSISTANT_PAGE_SIZE);
+            let mut page = index.list_assistants(
+                "",
+                after.as_deref(),
+                ASSISTANT_PAGE_SIZE,
+                AssistantSelection::All,
+            );
             for assistants in page.chunks(PREFETCHED_ASSISTANT_COUNT) {
                 assistants.iter().for_each(|assistant| index.prefetch_assistant(assistant));
                 assistants.iter().try_for_each(|assistant| self.check_assistant(assistant))?;

@@ -1,27 +1,29 @@
 //! Chunks: up to `MAX_CHUNK_SLOTS` records of one assistant, sorted by id, with distinct ids.
 
 mod builder;
+mod columns;
 mod layout;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub(crate) use builder::{ChunkBuilder, build_chunks};
+use columns::ColumnCache;
 use layout::ChunkTrailer;
 pub(crate) use layout::{BlockBuffer, ChunkData};
 use parking_lot::RwLock;
 use recallstore_model::filter::{Bitmap, Column, ColumnName};
 
 pub(crate) const MAX_CHUNK_SLOTS: usize = Bitmap::CAPACITY;
-/// Bounds the memory that filters on ever-changing paths can occupy.
-const MAX_CACHED_COLUMNS: usize = 32;
+/// A chunk's columns may take this much and twice its size, which bounds filters on many paths.
+const BASE_COLUMN_BYTES: usize = 16 << 10;
 
 /// A chunk in memory, with the filter columns that have been built from it.
 pub(crate) struct Chunk {
     buffer: BlockBuffer,
     trailer: ChunkTrailer,
-    /// Oldest first.
-    columns: RwLock<Vec<(ColumnName, Arc<Column>)>>,
+    columns: RwLock<ColumnCache>,
+    /// A copy that needs no lock.
     column_bytes: AtomicUsize,
 }
 
@@ -42,8 +44,7 @@ impl Chunk {
     }
 
     pub fn find_column(&self, name: &ColumnName) -> Option<Arc<Column>> {
-        let columns = self.columns.read();
-        columns.iter().find(|cached| cached.0 == *name).map(|(_, column)| column.clone())
+        self.columns.read().find_column(name)
     }
 
     /// Builds and caches a column. It holds no lock while building.
@@ -58,16 +59,9 @@ impl Chunk {
             ColumnName::UpdatedAt => Column::from_dates(slots.map(|slot| slot.updated_at)),
         });
         let mut columns = self.columns.write();
-        columns.retain(|cached| cached.0 != *name);
-        if columns.len() == MAX_CACHED_COLUMNS {
-            columns.remove(0);
-        }
-        columns.push((name.clone(), column.clone()));
-        let column_bytes = columns.iter().map(|(name, column)| match name {
-            ColumnName::Metadata(path) => path.len() + column.byte_count(),
-            _ => column.byte_count(),
-        });
-        self.column_bytes.store(column_bytes.sum(), Ordering::Relaxed);
+        let max_bytes = BASE_COLUMN_BYTES + 2 * self.buffer.as_bytes().len();
+        columns.insert_column(name, column.clone(), max_bytes);
+        self.column_bytes.store(columns.byte_count(), Ordering::Relaxed);
         column
     }
 }

@@ -15,23 +15,31 @@ pub(crate) struct RunBuilder {
     chunk: ChunkBuilder,
     blocks: Vec<(BlockHandle, LogPosition)>,
     erase: Timestamp,
+    may_have_memory: bool,
 }
 
 impl RunBuilder {
     pub fn new(writer: RunWriter) -> Self {
-        let (footer, chunk, blocks, erase) = Default::default();
-        Self { writer, footer, chunk, blocks, erase }
+        let (footer, chunk, blocks, erase, may_have_memory) = Default::default();
+        Self { writer, footer, chunk, blocks, erase, may_have_memory }
     }
 
     #[inline]
     pub fn push_record(&mut self, record: Record<'_>) -> StorageResult<()> {
         self.erase = record.get_erase_timestamp().unwrap_or(self.erase);
+        self.may_have_memory |= !record.slot.is_tombstone(self.erase);
         self.chunk.push_record(record, self.erase);
         if self.chunk.is_full() { self.write_chunk() } else { Ok(()) }
     }
 
     /// Copies an encoded chunk. One assistant uses either this or `push_record`.
-    pub fn copy_block(&mut self, block: &[u8], last_position: LogPosition) -> StorageResult<()> {
+    pub fn copy_block(
+        &mut self,
+        block: &[u8],
+        last_position: LogPosition,
+        may_have_memory: bool,
+    ) -> StorageResult<()> {
+        self.may_have_memory |= may_have_memory;
         self.blocks.push((self.writer.append_block(&[block])?, last_position));
         Ok(())
     }
@@ -39,7 +47,7 @@ impl RunBuilder {
     /// Assigns everything since the previous call, at least one record, to `name`.
     pub fn finish_assistant(&mut self, name: &[u8]) -> StorageResult<()> {
         self.write_chunk()?;
-        self.footer.push_assistant(name, &self.blocks);
+        self.footer.push_assistant(name, &self.blocks, !std::mem::take(&mut self.may_have_memory));
         self.blocks.clear();
         self.erase = Timestamp(0);
         Ok(())

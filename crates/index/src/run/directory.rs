@@ -15,6 +15,8 @@ use crate::names::NameTable;
 
 /// The `name_bytes` of a block that is not its assistant's last.
 const NO_NAME: u32 = u32::MAX;
+/// Added to the `name_bytes` of an assistant that has only tombstones in the run.
+const ONLY_TOMBSTONES_FLAG: u32 = 1 << 30;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed)]
@@ -36,6 +38,8 @@ pub(super) struct RunDirectory {
     pub assistants: NameTable,
     /// Assistant `i` has the blocks `block_starts[i]..block_starts[i + 1]`.
     block_starts: Vec<u32>,
+    /// For each assistant, whether none of its records can be a live memory.
+    pub has_only_tombstones: Vec<bool>,
     pub blocks: Vec<BlockHandle>,
     /// The greatest log position in each block, so that a cached view skips the blocks it has.
     pub last_positions: Vec<LogPosition>,
@@ -53,6 +57,7 @@ impl RunDirectory {
         let mut directory = Self {
             assistants: NameTable::with_capacity(assistant_count, name_bytes, hash_seed),
             block_starts: Vec::with_capacity(assistant_count + 1),
+            has_only_tombstones: Vec::with_capacity(assistant_count),
             blocks: Vec::with_capacity(block_count),
             last_positions: Vec::with_capacity(block_count),
         };
@@ -66,6 +71,8 @@ impl RunDirectory {
             directory.blocks.push(block);
             directory.last_positions.push(last_position);
             if name_bytes != NO_NAME {
+                directory.has_only_tombstones.push(name_bytes & ONLY_TOMBSTONES_FLAG != 0);
+                let name_bytes = name_bytes & !ONLY_TOMBSTONES_FLAG;
                 directory.assistants.push_name(remaining.split_off(..name_bytes as usize)?);
                 directory.block_starts.push(directory.blocks.len() as u32);
             }
@@ -86,9 +93,16 @@ pub(super) struct FooterEncoder {
 
 impl FooterEncoder {
     /// `blocks` holds each block with its greatest log position, and is not empty.
-    pub fn push_assistant(&mut self, name: &[u8], blocks: &[(BlockHandle, LogPosition)]) {
+    pub fn push_assistant(
+        &mut self,
+        name: &[u8],
+        blocks: &[(BlockHandle, LogPosition)],
+        has_only_tombstones: bool,
+    ) {
+        let last_name_bytes =
+            name.len() as u32 + u32::from(has_only_tombstones) * ONLY_TOMBSTONES_FLAG;
         for (index, &(block, last_position)) in blocks.iter().enumerate() {
-            let name_bytes = if index + 1 == blocks.len() { name.len() as u32 } else { NO_NAME };
+            let name_bytes = if index + 1 == blocks.len() { last_name_bytes } else { NO_NAME };
             let entry = BlockEntry { block, last_position, name_bytes };
             self.bytes.extend_from_slice(bytemuck::bytes_of(&entry));
         }

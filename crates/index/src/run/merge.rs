@@ -91,9 +91,10 @@ impl<'a> RunReader<'a> {
     }
 
     fn copy_blocks(&mut self, builder: &mut RunBuilder) -> StorageResult<()> {
+        let may_have_memory = !self.run.directory.has_only_tombstones[self.next_assistant - 1];
         self.pending_blocks.try_for_each(|index| {
             let block = self.buffer.read_block(self.run, index)?;
-            builder.copy_block(block, self.run.directory.last_positions[index])
+            builder.copy_block(block, self.run.directory.last_positions[index], may_have_memory)
         })
     }
 

@@ -14,6 +14,7 @@ use recallstore_storage::{
     BlockHandle, LogReader, ReadMode, Run, RunFile, RunWriter, StorageResult,
 };
 
+use crate::AssistantSelection;
 use crate::chunk::{BlockBuffer, Chunk};
 use crate::partition::find_partition_point;
 
@@ -47,10 +48,17 @@ impl IndexRun {
     }
 
     /// Yields the names that are at least `first`, in ascending order.
-    pub(crate) fn iter_assistants(&self, first: &[u8]) -> impl Iterator<Item = &[u8]> {
+    pub(crate) fn iter_assistants(
+        &self,
+        first: &[u8],
+        selection: AssistantSelection,
+    ) -> impl Iterator<Item = &[u8]> {
         let names = &self.directory.assistants;
         let start = find_partition_point(0..names.len(), |index| names.get_name(index) < first);
-        (start..names.len()).map(|index| names.get_name(index))
+        let is_selected = move |index: &usize| {
+            selection == AssistantSelection::All || !self.directory.has_only_tombstones[*index]
+        };
+        (start..names.len()).filter(is_selected).map(|index| names.get_name(index))
     }
 }
 

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 use itertools::Itertools;
-use recallstore_index::{AssistantCache, AssistantView, CacheMiss, CacheSettings, ListOrder};
+use recallstore_index::{
+    AssistantCache, AssistantSelection, AssistantView, CacheMiss, CacheSettings, ListOrder,
+};
 use recallstore_model::filter::Filter;
 use recallstore_model::{
     Ancestor, Content, EmbeddingKind, Entries, EntryDraft, EntryHistory, FieldId, OperationKind,
@@ -160,7 +162,15 @@ impl Generator {
         let names = store.log.iter().map(|(_, entry)| entry.as_entry().assistant());
         let names = names.filter(|name| name.starts_with(prefix) && Some(*name) > after);
         let expected = names.sorted().dedup().take(limit).collect_vec();
-        assert_eq!(store.as_snapshot().list_assistants(prefix, after, limit), expected);
+        let snapshot = store.as_snapshot();
+        assert_eq!(
+            snapshot.list_assistants(prefix, after, limit, AssistantSelection::All),
+            expected
+        );
+        let listed = snapshot.list_assistants("", None, 10, AssistantSelection::PossiblyLive);
+        for name in ASSISTANTS.into_iter().filter(|name| !listed.iter().any(|each| each == name)) {
+            assert_eq!(snapshot.build_view(name).unwrap().iter_live().count(), 0, "{name}");
+        }
     }
 }
 

@@ -5,10 +5,11 @@ use std::sync::{Arc, Barrier, mpsc};
 
 use fastrand::Rng;
 use recallstore_index::{
-    AssistantCache, AssistantView, CacheMiss, CacheSettings, ListOrder, Search, make_cancellable,
+    AssistantCache, AssistantSelection, AssistantView, CacheMiss, CacheSettings, ListOrder, Search,
+    make_cancellable,
 };
 use recallstore_model::filter::Filter;
-use recallstore_model::{Content, EmbeddingKind, EntryDraft, OperationKind};
+use recallstore_model::{Content, EmbeddingKind, Entries, EntryDraft, OperationKind};
 use recallstore_storage::{Directory, MemoryDisk, ReadMode, Run, StorageError};
 use recallstore_vector::Query;
 
@@ -68,6 +69,85 @@ fn queries_read_few_entries_beyond_their_results() {
     assert_eq!(checker.check_search(&generate_embedding(9000), KIND, 10, None), 10);
     assert_eq!(checker.check_listing(ListOrder::Id, 100), 6000);
     assert_eq!(checker.check_listing(ListOrder::Newest, 500), 6000);
+}
+
+/// Returns the number of log reads of a search for all memories.
+fn count_search_reads(store: &Store, cache: &AssistantCache) -> usize {
+    let (view, query) = (get_view(store, cache, "a"), Query::new(&generate_embedding(0)));
+    store.read_count.set(0);
+    let mut search = Search::new(&query, KIND, 100, None, None, store, ReadMode::Blocking);
+    search.scan_view(&view).unwrap();
+    assert_eq!(search.finish().hits.len(), view.live_count());
+    store.read_count.get()
+}
+
+fn append_through_cache(store: &mut Store, cache: &AssistantCache, append: impl Fn(&mut Store)) {
+    append(store);
+    let (location, entry) = store.log.last().unwrap();
+    let (frame, _) = Entries::parse_frames(entry.as_entry().as_bytes().to_vec().into());
+    cache.apply_frames(&frame, location.position, true);
+}
+
+fn append_tombstone(store: &mut Store, operation: OperationKind, id: &str) {
+    let content = Content::default();
+    append_draft(store, EntryDraft { operation, assistant: "a", id, content, ancestor: None });
+}
+
+#[test]
+fn writes_update_the_entries_of_a_cached_assistant() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..20);
+    assert_eq!([(); 2].map(|()| count_search_reads(&store, &cache)), [20, 0]);
+
+    let initial_bytes = cache.byte_count();
+    for seed in 100..200 {
+        append_through_cache(&mut store, &cache, |store| put_memory(store, 7, seed));
+    }
+    assert_eq!(cache.byte_count(), initial_bytes);
+    append_through_cache(&mut store, &cache, |store| put_memory(store, 20, 20));
+    assert_eq!(count_search_reads(&store, &cache), 0);
+
+    let entry_bytes = u64::from(store.log[0].0.byte_count);
+    for (operation, id, count) in [(OperationKind::Delete, "3", 1), (OperationKind::Erase, "", 20)]
+    {
+        let previous_bytes = cache.byte_count();
+        append_through_cache(&mut store, &cache, |store| append_tombstone(store, operation, id));
+        assert!(cache.byte_count() <= previous_bytes - count * entry_bytes, "{operation:?}");
+    }
+}
+
+#[test]
+fn a_refreshed_view_does_not_read_the_run_of_a_flushed_tail() {
+    let (mut store, cache) = create_store();
+    put_memories(&mut store, 0..10);
+    get_view(&store, &cache, "a");
+    put_memories(&mut store, 10..20);
+    cache.refresh_views(&store.as_snapshot(), &store.tails[0]);
+    store.flush_oldest_tail();
+    let name = &store.volume.disk.list_files(Directory::Index).unwrap()[0];
+    store.volume.disk.open_file(Directory::Index, name).unwrap().set_length(0).unwrap();
+    assert!(store.as_snapshot().build_view("a").is_err());
+    assert_eq!(get_view(&store, &cache, "a").live_count(), 20);
+}
+
+#[test]
+fn a_run_marks_an_erased_assistant_through_merges() {
+    let (mut store, _) = create_store();
+    let list_names = |store: &Store| {
+        store.as_snapshot().list_assistants("", None, 10, AssistantSelection::PossiblyLive)
+    };
+    put_memories(&mut store, 0..300);
+    store.flush_oldest_tail();
+    append_tombstone(&mut store, OperationKind::Erase, "");
+    store.flush_oldest_tail();
+    assert_eq!(list_names(&store), ["a"]);
+    for indexes in [0..2, 0..1] {
+        store.merge_runs(indexes).unwrap();
+        assert!(list_names(&store).is_empty());
+    }
+    put_memories(&mut store, 0..1);
+    store.flush_oldest_tail();
+    assert_eq!(list_names(&store), ["a"]);
 }
 
 #[test]

@@ -51,7 +51,7 @@ enum Field {
     Text,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum ColumnName {
     /// Keys of nested objects, joined with dots. A key can itself contain dots.
     Metadata(Arc<str>),

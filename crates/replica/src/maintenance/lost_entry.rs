@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use recallstore_index::AssistantSelection;
 use recallstore_model::{
     Ancestor, Content, Dependencies, EntryDraft, EntryHistory, Fields, Heads, Incarnation,
     KEY_ASSISTANT, LogPosition, Loss, LossId, LostOperation, OperationKind, Origin, OwnedEntry,
@@ -199,8 +200,12 @@ impl LostEntry<'_> {
         }
         let mut after = None::<String>;
         loop {
-            let mut page =
-                self.snapshot.index().list_assistants("", after.as_deref(), ASSISTANT_PAGE_SIZE);
+            let mut page = self.snapshot.index().list_assistants(
+                "",
+                after.as_deref(),
+                ASSISTANT_PAGE_SIZE,
+                AssistantSelection::All,
+            );
             if let Some(name) =
                 page.iter().find(|name| RowKey::for_erase(name).assistant_hash == hash)
             {

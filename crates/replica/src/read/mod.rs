@@ -30,6 +30,8 @@ pub(crate) struct ReadAttempt<'a> {
     pub is_last: bool,
     /// The latest entry that the answer depends on, even if it does not show it.
     newest: &'a Cell<(Timestamp, Version)>,
+    /// Bounds the timestamps of the entries that the answer depends on without reading them.
+    unread_time: &'a Cell<Timestamp>,
     /// The delete or erase because of which the requested memory is absent.
     tombstone: &'a Cell<Option<Row>>,
 }
@@ -37,6 +39,10 @@ pub(crate) struct ReadAttempt<'a> {
 impl ReadAttempt<'_> {
     fn observe_version(self, timestamp: Timestamp, version: Version) {
         self.newest.update(|newest| newest.max((timestamp, version)));
+    }
+
+    fn observe_time(self, timestamp: Timestamp) {
+        self.unread_time.update(|time| time.max(timestamp));
     }
 
     fn find_memory<'n>(
@@ -71,17 +77,19 @@ impl Replica {
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             let snapshot = self.load_ready_snapshot()?;
             check_token(&snapshot, token)?;
-            let (newest, tombstone) = Default::default();
+            let (newest, unread_time, tombstone) = Default::default();
             match read(ReadAttempt {
                 snapshot: &snapshot,
                 is_last,
                 newest: &newest,
+                unread_time: &unread_time,
                 tombstone: &tombstone,
             }) {
                 Ok(value) => {
                     let (mut context, (timestamp, version)) =
                         (build_context(&snapshot, token), newest.get());
                     context.record_observation(ReadPosition::new(version, timestamp));
+                    context.token.timestamp = context.token.timestamp.max(unread_time.get());
                     // On a replica without it, the session's update would succeed and then lose.
                     if let Some(row) = tombstone.get() {
                         context.record_version(row.version, row.timestamp());

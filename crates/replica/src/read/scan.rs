@@ -5,7 +5,8 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use recallstore_index::{
-    AssistantView, CacheMiss, ListOrder, ListPage, Listing, Search, SearchResults,
+    AssistantSelection, AssistantView, CacheMiss, ListOrder, ListPage, Listing, Search,
+    SearchResults,
 };
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
@@ -244,6 +245,8 @@ impl Replica {
             }
             Scope::Prefix(prefix) => {
                 require_blocking(mode)?;
+                // The scan skips assistants without memories, and must follow their erases too.
+                attempt.observe_time(self.read_version_clock());
                 for name in iter_assistants(snapshot, prefix, start)? {
                     if visit_assistant(&name)?.is_break() {
                         break;
@@ -255,7 +258,7 @@ impl Replica {
     }
 }
 
-/// Yields, in ascending order from `start`, a superset of the assistants that have `prefix`.
+/// Yields, in ascending order from `start`, a superset of the live assistants with `prefix`.
 fn iter_assistants<'a>(
     snapshot: &'a Snapshot,
     prefix: &'a str,
@@ -274,8 +277,14 @@ fn iter_assistants<'a>(
             .extend(result?.1.iter().map(Entry::assistant).filter(is_selected).map(str::to_owned));
         reduce_memory_charge(0);
     }
-    let list_page =
-        move |after: Option<&str>| snapshot.index().list_assistants(prefix, after, NAME_PAGE_SIZE);
+    let list_page = move |after: Option<&str>| {
+        snapshot.index().list_assistants(
+            prefix,
+            after,
+            NAME_PAGE_SIZE,
+            AssistantSelection::PossiblyLive,
+        )
+    };
     let pages = std::iter::successors(Some(list_page(start)), move |page| {
         page.get(NAME_PAGE_SIZE - 1).map(|last| list_page(Some(last)))
     });

@@ -102,6 +102,9 @@ pub trait File: Send + Sync {
     fn reserve_space(&self, offset: u64, byte_count: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;
 
+    /// Frees what `reserve_space` allocated beyond the end of the file, if it can.
+    fn release_reserved_space(&self) {}
+
     /// Starts reading a range in the background, so that several reads overlap.
     fn prefetch_range(&self, _offset: u64, _byte_count: u64) {}
 

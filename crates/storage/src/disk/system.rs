@@ -195,6 +195,14 @@ impl File for SystemFile {
         Ok(())
     }
 
+    /// A truncation frees all blocks after the new length, even if the length stays.
+    #[cfg(target_os = "linux")]
+    fn release_reserved_space(&self) {
+        if let Err(error) = self.get_length().and_then(|length| self.set_length(length)) {
+            tracing::warn!(%error, "cannot free the space that was reserved for a log segment");
+        }
+    }
+
     /// The standard library uses `fdatasync` on Linux and `F_FULLFSYNC` on macOS.
     fn sync_data(&self) -> io::Result<()> {
         self.file.sync_data()
@@ -222,6 +230,20 @@ impl File for SystemFile {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn released_space_is_free_and_the_content_stays() {
+        let root = tempfile::tempdir_in(env!("CARGO_MANIFEST_DIR")).unwrap();
+        let file = SystemDisk::open(root.path()).unwrap().create_file(Directory::Log, "a").unwrap();
+        let path = root.path().join(Directory::Log.as_str()).join("a");
+        let count_allocated_bytes = || rustix::fs::stat(&path).unwrap().st_blocks * 512;
+        file.reserve_space(0, 4 << 20).unwrap();
+        file.write_all_at(&[b"content"], 0).unwrap();
+        assert!(count_allocated_bytes() >= 4 << 20);
+        file.release_reserved_space();
+        assert!(count_allocated_bytes() <= 64 << 10);
+        assert_eq!(fs::read(&path).unwrap(), b"content");
+    }
 
     /// The scrub once verified the page cache instead of the device, because a large write leaves
     /// folios that are larger than the scrub's steps.

@@ -74,6 +74,8 @@ pub fn open_log(volume: &Volume) -> StorageResult<LogReader> {
         }
     }
     if let Some(last) = segments.last() {
+        // The next process appends to a new segment.
+        last.file.release_reserved_space();
         // A killed process leaves unsynced frames in the page cache, and a failed sync leaves
         // clean pages that the device never got. Recovery must read only what the device holds.
         last.file.sync_data()?;

@@ -90,7 +90,9 @@ impl LogWriter {
 
     /// Makes the next append start a new segment.
     pub fn close_segment(&mut self) {
-        self.active.take_if(|(active, _)| active.start < self.end);
+        if let Some((closed, _)) = self.active.take_if(|(active, _)| active.start < self.end) {
+            closed.file.release_reserved_space();
+        }
     }
 
     /// Records the recovered entries that have no rows on disk, which a power loss may have left
