@@ -11,7 +11,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from tools.blackbox.checks.causality import Causality
-from tools.blackbox.checks.events import Entry, Read, Sequences
+from tools.blackbox.checks.events import Attempt, Entry, Read, Sequences
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.model import get_recorded_watermark
 from tools.blackbox.checks.positions import (
@@ -150,7 +150,9 @@ def list_held_overriders(causality: Causality, entry: Entry, entries: list[Entry
     return [
         each
         for each in entries
-        if (each.version[0] >= entry.version[0])
+        if each.version[0] >= entry.version[0]
+        # An add has taken effect if an update descends from one of its attempts.
+        and (entry.op, each.op, each.version[0]) != ("add", "update", 0)
         and causality.can_have_seen(entry, each)
         and list_overridden_fields(each, entry)
     ]
@@ -221,17 +223,39 @@ def check_superseded_receipts(history: TenantHistory) -> Iterator[str]:
             is_superseded = entry.entry_id in attempt.superseded_receipts
             if flags.setdefault(entry, is_superseded) != is_superseded:
                 yield f"{attempt} changes superseded to {is_superseded} in the receipt of {entry}"
-            if attempt.is_replayed or entry.op == "erase":
-                continue
-            winners = []
-            for memory_id in (entry.id, "") if attempt.is_retry else ():
-                entries = history.list_versions(entry.assistant, memory_id)
-                winners += list_held_overriders(causality, entry, entries)
-            history.counts["total", "superseded_receipts"] += is_superseded
-            if is_superseded and not winners:
-                yield f"{attempt} has superseded for {entry}, but met no later write"
-            for winner in [] if is_superseded else winners:
-                is_certain = list_overridden_fields(winner, entry, is_certain=True)
-                has_effect = (entry.op, winner.op) != ("delete", "erase")
-                if is_certain and has_effect and causality.has_held(entry, winner):
-                    yield f"{attempt} lacks superseded for {entry}, but its process held {winner}"
+            # A new attempt of an add is also `replayed` if its replica held an entry of its id.
+            is_writer = not attempt.is_replayed or (
+                attempt.is_identified and entry.attempt is attempt
+            )
+            if is_writer and entry.op != "erase":
+                history.counts["total", "superseded_receipts"] += is_superseded
+                if problem := verify_superseded_flag(history, causality, attempt, entry):
+                    yield f"{attempt} {problem}"
+
+
+def verify_superseded_flag(
+    history: TenantHistory, causality: Causality, attempt: Attempt, entry: Entry
+) -> str | None:
+    winners = []
+    for memory_id in (entry.id, "") if attempt.is_retry or entry.op == "add" else ():
+        entries = history.list_versions(entry.assistant, memory_id)
+        winners += list_held_overriders(causality, entry, entries)
+    held = [each for each in winners if causality.has_held(entry, each)]
+    if entry.op == "delete":
+        winners, held = select_undeleted(winners, held), select_undeleted(held, winners)
+    if entry.entry_id in attempt.superseded_receipts:
+        return None if winners else f"has superseded for {entry}, but met no later write"
+    for winner in held:
+        if list_overridden_fields(winner, entry, is_certain=True):
+            return f"lacks superseded for {entry}, but its process held {winner}"
+    return None
+
+
+def select_undeleted(entries: list[Entry], later_entries: list[Entry]) -> list[Entry]:
+    """Returns the puts and updates of `entries` that no delete of `later_entries` replaces."""
+    deletes = [each for each in later_entries if each.op == "delete"]
+    return [
+        entry
+        for entry in entries
+        if entry.op not in TOMBSTONES and all(each.version < entry.version for each in deletes)
+    ]

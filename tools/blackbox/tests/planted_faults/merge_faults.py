@@ -69,6 +69,24 @@ def add_erase_between_attempts(history):
     history.include_in_final_state(row_count=0)
 
 
+def add_late_delete(history):
+    """A retry of a delete meets a later delete of "d", so the memory is absent as requested."""
+    timestamp = history.commits["delete"][0]["timestamp"] - 1
+    operations = [{"op": "delete", "id": "d"}]
+    history.add_write("late delete", "delete", operations, timestamp=timestamp, session="other")
+    history.include_in_final_state(row_count=4)
+
+
+def add_repeated_add_after_a_delete(history):
+    """An add with an opaque key is repeated on a replica that has only the delete of its id."""
+    operations = [create_operation("add", "y", 40)]
+    history.add_write("first", "add", operations, SECOND, key="repeated", session="other")
+    history.add_write("later delete", "delete", [{"op": "delete", "id": "y"}])
+    history.add_write("repeat", "add", operations, key="repeated", session="third")
+    history.get_response("repeat")["receipts"][0].update(replayed=True, superseded=True)
+    history.include_in_final_state(row_count=4)
+
+
 @detected_by(reads.check_exact_reads)
 def undo_concurrent_update_of_another_field(history):
     add_merged_updates(history)
@@ -185,6 +203,24 @@ def omit_superseded_from_receipt(history):
 @detected_by(conflicts.check_superseded_receipts)
 def mark_effective_retry_as_superseded(history):
     history.get_response("retry")["receipts"][0]["superseded"] = True
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def mark_delete_of_a_deleted_memory_as_superseded(history):
+    add_late_delete(history)
+    history.get_response("late delete")["receipts"][0]["superseded"] = True
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def omit_superseded_from_a_delete_below_a_put(history):
+    history.add_write("new put", "put", [create_operation("put", "d", 20)])
+    add_late_delete(history)
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def omit_superseded_from_a_repeated_add(history):
+    add_repeated_add_after_a_delete(history)
+    del history.get_response("repeat")["receipts"][0]["superseded"]
 
 
 @detected_by(erasure.check_erased_content)
