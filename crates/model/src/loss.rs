@@ -58,6 +58,10 @@ pub struct Loss {
     pub id: LossId,
     /// `None` for several entries, and if nothing of the entry is legible.
     pub operation: Option<LostOperation>,
+    /// Whether a stored entry depends on these or on later ones of their origin. Only then can a
+    /// token have omitted them. Releases before 0.3.0 did not record it, and never reported them.
+    #[serde(default)]
+    pub is_depended_on: bool,
 }
 
 impl Loss {
@@ -204,9 +208,11 @@ impl LossTable {
         let state = self.states.entry(id).or_default();
         state.is_accepted |= other.is_accepted;
         state.last_recovered = state.last_recovered.max(other.last_recovered);
+        let is_depended_on = state.loss.iter().chain(&other.loss).any(|loss| loss.is_depended_on);
         // Several replicas can declare one loss. The one that knew most about it counts.
         state.loss = state.loss.take().into_iter().chain(other.loss).max_by_key(|loss| {
             (loss.operation.as_ref().map(|operation| operation.is_verified), loss.to_string())
         });
+        state.loss.iter_mut().for_each(|loss| loss.is_depended_on = is_depended_on);
     }
 }

@@ -1,11 +1,13 @@
 //! Session tokens: what a client has written and read, signed so that every replica can trust it.
 
+mod write_ranges;
 mod write_summary;
 
 use base64_simd::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::write_ranges::WriteRange;
 use self::write_summary::{BloomFilter, WriteSummary};
 use crate::{
     DateTime, Entry, ErrorCode, Incarnation, Loss, LossId, LossTable, Sequence, StoreError,
@@ -82,22 +84,33 @@ impl ReadPosition {
 
 impl Token {
     pub fn record_write(&mut self, incarnation: Incarnation, sequence: Sequence) {
-        self.insert_write((incarnation, sequence), sequence);
+        self.insert_write((incarnation, sequence));
+        let range = WriteRange { origin: incarnation, first: sequence, last: sequence };
+        self.summary.ranges.insert_range(range);
     }
 
-    fn insert_write(&mut self, mut write: (Incarnation, Sequence), mut first: Sequence) {
+    fn insert_write(&mut self, mut write: (Incarnation, Sequence)) {
         if let Some(index) = self.writes.iter().position(|own| own.0 == write.0) {
-            write.1 = write.1.max(self.writes[index].1);
-            first = first.min(self.summary.first_sequences[index]);
-            self.remove_write(index);
+            write.1 = write.1.max(self.writes.remove(index).1);
         }
         self.writes.push(write);
-        self.summary.first_sequences.push(first);
     }
 
     fn remove_write(&mut self, index: usize) {
-        self.writes.remove(index);
-        self.summary.first_sequences.remove(index);
+        self.summary.ranges.truncate_origin(self.writes.remove(index).0, None);
+    }
+
+    /// Keeps the token short, given a replica's `losses` and `watermark`.
+    pub fn join_write_ranges(&mut self, losses: &LossTable, watermark: &VersionVector) {
+        self.summary.ranges.join_ranges(|left, right| {
+            let has_loss_between = || {
+                let origin = watermark.find_origin(left.origin).into_iter();
+                let mut losses = origin.flat_map(|origin| losses.iter_origin_losses(origin));
+                losses.any(|(loss, _)| loss.id.last > left.last && loss.id.first < right.first)
+            };
+            watermark.contains(right.origin, right.first)
+                && (losses.is_empty() || !has_loss_between())
+        });
     }
 
     /// Removes the session's writes on `incarnation` after the sequence `surviving`.
@@ -106,7 +119,10 @@ impl Token {
             |write: (Incarnation, Sequence)| write.0 == incarnation && write.1 > surviving;
         match self.writes.iter().position(|write| is_lost(*write)) {
             Some(index) if surviving == Sequence(0) => self.remove_write(index),
-            Some(index) => self.writes[index].1 = surviving,
+            Some(index) => {
+                self.writes[index].1 = surviving;
+                self.summary.ranges.truncate_origin(incarnation, Some(surviving));
+            }
             None => {}
         }
         self.restore_omitted_writes(is_lost);
@@ -117,7 +133,9 @@ impl Token {
         let restored: Vec<_> =
             self.omitted.extract_if(.., |omitted| is_lost(omitted.dependent)).collect();
         for OmittedWrite { write, .. } in restored {
-            self.insert_write(write, Sequence(0));
+            self.insert_write(write);
+            let range = WriteRange { origin: write.0, first: Sequence(0), last: write.1 };
+            self.summary.ranges.insert_range(range);
         }
     }
 
@@ -128,21 +146,21 @@ impl Token {
         losses: &LossTable,
         watermark: &VersionVector,
     ) -> Vec<LossId> {
+        let may_be_omitted = |loss: &Loss| {
+            self.summary.has_omitted_origins
+                && loss.is_depended_on
+                && self.may_have_written_assistant(loss)
+        };
         let mut matching = Vec::new();
-        for ((incarnation, last), first) in self.iter_write_ranges() {
-            let Some(origin) = watermark.find_origin(incarnation) else { continue };
+        for origin in self.writes.iter().filter_map(|write| watermark.find_origin(write.0)) {
             let candidates = losses.iter_origin_losses(origin);
-            matching.extend(candidates.filter(|(loss, _)| {
-                loss.id.contains((incarnation, last))
-                    || (first..last).contains(&loss.id.last)
-                        && self.may_have_written_assistant(loss)
-            }));
+            matching.extend(
+                candidates
+                    .filter(|(loss, _)| self.is_in_write_range(loss) && !may_be_omitted(loss)),
+            );
         }
         if self.summary.has_omitted_origins {
-            matching.retain(|(loss, _)| !self.may_have_written_assistant(loss));
-            matching.extend(
-                losses.iter_losses().filter(|(loss, _)| self.may_have_written_assistant(loss)),
-            );
+            matching.extend(losses.iter_losses().filter(|(loss, _)| may_be_omitted(loss)));
         }
         // Recovered losses stay in the count, so that it never falls.
         if matching.len() <= self.summary.reported_loss_count {
@@ -153,6 +171,15 @@ impl Token {
         let unreported = Vec::from_iter(matching.iter().map(|(loss, _)| loss.id));
         self.restore_omitted_writes(|entry| unreported.iter().any(|id| id.contains(entry)));
         unreported
+    }
+
+    fn is_in_write_range(&self, loss: &Loss) -> bool {
+        self.summary.ranges.iter().any(|WriteRange { origin, first, last }| {
+            loss.id.contains((origin, last))
+                || origin == loss.id.origin.incarnation
+                    && (first..last).contains(&loss.id.last)
+                    && self.may_have_written_assistant(loss)
+        })
     }
 
     fn may_have_written_assistant(&self, loss: &Loss) -> bool {
@@ -213,7 +240,7 @@ impl Token {
         self.timestamp = self.timestamp.max(other.timestamp);
         self.known_member_count = self.known_member_count.max(other.known_member_count);
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
-        other.iter_write_ranges().for_each(|(write, first)| self.insert_write(write, first));
+        other.writes.iter().for_each(|write| self.insert_write(*write));
         self.summary.merge_summary(&other.summary);
         other.reads.iter().for_each(|read| self.record_read(*read));
         other.observations.iter().for_each(|observation| self.record_observation(*observation));
@@ -221,22 +248,16 @@ impl Token {
 
     /// Whether merging `other` into this token would add nothing.
     pub fn includes_token(&self, other: &Self) -> bool {
-        let includes_write = |(write, first): ((Incarnation, Sequence), Sequence)| {
-            (self.iter_write_ranges())
-                .any(|(own, own_first)| own.0 == write.0 && own.1 >= write.1 && own_first <= first)
+        let includes_write = |write: &(Incarnation, Sequence)| {
+            self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
         };
         self.timestamp >= other.timestamp
             && self.known_member_count >= other.known_member_count
             && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
-            && other.iter_write_ranges().all(includes_write)
+            && other.writes.iter().all(includes_write)
             && self.summary.includes_summary(&other.summary)
             && other.reads.iter().all(|read| self.includes_read(read))
             && other.observations.iter().all(|other| other.is_covered_by(self.iter_entry_ids()))
-    }
-
-    /// Yields each listed write with the session's first sequence on its origin.
-    fn iter_write_ranges(&self) -> impl Iterator<Item = ((Incarnation, Sequence), Sequence)> {
-        self.writes.iter().copied().zip(self.summary.first_sequences.iter().copied())
     }
 
     /// Returns a write of the session that `watermark` lacks.
@@ -293,7 +314,7 @@ impl Token {
         );
         let bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
-        let mut bytes = self.summary.append_to(bytes);
+        let mut bytes = self.summary.append_to(bytes, &self.writes);
         bytes.extend(key.sign_payload(&bytes));
         URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
@@ -339,7 +360,7 @@ impl Token {
             timestamp,
             date_offset_seconds,
             known_member_count,
-            summary: WriteSummary::decode(remainder, writes.len()),
+            summary: WriteSummary::decode(remainder, &writes),
             writes: writes.into(),
             omitted,
             reads,

@@ -7,7 +7,7 @@ use recallstore_index::{
 };
 use recallstore_model::{
     Dependencies, Entries, ErrorCode, Incarnation, LogLocation, LogPosition, OwnedEntry, Sequence,
-    StoreError, VersionVector,
+    StoreError, Token, VersionVector,
 };
 use recallstore_replication::{ClusterView, FrameSpan, TARGET_MESSAGE_BYTES};
 use recallstore_storage::{
@@ -120,6 +120,17 @@ impl Snapshot {
         let mut dependencies = self.log.collect_skip_dependencies(range);
         self.rows().visit_summaries(|summary| dependencies.add_all(summary.dependencies()));
         dependencies
+    }
+
+    /// Whether a stored entry depends on `sequence` of `origin`, or on a later one.
+    pub fn has_dependent(&self, origin: Incarnation, sequence: Sequence) -> bool {
+        self.collect_skip_dependencies(self.log.range()).contains(origin, sequence)
+    }
+
+    /// Removes from `token` what this replica knows to be unnecessary.
+    pub fn prune_token(&self, token: &mut Token) {
+        self.cluster.prune_token(token);
+        token.join_write_ranges(&self.keys.losses, &self.watermark);
     }
 
     /// Whether the entry of `row` can still be read, whole or bare.

@@ -1,6 +1,6 @@
 //! A bounded description of all writes of a session, which decides whether a loss concerns it.
 //!
-//! A token cannot list every write. It keeps the first and the last sequence on each listed origin,
+//! A token cannot list every write. It keeps ranges of sequences on each listed origin,
 //! and a Bloom filter of the written assistants. That never excludes a write of the session, but
 //! can include a write of another one.
 
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Sequence;
+use super::write_ranges::{WriteRange, WriteRanges};
+use crate::{Incarnation, Sequence};
 
 const FILTER_HASH_COUNT: usize = 3;
 
@@ -36,8 +37,7 @@ impl BloomFilter {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct WriteSummary {
-    /// The first sequence on the origin of each write that the token lists, in the same order.
-    pub first_sequences: SmallVec<[Sequence; 4]>,
+    pub ranges: WriteRanges,
     pub assistants: BloomFilter,
     /// Whether the session wrote on an origin that the token no longer lists.
     pub has_omitted_origins: bool,
@@ -46,8 +46,8 @@ pub(super) struct WriteSummary {
 }
 
 impl WriteSummary {
-    /// Merges all but `first_sequences`, which follow the token's writes.
     pub fn merge_summary(&mut self, other: &Self) {
+        other.ranges.iter().for_each(|range| self.ranges.insert_range(range));
         self.assistants.add_all(other.assistants);
         self.has_omitted_origins |= other.has_omitted_origins;
         self.reported_loss_count = self.reported_loss_count.max(other.reported_loss_count);
@@ -55,37 +55,43 @@ impl WriteSummary {
 
     /// Whether `merge_summary` would add nothing.
     pub fn includes_summary(&self, other: &Self) -> bool {
-        self.assistants.includes_filter(other.assistants)
+        self.ranges.includes_ranges(&other.ranges)
+            && self.assistants.includes_filter(other.assistants)
             && self.has_omitted_origins >= other.has_omitted_origins
             && self.reported_loss_count >= other.reported_loss_count
     }
 
-    pub fn append_to(&self, bytes: Vec<u8>) -> Vec<u8> {
-        let Self { first_sequences, assistants, has_omitted_origins, reported_loss_count } = self;
-        let content =
-            (first_sequences.as_slice(), assistants, has_omitted_origins, reported_loss_count);
+    /// A range names its origin by an index into `writes`, and its ends by their distances.
+    pub fn append_to(&self, bytes: Vec<u8>, writes: &[(Incarnation, Sequence)]) -> Vec<u8> {
+        let Self { ranges, assistants, has_omitted_origins, reported_loss_count } = self;
+        let encode_range = |WriteRange { origin, first, last }| {
+            let index = writes.iter().position(|write| write.0 == origin)?;
+            Some((index, writes[index].1.0.wrapping_sub(last.0), last.0 - first.0))
+        };
+        let ranges: SmallVec<[EncodedRange; 4]> = ranges.iter().filter_map(encode_range).collect();
+        let content = (ranges.as_slice(), assistants, has_omitted_origins, reported_loss_count);
         postcard::to_extend(&content, bytes).expect("integers always serialize")
     }
 
-    /// The tokens of releases before 0.3.0 have no summary, so any earlier entry of their
-    /// `write_count` origins can be the session's.
-    pub fn decode(bytes: &[u8], write_count: usize) -> Self {
-        match postcard::from_bytes::<(Vec<_>, _, _, _)>(bytes) {
-            Ok((sequences, assistants, has_omitted_origins, reported_loss_count))
-                if sequences.len() == write_count =>
-            {
-                Self {
-                    first_sequences: sequences.into(),
-                    assistants,
-                    has_omitted_origins,
-                    reported_loss_count,
-                }
-            }
-            _ => Self {
-                first_sequences: SmallVec::from_elem(Sequence(0), write_count),
-                assistants: BloomFilter(if write_count == 0 { 0 } else { u64::MAX }),
-                ..Self::default()
-            },
+    /// The tokens of releases before 0.3.0 have no summary, so any earlier entry of the origins of
+    /// their `writes` can be the session's.
+    pub fn decode(bytes: &[u8], writes: &[(Incarnation, Sequence)]) -> Self {
+        let decoded = postcard::from_bytes::<(Vec<EncodedRange>, _, _, _)>(bytes);
+        let (encoded, assistants, has_omitted_origins, reported_loss_count) = decoded
+            .unwrap_or_else(|_| {
+                let ranges = writes.iter().enumerate().map(|(index, write)| (index, 0, write.1.0));
+                let assistants = BloomFilter(if writes.is_empty() { 0 } else { u64::MAX });
+                (ranges.collect(), assistants, false, 0)
+            });
+        let mut ranges = WriteRanges::default();
+        for (index, distance, length) in encoded {
+            let Some(&(origin, latest)) = writes.get(index) else { continue };
+            let last = Sequence(latest.0.wrapping_sub(distance));
+            let first = Sequence(last.0.saturating_sub(length));
+            ranges.insert_range(WriteRange { origin, first, last });
         }
+        Self { ranges, assistants, has_omitted_origins, reported_loss_count }
     }
 }
+
+type EncodedRange = (usize, u64, u64);

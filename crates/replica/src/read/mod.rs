@@ -144,7 +144,7 @@ fn build_behind_error(snapshot: &Snapshot, origin: Incarnation, sequence: Sequen
 
 pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
     let mut token = token.clone();
-    snapshot.cluster.prune_token(&mut token);
+    snapshot.prune_token(&mut token);
     ReadContext { token, watermark: snapshot.watermark.clone(), cluster: snapshot.cluster.clone() }
 }
 

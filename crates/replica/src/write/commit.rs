@@ -266,13 +266,12 @@ impl Replica {
                 *latest = entry.timestamp().max(*latest);
                 first_sequence = first_sequence.next();
             }
-            let (options, cluster) = (&request.options, &snapshot.cluster);
             pending.push(PendingWrite::new(
                 &frame,
                 draft.outcome,
-                options,
+                &request.options,
                 matches,
-                cluster,
+                snapshot,
                 callback,
             ));
             frames.push(frame);
@@ -384,7 +383,7 @@ fn resolve_without_commit(
         outcome,
         &write.request.options,
         write.scans.matches,
-        &snapshot.cluster,
+        snapshot,
         callback,
     )
 }

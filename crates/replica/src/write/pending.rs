@@ -6,9 +6,10 @@ use recallstore_model::limits::NO_MATCH_ID;
 use recallstore_model::{
     Entries, Entry, ErrorCode, Incarnation, OperationKind, Sequence, StoreError,
 };
-use recallstore_replication::{ClusterView, Durability, Replicator};
+use recallstore_replication::{Durability, Replicator};
 
 use super::plan::{FilterMatches, PlanOutcome};
+use crate::snapshot::Snapshot;
 use crate::{Receipt, WriteCallback, WriteOptions, WriteResponse};
 
 pub(super) struct PendingWrite {
@@ -28,15 +29,13 @@ impl PendingWrite {
         outcome: PlanOutcome,
         options: &WriteOptions,
         matches: Option<Box<FilterMatches>>,
-        cluster: &ClusterView,
+        snapshot: &Snapshot,
         callback: WriteCallback,
     ) -> Self {
         let PlanOutcome { is_replay, relied_on, import_outcomes } = outcome;
-        let relied_on = Vec::from_iter(
-            relied_on
-                .iter()
-                .filter(|(origin, sequence)| !cluster.held_by_all.contains(*origin, *sequence)),
-        );
+        let relied_on = Vec::from_iter(relied_on.iter().filter(|(origin, sequence)| {
+            !snapshot.cluster.held_by_all.contains(*origin, *sequence)
+        }));
         let mut token =
             matches.as_ref().map_or(&options.token, |matches| &matches.context.token).clone();
         // The session's reads on other replicas then show the state that the answer describes.
@@ -44,7 +43,7 @@ impl PendingWrite {
         token.timestamp = frame.iter().map(Entry::timestamp).fold(token.timestamp, Ord::max);
         let last = frame.iter().last();
         frame.iter().for_each(|entry| token.record_entry(entry));
-        cluster.prune_token(&mut token);
+        snapshot.prune_token(&mut token);
         let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
         // In format 2, deletes can follow an erase as a part of it.
         let operations = frame.iter().take(if erase.is_some() { 1 } else { usize::MAX });

@@ -43,16 +43,19 @@ fn restart_without_first_write(cluster: &mut Simulation, nodes: &[usize]) {
 fn a_token_does_not_grow_with_restarts_and_is_served_by_a_cut_off_replica() {
     let mut cluster = Simulation::start_cluster(&[1, 2]);
     let session = start_session(&mut cluster);
-    let count_bytes =
-        |cluster: &Simulation| cluster.get_token(session).encode(&TokenKey([0; 32])).len();
+    // The size of a random incarnation's varint varies, so it does not count.
+    let count_bytes = |cluster: &Simulation| {
+        let token = cluster.get_token(session);
+        let varint_bytes = token.writes()[0].0.0.ilog2() as usize / 7 + 1;
+        token.encode(&TokenKey([0; 32])).len() * 3 / 4 - varint_bytes
+    };
     let expected_bytes = count_bytes(&cluster);
     for _ in 0..5 {
         put_in_session(&mut cluster, session, 1, "later");
         restart_node(&mut cluster, 1);
     }
     assert_eq!(cluster.get_text_in_session(session, 2, "first").unwrap(), "tea");
-    // The varint of a random incarnation can differ by a byte. A further write takes 13 characters.
-    assert!(count_bytes(&cluster).abs_diff(expected_bytes) <= 2);
+    assert_eq!(count_bytes(&cluster), expected_bytes);
 
     cluster.crash_process(0, Crash::PowerLoss);
     cluster.partition_nodes(&[0], UNTIL_HEALED);

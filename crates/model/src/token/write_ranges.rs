@@ -1,0 +1,91 @@
+//! The ranges of sequences that hold a session's writes on the origins that its token lists.
+//!
+//! Each write starts as a range of its own. Two ranges are joined once a replica sees that nothing
+//! between them is lost, so an entry that was never acknowledged lies in no range.
+
+use itertools::Itertools;
+use smallvec::SmallVec;
+
+use crate::{Incarnation, Sequence};
+
+/// With more ranges on one origin, the oldest are joined whatever lies between them.
+const MAX_RANGES_PER_ORIGIN: usize = 8;
+
+/// The session wrote the entries `first` and `last`, and possibly some between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct WriteRange {
+    pub origin: Incarnation,
+    pub first: Sequence,
+    pub last: Sequence,
+}
+
+/// Sorted and disjoint.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct WriteRanges(SmallVec<[WriteRange; 4]>);
+
+impl WriteRanges {
+    pub fn iter(&self) -> impl Iterator<Item = WriteRange> + Clone {
+        self.0.iter().copied()
+    }
+
+    pub fn insert_range(&mut self, range: WriteRange) {
+        self.0.insert(self.0.partition_point(|own| *own < range), range);
+        let range_count = self.iter().filter(|own| own.origin == range.origin).count();
+        let mut has_excess = range_count > MAX_RANGES_PER_ORIGIN;
+        self.join_ranges(|left, right| {
+            right.first.0 <= left.last.0.saturating_add(1)
+                || left.origin == range.origin && std::mem::take(&mut has_excess)
+        });
+    }
+
+    /// Joins each two adjacent ranges of one origin for which `should_join` returns true.
+    pub fn join_ranges(&mut self, mut should_join: impl FnMut(WriteRange, WriteRange) -> bool) {
+        let join_pair = |left: WriteRange, right: WriteRange| {
+            if left.origin == right.origin && should_join(left, right) {
+                Ok(WriteRange { last: left.last.max(right.last), ..left })
+            } else {
+                Err((left, right))
+            }
+        };
+        self.0 = self.iter().coalesce(join_pair).collect();
+    }
+
+    /// Removes the sequences of `origin` after `last`.
+    pub fn truncate_origin(&mut self, origin: Incarnation, last: Option<Sequence>) {
+        self.0.retain(|range| {
+            if range.origin == origin {
+                range.last = range.last.min(last.unwrap_or_default());
+            }
+            range.origin != origin || Some(range.first) <= last
+        });
+    }
+
+    pub fn includes_ranges(&self, other: &Self) -> bool {
+        other.iter().all(|range| {
+            self.iter().any(|own| {
+                own.origin == range.origin && own.first <= range.first && own.last >= range.last
+            })
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_stay_apart_up_to_their_limit_and_always_cover_each_write() {
+        let (mut ranges, mut rng) = (WriteRanges::default(), fastrand::Rng::with_seed(1));
+        let mut writes = Vec::new();
+        for count in 1..200 {
+            let (origin, sequence) = (Incarnation(rng.u64(..2)), Sequence(rng.u64(1..100_000)));
+            writes.push(WriteRange { origin, first: sequence, last: sequence });
+            ranges.insert_range(writes[count - 1]);
+            assert!(ranges.includes_ranges(&WriteRanges(writes[..].into())));
+            assert!((count.min(8)..=16).contains(&ranges.iter().count()));
+        }
+        ranges.truncate_origin(Incarnation(0), None);
+        ranges.truncate_origin(Incarnation(1), Some(Sequence(50_000)));
+        assert!(ranges.iter().all(|range| range.origin.0 == 1 && range.last.0 <= 50_000));
+    }
+}
