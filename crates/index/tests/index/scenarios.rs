@@ -67,8 +67,11 @@ fn queries_read_few_entries_beyond_their_results() {
     let checker = check_view(&store, &cache);
     assert!(checker.check_search(&generate_embedding(7), KIND, 10, None) < 20);
     assert_eq!(checker.check_search(&generate_embedding(9000), KIND, 10, None), 10);
-    assert_eq!(checker.check_listing(ListOrder::Id, 100), 6000);
-    assert_eq!(checker.check_listing(ListOrder::Newest, 500), 6000);
+    for (order, limit) in [(ListOrder::Id, 100), (ListOrder::Newest, 500)] {
+        // Without this, the entries of earlier queries would need no read.
+        cache.clear();
+        assert_eq!(check_view(&store, &cache).check_listing(order, limit), 6000);
+    }
 }
 
 /// Returns the number of log reads of a search for all memories.

@@ -77,22 +77,29 @@ impl<'a> History<'a> {
 
     /// Returns the import or put of `generation` from which the memory continued. There are several
     /// after concurrent imports, or puts with equal timestamps. `next` is the write that followed.
+    /// No memory continues from an attempt that arrived superseded.
     fn find_surviving_root(
         &self,
         generation: Timestamp,
         next: Option<&'a WriteSummary>,
     ) -> Option<&'a WriteSummary> {
         let entries = self.get_generation(generation);
-        let is_in_generation = |write: &&WriteSummary| write.version.generation == generation;
+        let is_in_generation = |write: &&WriteSummary| {
+            write.version.generation == generation && !write.is_late(FieldId::ROOT)
+        };
         let find_replaced = || {
             let seen = self.iter_seen_entries(next?).filter(is_in_generation);
             seen.max_by_key(|write| write.version)
         };
-        let state = next.filter(is_in_generation).or_else(find_replaced).or(entries.last())?;
+        let state = next
+            .filter(is_in_generation)
+            .or_else(find_replaced)
+            .or_else(|| entries.iter().rfind(is_in_generation))?;
         if !state.version.is_update() {
             return Some(state);
         }
         let roots = entries.iter().take_while(|write| !write.version.is_update());
+        let roots = roots.filter(is_in_generation);
         roots.filter(|root| root.get_root_revision() == state.get_root_revision()).last()
     }
 }

@@ -46,6 +46,10 @@ impl Attempt<'_> {
         self.provenance.late_fields.contains(&field)
     }
 
+    fn is_late_replacement(self) -> bool {
+        !self.record.is_update() && !self.provenance.late_fields.is_empty()
+    }
+
     fn may_have_seen(self, other: &Record) -> bool {
         self.provenance.past.possible.contains(other.get_id().0, other.get_id().1)
             || other.get_id().0 == self.record.get_id().0 && other.get_id() < self.record.get_id()
@@ -124,6 +128,7 @@ impl<'a> History<'a> {
                 && !other.record.is_update()
                 && !root.record.is_update()
                 && other.provenance.write != root.provenance.write
+                && !other.is_late_replacement()
         })
     }
 
@@ -155,7 +160,8 @@ impl<'a> History<'a> {
                 && expected.iter().all(|next| self.is_removed(next.record) && is_later(next))
     }
 
-    /// Returns the write that the replica of `late` held, unless it is absent or removed.
+    /// Returns the greatest attempt of the write that the replica of `late` held, which a report
+    /// names. It returns `None` if all its attempts are absent or removed.
     fn find_superseder(&self, late: Attempt<'a>, field: usize) -> Option<&'a Record> {
         let held = late.provenance.held_positions.get(&field);
         let writers = self.iter_writers(field).filter(|each| {
@@ -167,7 +173,11 @@ impl<'a> History<'a> {
         });
         let erases = self.list_hiding_erases(late.record);
         let erases = erases.into_iter().filter(|erase| late.may_have_seen(erase.record));
-        writers.chain(erases).map(|each| each.record).find(|record| !self.is_removed(record))
+        let find_greatest = |attempts: Vec<Attempt<'a>>| {
+            let is_stored = attempts.iter().any(|each| !self.is_removed(each.record));
+            attempts.last().filter(|_| is_stored).map(|each| each.record)
+        };
+        find_greatest(writers.collect()).or_else(|| find_greatest(erases.collect()))
     }
 
     fn is_removed(&self, record: &Record) -> bool {
@@ -191,7 +201,9 @@ impl<'a> History<'a> {
                     .any(|each| each.get_operation().has_content())
         };
         let winners = self.list_next_writes(lost.record, field);
-        let is_sibling = |each: &&Attempt<'_>| each.record.generation == lost.record.generation;
+        let is_sibling = |each: &&Attempt<'_>| {
+            each.record.generation == lost.record.generation && !each.is_late_replacement()
+        };
         if self.iter_other_roots(lost).next().is_some() {
             // The memory continued from the root of the state that the next write replaced.
             let next =

@@ -6,7 +6,7 @@ use recallstore_model::{
 };
 use recallstore_storage::{Row, StorageError, StorageResult};
 
-use super::Planner;
+use super::{PlanContext, Planner};
 use crate::stored_memory::StoredMemory;
 
 impl Planner<'_> {
@@ -39,6 +39,20 @@ impl Planner<'_> {
         Ok(ReplacedState { generation, revisions })
     }
 
+    /// Whether an attempt of this request wrote the winner of `memory`. The request is executed
+    /// again once compaction has removed any entry of that attempt.
+    fn is_won_by_attempt(
+        &self,
+        memory: &StoredMemory<'_>,
+        revision: Revision,
+    ) -> StorageResult<bool> {
+        let PlanContext { snapshot, identity, mode, .. } = self.context;
+        let has_own_timestamp = |row: &&Row| row.version.revision == revision.timestamp;
+        let winner = memory.heads.winner().filter(has_own_timestamp);
+        let Some(winner) = winner.filter(|row| snapshot.has_entry(row)) else { return Ok(false) };
+        Ok(snapshot.read_row_entry(winner, mode)?.as_entry().request() == identity)
+    }
+
     /// Describes an add, a put or delete over `stored`, or an update in the batch of its put.
     pub(super) fn describe_replacement(
         &self,
@@ -56,6 +70,8 @@ impl Planner<'_> {
         };
         // An update of an earlier attempt of this put can arrive before that attempt.
         let root = replaced.revisions.get_revision(FieldId::ROOT);
+        let is_own_generation = root.writer.is_same_request(revision.writer)
+            || stored.map_or(Ok(false), |memory| self.is_won_by_attempt(memory, revision))?;
         let has_content = operation.has_content();
         let is_below = |winner: &Row| match operation {
             // Generation 0 holds only this add's own attempts and their updates.
@@ -63,7 +79,7 @@ impl Planner<'_> {
             _ => {
                 winner.version > version
                     && (has_content || winner.has_content())
-                    && !root.writer.is_same_request(revision.writer)
+                    && !is_own_generation
             }
         };
         let is_below_winner = stored.and_then(|memory| memory.heads.winner()).is_some_and(is_below);
