@@ -71,8 +71,9 @@ impl EntityTag {
         Self(u128::from_be_bytes(vector_id.0) ^ hash)
     }
 
+    /// Accepts only the form that `Display` writes.
     pub fn parse(text: &str) -> Option<Self> {
-        u128::from_str_radix(text, 16).ok().map(Self)
+        u128::from_str_radix(text, 16).ok().map(Self).filter(|tag| tag.to_string() == text)
     }
 }
 

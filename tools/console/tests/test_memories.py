@@ -61,9 +61,13 @@ async def test_trace_names_the_version_of_each_field(cluster, page):
     await page.locator("#results .item").click()
     versions = page.locator(".version")
     await expect(versions.locator(".badge")).to_have_text(
-        ["Current", "Partly current", "Superseded"]
+        ["Current", "Partly current", "Partly current"]
     )
-    await expect(versions).to_contain_text(["metadata.a", "text, embedding"])
+    await expect(versions).to_contain_text(["metadata.a", "text, embedding", "metadata"])
+
+    await write_batch(cluster, "fields", [build_put("m", "Water")])
+    await page.locator("#results .item").click()
+    await expect(versions.locator(".badge")).to_have_text(["Current", *3 * ["Superseded"]])
 
 
 async def test_memories_can_be_paged_searched_and_filtered(cluster, page):

@@ -211,6 +211,12 @@ fn check_session(snapshot: &Snapshot, request: &WriteRequest) -> Result<(), Stor
         WriteAction::Batch(operations) if operations.iter().any(is_update) => {
             check_token_for_update(snapshot, &request.options.token)
         }
+        // An import that replaces a memory is stored as an update.
+        WriteAction::Import(memories)
+            if memories.iter().any(|(_, memory)| memory.replaces.is_some()) =>
+        {
+            check_token_for_update(snapshot, &request.options.token)
+        }
         _ => Ok(()),
     }
 }

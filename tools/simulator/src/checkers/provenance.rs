@@ -117,7 +117,9 @@ impl Provenances {
             let held_root = (held.as_ref()).and_then(|held| {
                 derived.find_provenance(held).or(self.find_provenance(held))?.root
             });
-            let has_own_root = held_root == Some(WriteId::Replacement(write.0));
+            let own_root =
+                if let WriteId::Add(_) = id { id } else { WriteId::Replacement(write.0) };
+            let has_own_root = held_root == Some(own_root);
             let is_late = |field: &usize| {
                 if !record.is_update() {
                     return is_late_replacement(
@@ -158,12 +160,9 @@ impl Provenances {
 fn is_late_replacement(commit: &Commit<'_>, record: &Record, held: Option<&Record>) -> bool {
     let (assistant, operation) = (record.entry.as_entry().assistant(), record.get_operation());
     let erase = commit.simulation.model.iter_versions(assistant, "", commit.held).next();
-    let is_below = |held: &Record| match operation {
-        OperationKind::Add => held.generation > record.generation,
-        _ => {
-            held.get_rank() > record.get_rank()
-                && (operation.has_content() || held.get_operation().has_content())
-        }
+    let is_below = |held: &Record| {
+        held.get_rank() > record.get_rank()
+            && (operation.has_content() || held.get_operation().has_content())
     };
     held.is_some_and(is_below)
         || operation.has_content() && erase.is_some_and(|erase| record.creation < erase.revision)

@@ -1,8 +1,8 @@
 //! Records what a write replaces, and whether it has arrived superseded.
 
 use recallstore_model::{
-    FieldId, FieldRevisions, OperationKind, Provenance, ReplacedState, Revision, Sequence,
-    Timestamp, Version, is_erased,
+    FieldId, FieldRevisions, OperationKind, OwnedEntry, Provenance, ReplacedState, Revision,
+    Sequence, Timestamp, Version, is_erased,
 };
 use recallstore_storage::{Row, StorageError, StorageResult};
 
@@ -39,6 +39,19 @@ impl Planner<'_> {
         Ok(ReplacedState { generation, revisions })
     }
 
+    /// Reads the winner of `memory` if `is_selected` accepts its row.
+    fn read_winner(
+        &self,
+        memory: &StoredMemory<'_>,
+        is_selected: impl Fn(Version) -> bool,
+    ) -> StorageResult<Option<OwnedEntry>> {
+        let PlanContext { snapshot, mode, .. } = self.context;
+        let winner = memory.heads.winner();
+        (winner.filter(|row| is_selected(row.version) && snapshot.has_entry(row)))
+            .map(|row| snapshot.read_row_entry(row, mode))
+            .transpose()
+    }
+
     /// Whether an attempt of this request wrote the winner of `memory`. The request is executed
     /// again once compaction has removed any entry of that attempt.
     fn is_won_by_attempt(
@@ -46,11 +59,16 @@ impl Planner<'_> {
         memory: &StoredMemory<'_>,
         revision: Revision,
     ) -> StorageResult<bool> {
-        let PlanContext { snapshot, identity, mode, .. } = self.context;
-        let has_own_timestamp = |row: &&Row| row.version.revision == revision.timestamp;
-        let winner = memory.heads.winner().filter(has_own_timestamp);
-        let Some(winner) = winner.filter(|row| snapshot.has_entry(row)) else { return Ok(false) };
-        Ok(snapshot.read_row_entry(winner, mode)?.as_entry().request() == identity)
+        let winner = self.read_winner(memory, |version| version.revision == revision.timestamp)?;
+        Ok(winner.is_some_and(|entry| entry.as_entry().request() == self.context.identity))
+    }
+
+    /// Whether the winner of `memory` is an import or descends from one. An add has no `ROOT`.
+    fn is_won_by_import(&self, memory: &StoredMemory<'_>) -> StorageResult<bool> {
+        let winner = self.read_winner(memory, |version| version.generation == Timestamp(0))?;
+        Ok(winner.is_some_and(|entry| {
+            entry.as_entry().field_revisions().get_revision(FieldId::ROOT) != Revision::default()
+        }))
     }
 
     /// Describes an add, a put or delete over `stored`, or an update in the batch of its put.
@@ -73,9 +91,15 @@ impl Planner<'_> {
         let is_own_generation = root.writer.is_same_request(revision.writer)
             || stored.map_or(Ok(false), |memory| self.is_won_by_attempt(memory, revision))?;
         let has_content = operation.has_content();
+        let is_imported = operation == OperationKind::Add
+            && stored.map_or(Ok(false), |memory| self.is_won_by_import(memory))?;
         let is_below = |winner: &Row| match operation {
-            // Generation 0 holds only this add's own attempts and their updates.
-            OperationKind::Add => winner.version.generation > Timestamp(0),
+            // Generation 0 holds this add's own attempts, the imports of its id, and their updates.
+            OperationKind::Add => {
+                winner.version.generation > Timestamp(0)
+                    || is_imported
+                        && (winner.version.is_update() || winner.creation < revision.timestamp)
+            }
             _ => {
                 winner.version > version
                     && (has_content || winner.has_content())
