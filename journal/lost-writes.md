@@ -32,5 +32,13 @@ A token named only the last write on each origin. If every copy of an earlier on
 The first version covered only the listed origins. The S3 checker, once it demanded a report for every lost entry of a session, found the omitted ones.
 A name from a corrupt entry could hide the loss, so one wrong byte of the assistant is corrected from the checksum, and an illegible name matches every session.
 
-The price is false reports. In seed 102000, one of 7,500, an unacknowledged write is destroyed, and a session that has no lost write is told of it.
-The checker rejects that, and was not weakened. An exact answer needs one of the first two options.
+The price is false reports. In 4 of 6,800 seeds an unacknowledged write was destroyed, and a session that had lost nothing was told of it. The checker rejects that, and was not weakened.
+Such an entry was never on a second replica, which two changes use:
+
+- **Ranges instead of one first and last sequence.** A write starts as a range of its own, and a replica joins two ranges only if it holds both and knows no loss between them. A write after an
+  unreplicated loss is acknowledged only once that loss is declared, so the loss never gets into a range. Adjusting the count of reported losses at each acknowledgement was rejected without a build,
+  because merging two concurrent tokens would span the gap again.
+- **An omitted origin matches only a loss that an entry depends on.** A token omits a write only together with such a dependency, and an unreplicated entry has none. The loss record stores this.
+
+The next 16,800 seeds, which included those four, had no false report. One remains possible: a replicated write of another session, lost on all members, between two writes of this one.
+An unreadable sector says nothing about its writer, so no bounded token can exclude that and still report every real loss.
