@@ -101,9 +101,10 @@ impl Settings {
         .with_tail_bytes(get_share(16, 1 << 20, 1 << 30))
     }
 
-    /// Leaves time before the erasure deadline to finish a purge, or to repeat it after a crash.
+    /// A replaced value waits at most one interval for its merging update, a third of the deadline
+    /// for that to age, and one more interval. The rest is left to finish or repeat the purge.
     pub(crate) fn compute_purge_interval(&self) -> Duration {
-        self.erasure_deadline / 3
+        self.erasure_deadline / 4
     }
 
     /// Also scales the steps of a replay, so that it cannot overshoot into the part of the index

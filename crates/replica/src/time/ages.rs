@@ -51,7 +51,7 @@ impl AgeCheckpoints {
         settings: &Settings,
     ) -> bool {
         let retention = settings.history_retention;
-        let erasure_period = retention.min(settings.compute_purge_interval());
+        let erasure_period = retention.min(settings.erasure_deadline / 3);
         self.watermark.record_vector(watermark, running_time, retention)
             | self.held_by_all.record_vector(held_by_all, running_time, retention)
             | self.erasable.record_vector(watermark, running_time, erasure_period)
