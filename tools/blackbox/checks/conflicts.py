@@ -62,7 +62,7 @@ class ConflictModel:
         reports: list[RequiredReport] = []
         for field in frozenset[str]().union(*map(list_written_fields, versions)):
             for loser, winner in iterate_successors(versions, erases, field):
-                if unique.issuperset((loser, winner)) and self._is_concurrent(loser, winner):
+                if unique.issuperset((loser, winner)) and self._is_concurrent(loser, winner, field):
                     limit = self._causality.get_seen_limit(winner)
                     reports.append(RequiredReport(loser, field, [winner], limit))
         for loser in versions:
@@ -70,15 +70,28 @@ class ConflictModel:
                 reports += self._iterate_late_reports(loser, entries)
         return reports
 
-    def _is_concurrent(self, loser: Entry, winner: Entry) -> bool:
+    def _is_concurrent(self, loser: Entry, winner: Entry, field: str) -> bool:
         if can_be_late(loser) or can_be_late(winner) or are_tombstones(loser, winner):
+            return False
+        if self._list_met_deletes(loser) or self._list_met_deletes(winner):
             return False
         # `winner` can also have seen the value in an update that stores it.
         return not any(
             each is winner or self._causality.can_have_seen(winner, each)
             for each in self._history.list_generation(loser)
-            if each is loser or any(loser.change in state.get_changes() for state in each.states)
+            if each is loser
+            # No update of the workload writes `created_at`, so each one stores that of its put.
+            or (field == "created_at" and each.op == "update")
+            or any(loser.change in state.get_changes() for state in each.states)
         )
+
+    def _list_met_deletes(self, entry: Entry) -> list[Entry]:
+        """Returns the later deletes that a retried delete can have met, and so changed nothing."""
+        if entry.op != "delete" or not entry.attempt or not entry.attempt.is_retry:
+            return []
+        versions = self._history.list_versions(entry.assistant, entry.id)
+        overriders = list_held_overriders(self._causality, entry, versions)
+        return [each for each in overriders if each.op == "delete"]
 
     def _iterate_late_reports(self, loser: Entry, entries: list[Entry]) -> Iterator[RequiredReport]:
         causality = self._causality
@@ -99,15 +112,13 @@ class ConflictModel:
             possible.add(UNNAMED_KEY)
         if are_tombstones(loser, winner) or not fields or not fields <= possible:
             return f"which overrides only {sorted(possible)}"
-        if not self._causality.has_seen(winner, loser):
-            return None
-        # A late attempt can have met another attempt of `winner` than the named one.
-        if can_be_late(loser) and any(
-            each.write_key == winner.write_key and not self._causality.has_seen(each, loser)
-            for each in self._history.list_versions(winner.assistant, winner.id)
+        met_deletes = [] if can_be_late(loser) else self._list_met_deletes(loser)
+        if any(
+            e.timestamp > loser.timestamp and self._causality.has_held(loser, e)
+            for e in met_deletes
         ):
-            return None
-        return "which had seen it"
+            return "although it met a later delete"
+        return "which had seen it" if self._causality.has_seen(winner, loser) else None
 
     def _list_intermediates(self, loser: Entry, winner: Entry, field: str) -> list[Entry]:
         """Returns the writes of `field` that certainly follow `loser` before `winner` does."""
@@ -124,6 +135,7 @@ class ConflictModel:
                 lost < position and (position < won or winner.op == "erase")
                 for position in list_positions(each, field)
             )
+            and not self._list_met_deletes(each)
         ]
 
 
@@ -151,8 +163,8 @@ def list_held_overriders(causality: Causality, entry: Entry, entries: list[Entry
         each
         for each in entries
         if each.version[0] >= entry.version[0]
-        # An add has taken effect if an update descends from one of its attempts.
-        and (entry.op, each.op, each.version[0]) != ("add", "update", 0)
+        # An add or put has taken effect if an update descends from one of its attempts.
+        and (entry.op == "update" or (each.op, each.version[0]) != ("update", entry.version[0]))
         and causality.can_have_seen(entry, each)
         and list_overridden_fields(each, entry)
     ]
@@ -237,7 +249,8 @@ def verify_superseded_flag(
     history: TenantHistory, causality: Causality, attempt: Attempt, entry: Entry
 ) -> str | None:
     winners = []
-    for memory_id in (entry.id, "") if attempt.is_retry or entry.op == "add" else ():
+    memory_ids = (entry.id, "") if attempt.is_retry else (entry.id,) if entry.op == "add" else ()
+    for memory_id in memory_ids:
         entries = history.list_versions(entry.assistant, memory_id)
         winners += list_held_overriders(causality, entry, entries)
     held = [each for each in winners if causality.has_held(entry, each)]

@@ -57,6 +57,33 @@ def add_conflict(history):
     history.include_in_final_state(row_count=4)
 
 
+def add_put_above_an_update(history, update_origin=SECOND):
+    """A put on r2-1 lacks the previous put, of which an update has kept only `created_at`."""
+    watermark = dict(history.get_last_control("final")["watermark"])
+    history.add_write("loser", "put", [create_operation("put", "b", 20)])
+    update = history.add_patch("update", history.commits["loser"][0], update_origin)
+    history.add_write("winner", "put", [create_operation("put", "b", 21)], SECOND, session="other")
+    history.add_read("cut off", "get", {"id": "b"}, history.create_memory("winner"), "r2-1")
+    history.requests["cut off"]["session"] = "other"
+    history.get_response("cut off")["watermark"][FIRST] = watermark[FIRST]
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": []})
+    history.include_in_final_state(row_count=4)
+    return update
+
+
+def add_retried_put_after_its_update(history):
+    """A retry of a put meets an update of its first attempt."""
+    operations = [create_operation("put", "b", 20)]
+    history.add_write("first", "put", operations, SECOND, key="put", session="other")
+    [put] = history.commits["first"]
+    history.requests["first"].update(timestamp=put["timestamp"], is_first_attempt=True)
+    history.add_patch("update", put)
+    history.add_write("repeat", "put", operations, key="put", timestamp=put["timestamp"])
+    history.requests["repeat"]["session"] = "third"
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": []})
+    history.include_in_final_state(row_count=4)
+
+
 def add_erase_between_attempts(history):
     """A cut-off region takes a repeat of an add with an opaque key, and an update of it."""
     operations = [create_operation("add", "y", 40)]
@@ -175,6 +202,58 @@ def omit_lost_field(history):
 
 
 @detected_by(conflicts.check_conflicts)
+def omit_lost_created_at(history):
+    add_conflict(history)
+    history.get_response("conflicts")["conflicts"][0]["fields"].remove("created_at")
+
+
+@detected_by(conflicts.check_conflicts)
+def omit_created_at_of_a_put_with_an_unseen_update(history):
+    update = add_put_above_an_update(history, update_origin=FIRST)
+    conflict = create_conflict(update, history.commits["winner"][0])
+    conflict["fields"].remove("created_at")
+    history.get_response("conflicts")["conflicts"].append(conflict)
+
+
+@detected_by(conflicts.check_conflicts)
+def omit_loss_to_a_retried_delete(history):
+    add_conflict(history)
+    [winner] = history.commits["winner"]
+    winner.update(op="delete", text=None, metadata=None)
+    operations = [{"op": "delete", "id": "b"}]
+    history.requests["winner"].update(
+        kind="delete", operations=operations, timestamp=winner["timestamp"]
+    )
+    del history.requests["conflict trace"]
+    history.get_response("conflicts")["conflicts"] = []
+
+
+@detected_by(conflicts.check_conflicts)
+def name_attempt_that_had_seen_a_late_write(history):
+    operations = [create_operation("put", "b", 20)]
+    history.add_write("first", "put", operations, SECOND, key="put", session="other")
+    timestamp = history.requests["first"]["timestamp"] = history.commits["first"][0]["timestamp"]
+    history.add_write("late", "put", [create_operation("put", "b", 21)], timestamp=timestamp - 1)
+    history.get_response("late")["receipts"][0]["superseded"] = True
+    history.add_write("repeat", "put", operations, key="put", timestamp=timestamp)
+    conflict = create_conflict(history.commits["late"][0], history.commits["repeat"][0])
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": [conflict], "next_cursor": "more"})
+
+
+@detected_by(conflicts.check_conflicts)
+def report_delete_that_met_a_later_delete(history):
+    add_late_delete(history)
+    timestamp = history.commits["late delete"][0]["timestamp"] + 1
+    history.commits["delete"][0].update(
+        dict.fromkeys(("timestamp", "generation", "revision"), timestamp + 1)
+    )
+    operations = [create_operation("put", "d", 20)]
+    history.add_write("between", "put", operations, SECOND, timestamp=timestamp, session="third")
+    conflict = create_conflict(history.commits["late delete"][0], history.commits["between"][0])
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": [conflict], "next_cursor": "more"})
+
+
+@detected_by(conflicts.check_conflicts)
 def name_winner_that_had_seen_the_loser(history):
     add_conflict(history)
     history.add_write("later", "put", [create_operation("put", "b", 22)])
@@ -221,6 +300,21 @@ def omit_superseded_from_a_delete_below_a_put(history):
 def omit_superseded_from_a_repeated_add(history):
     add_repeated_add_after_a_delete(history)
     del history.get_response("repeat")["receipts"][0]["superseded"]
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def mark_put_that_met_its_own_update_as_superseded(history):
+    add_retried_put_after_its_update(history)
+    history.get_response("repeat")["receipts"][0]["superseded"] = True
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def mark_add_with_an_opaque_key_as_superseded_by_an_erase(history):
+    history.add_write("new add", "add", [create_operation("add", "y", 40)])
+    history.get_response("new add")["receipts"][0]["superseded"] = True
+    history.add_write("concurrent erase", "erase", [{"op": "erase"}], SECOND, session="other")
+    history.requests["new add"]["end"] = history.requests["concurrent erase"]["end"]
+    history.commits["new add"][0]["time"] = history.requests["new add"]["end"]
 
 
 @detected_by(erasure.check_erased_content)
