@@ -38,7 +38,9 @@ Such an entry was never on a second replica, which two changes use:
 - **Ranges instead of one first and last sequence.** A write starts as a range of its own, and a replica joins two ranges only if it holds both and knows no loss between them. A write after an
   unreplicated loss is acknowledged only once that loss is declared, so the loss never gets into a range. Adjusting the count of reported losses at each acknowledgement was rejected without a build,
   because merging two concurrent tokens would span the gap again.
-- **An omitted origin matches only a loss that an entry depends on.** A token omits a write only together with such a dependency, and an unreplicated entry has none. The loss record stores this.
+- **An omitted origin matches only a loss that every member had held.** A token omits no other write. The loss record stores this, and an origin with any other loss stays listed.
+  The first version asked only whether a stored entry depended on the lost one. A review found two silent cases in it: an omission concurrent with the declaration, and a later omission,
+  which lowered the number of matching losses below the token's count and so hid the next one. Evaluating the dependency at each lookup would close both, but brings back the false reports.
 
 The next 16,800 seeds, which included those four, had no false report. One remains possible: a replicated write of another session, lost on all members, between two writes of this one.
 An unreadable sector says nothing about its writer, so no bounded token can exclude that and still report every real loss.

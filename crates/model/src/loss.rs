@@ -58,10 +58,10 @@ pub struct Loss {
     pub id: LossId,
     /// `None` for several entries, and if nothing of the entry is legible.
     pub operation: Option<LostOperation>,
-    /// Whether a stored entry depends on these or on later ones of their origin. Only then can a
-    /// token have omitted them. Releases before 0.3.0 did not record it, and never reported them.
+    /// Whether a token can have omitted these entries, which needs every member to have held them.
+    /// Releases before 0.3.0 did not record it, and never reported omitted writes.
     #[serde(default)]
-    pub is_depended_on: bool,
+    pub is_omittable: bool,
 }
 
 impl Loss {
@@ -195,10 +195,7 @@ impl LossTable {
     }
 
     /// The part of `iter_losses` that belongs to `origin`.
-    pub(crate) fn iter_origin_losses(
-        &self,
-        origin: Origin,
-    ) -> impl Iterator<Item = (&Loss, Sequence)> {
+    pub fn iter_origin_losses(&self, origin: Origin) -> impl Iterator<Item = (&Loss, Sequence)> {
         let build_bound = |sequence| LossId { origin, first: sequence, last: sequence };
         (self.states.range(build_bound(Sequence(0))..=build_bound(Sequence(u64::MAX))))
             .filter_map(|(_, state)| Some((state.loss.as_ref()?, state.last_recovered)))
@@ -208,11 +205,11 @@ impl LossTable {
         let state = self.states.entry(id).or_default();
         state.is_accepted |= other.is_accepted;
         state.last_recovered = state.last_recovered.max(other.last_recovered);
-        let is_depended_on = state.loss.iter().chain(&other.loss).any(|loss| loss.is_depended_on);
+        let is_omittable = state.loss.iter().chain(&other.loss).any(|loss| loss.is_omittable);
         // Several replicas can declare one loss. The one that knew most about it counts.
         state.loss = state.loss.take().into_iter().chain(other.loss).max_by_key(|loss| {
             (loss.operation.as_ref().map(|operation| operation.is_verified), loss.to_string())
         });
-        state.loss.iter_mut().for_each(|loss| loss.is_depended_on = is_depended_on);
+        state.loss.iter_mut().for_each(|loss| loss.is_omittable = is_omittable);
     }
 }

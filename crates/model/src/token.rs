@@ -148,7 +148,7 @@ impl Token {
     ) -> Vec<LossId> {
         let may_be_omitted = |loss: &Loss| {
             self.summary.has_omitted_origins
-                && loss.is_depended_on
+                && loss.is_omittable
                 && self.may_have_written_assistant(loss)
         };
         let mut matching = Vec::new();

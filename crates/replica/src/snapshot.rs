@@ -122,9 +122,20 @@ impl Snapshot {
         dependencies
     }
 
-    /// Whether a stored entry depends on `sequence` of `origin`, or on a later one.
-    pub fn has_dependent(&self, origin: Incarnation, sequence: Sequence) -> bool {
-        self.collect_skip_dependencies(self.log.range()).contains(origin, sequence)
+    /// Whether every member has held the entry. After a restart, only a dependency on it shows that.
+    pub fn is_omittable(&self, origin: Incarnation, sequence: Sequence) -> bool {
+        self.cluster.held_by_all.contains(origin, sequence)
+            || self.collect_skip_dependencies(self.log.range()).contains(origin, sequence)
+    }
+
+    /// Selects the writes that the session's next entry depends on, so that `token` can omit them.
+    /// An origin stays listed if it has a loss that only its write ranges can match.
+    pub fn select_omitted_writes(&self, token: &Token) -> Dependencies {
+        self.cluster.select_omitted_writes(token, |incarnation| {
+            let origin = self.watermark.find_origin(incarnation).into_iter();
+            let mut losses = origin.flat_map(|origin| self.keys.losses.iter_origin_losses(origin));
+            losses.all(|(loss, _)| loss.is_omittable)
+        })
     }
 
     /// Removes from `token` what this replica knows to be unnecessary.

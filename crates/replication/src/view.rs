@@ -53,10 +53,16 @@ impl ClusterView {
     /// Selects the writes that the session's next entry depends on, so that its token can omit them.
     /// Every member has held them, so that entry stops no replica with a current disk. Their origins
     /// are finished, so a cluster without restarts stores no dependency.
-    pub fn select_omitted_writes(&self, token: &Token) -> Dependencies {
+    pub fn select_omitted_writes(
+        &self,
+        token: &Token,
+        is_omittable: impl Fn(Incarnation) -> bool,
+    ) -> Dependencies {
         let older = token.list_older_writes(self.token_origin_count - 1).iter().copied();
         let omitted = older.filter(|&(origin, sequence)| {
-            !self.is_active(origin) && self.held_by_all.contains(origin, sequence)
+            !self.is_active(origin)
+                && self.held_by_all.contains(origin, sequence)
+                && is_omittable(origin)
         });
         let mut dependencies = Dependencies::default();
         dependencies.extend(omitted.take(FrameBuilder::MAX_DEPENDENCY_COUNT));

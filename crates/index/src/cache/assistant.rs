@@ -154,7 +154,9 @@ impl CachedAssistant {
         entries: &[OwnedEntry],
         live_at: LogPosition,
     ) {
-        if !table.may_admit_entry(self, entries[0].as_entry().byte_count()) {
+        // Nothing counts the entries of an evicted assistant, and no commit removes them.
+        let is_evicted = self.footprint.lock().is_none();
+        if is_evicted || !table.may_admit_entry(self, entries[0].as_entry().byte_count()) {
             return;
         }
         self.update_entries(table, |EntryState { map, written_end }| {
@@ -256,8 +258,20 @@ impl CachedAssistant {
         Ok(true)
     }
 
+    /// Counts the fixed overhead of an assistant that has no view yet.
+    pub(super) fn count_overhead(&self, table: &Table) {
+        let overhead_bytes = ASSISTANT_OVERHEAD_BYTES + self.name.len();
+        self.update_footprint(table, |old| Footprint {
+            view_bytes: old.view_bytes.max(overhead_bytes),
+            ..old
+        });
+        if !table.evict_excess() {
+            table.remove(self);
+        }
+    }
+
     /// Evicts others to make room, or else this assistant. Returns whether it is still cached.
-    pub(super) fn resize_view(&self, table: &Table, view_bytes: usize, live_count: usize) -> bool {
+    fn resize_view(&self, table: &Table, view_bytes: usize, live_count: usize) -> bool {
         let view_bytes = ASSISTANT_OVERHEAD_BYTES + self.name.len() + view_bytes;
         if !self.update_footprint(table, |old| Footprint { view_bytes, live_count, ..old }) {
             return false;

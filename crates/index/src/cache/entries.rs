@@ -51,5 +51,10 @@ impl EntryMap {
             let entry = self.entries.remove(&position).expect("both tables have each position");
             self.byte_count -= entry.as_entry().byte_count() + ENTRY_OVERHEAD_BYTES;
         }
+        // The overhead of an entry pays for at most four slots in each table.
+        if self.entries.capacity() > 4 * self.entries.len() + 4 {
+            self.entries.shrink_to_fit();
+            self.positions.shrink_to_fit(|(hash, _)| *hash);
+        }
     }
 }

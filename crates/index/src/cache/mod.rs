@@ -88,7 +88,7 @@ impl AssistantCache {
     pub fn record_lookup(&self, assistant: &str, dimension: usize) {
         let cached = self.table.get_or_insert(assistant, dimension);
         if cached.get_footprint().view_bytes == 0 {
-            cached.resize_view(&self.table, 0, 0);
+            cached.count_overhead(&self.table);
         }
     }
 

@@ -61,16 +61,16 @@ fn check_view<'a>(store: &'a Store, cache: &AssistantCache) -> Checker<'a> {
 
 #[test]
 fn queries_read_few_entries_beyond_their_results() {
-    let (mut store, cache) = create_store();
+    let (mut store, _) = create_store();
     put_memories(&mut store, 0..3000);
     (3000..6000).for_each(|number| put_memory(&mut store, number, 9000));
-    let checker = check_view(&store, &cache);
+    // The view is not cached, because cached entries would need no read.
+    let view = store.as_snapshot().build_view("a").unwrap();
+    let checker = Checker::new(&store, vec![("a", vec![view])]);
     assert!(checker.check_search(&generate_embedding(7), KIND, 10, None) < 20);
     assert_eq!(checker.check_search(&generate_embedding(9000), KIND, 10, None), 10);
     for (order, limit) in [(ListOrder::Id, 100), (ListOrder::Newest, 500)] {
-        // Without this, the entries of earlier queries would need no read.
-        cache.clear();
-        assert_eq!(check_view(&store, &cache).check_listing(order, limit), 6000);
+        assert_eq!(checker.check_listing(order, limit), 6000);
     }
 }
 

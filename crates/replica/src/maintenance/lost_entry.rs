@@ -116,7 +116,7 @@ impl LostEntry<'_> {
         let (sequence, timestamp) = (self.row.version.sequence, self.row.timestamp());
         let loss = Some(Loss {
             id: LossId { origin: self.origin, first: sequence, last: sequence },
-            is_depended_on: self.snapshot.has_dependent(self.origin.incarnation, sequence),
+            is_omittable: self.snapshot.is_omittable(self.origin.incarnation, sequence),
             operation: Some(LostOperation {
                 kind,
                 assistant: assistant.to_owned(),

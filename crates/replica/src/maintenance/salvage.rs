@@ -258,8 +258,8 @@ fn declare_loss(
 ) -> SkipDependencies {
     let maintenance = &replica.maintenance;
     let operation = maintenance.salvage_catalog.find_corrupt_operation(origin, first);
-    let is_depended_on = replica.snapshot.load().has_dependent(origin.incarnation, first);
-    let loss = Loss { id, operation: operation.filter(|_| first == last), is_depended_on };
+    let is_omittable = replica.snapshot.load().is_omittable(origin.incarnation, first);
+    let loss = Loss { id, operation: operation.filter(|_| first == last), is_omittable };
     let (incarnation, sequence) = maintenance.repair_origin.commit_frame(replica, Some(loss), None);
     SkipDependencies::new(replica, Dependencies::for_entry(incarnation, sequence))
 }

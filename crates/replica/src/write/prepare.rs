@@ -179,7 +179,7 @@ impl Replica {
         draft
             .timing
             .check_key(self.config.settings.history_retention, self.read_version_clock())?;
-        draft.builder.push_dependencies(&snapshot.cluster.select_omitted_writes(token));
+        draft.builder.push_dependencies(&snapshot.select_omitted_writes(token));
         Ok(Plan::Commit(Box::new(draft)))
     }
 

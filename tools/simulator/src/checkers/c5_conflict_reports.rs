@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use recallstore_model::{FieldId, OperationKind, OwnedEntry, VersionVector};
+use recallstore_model::{FieldId, OperationKind, OwnedEntry, Timestamp, VersionVector};
 use recallstore_replica::{Conflict, WriteResponse};
 
 use super::ages::{has_arrived_before_retention, is_aged};
@@ -64,8 +64,8 @@ struct History<'a> {
     erases: Vec<Attempt<'a>>,
     /// Whether some replica has removed one of the entries.
     has_removed_entry: bool,
-    /// Whether a repair has given up one of the entries, or has written one.
-    has_repair: bool,
+    /// The latest generation in which a repair has given up one of the entries, or has written one.
+    repaired_generation: Option<Timestamp>,
 }
 
 impl<'a> History<'a> {
@@ -86,10 +86,20 @@ impl<'a> History<'a> {
             || [id, ""].into_iter().flat_map(|id| model.iter_written_versions(assistant, id));
         let has_removed_entry =
             iter_all().any(|record| observations.compacted.is_removed(record.entry.as_entry()));
-        let has_repair = iter_all().any(|record| {
+        let repaired = iter_all().filter(|record| {
             to_attempt(record).is_none() || observations.losses.abandoned.contains(&record.get_id())
         });
-        Self { simulation, watermark, writes, erases, has_removed_entry, has_repair }
+        let get_generation = |record: &Record| match record.get_operation() {
+            OperationKind::Erase => record.revision,
+            _ => record.generation,
+        };
+        let repaired_generation = repaired.map(get_generation).max();
+        Self { simulation, watermark, writes, erases, has_removed_entry, repaired_generation }
+    }
+
+    /// A repair moves old values to a new position, and no loss to its entries is reported.
+    fn is_affected_by_repair(&self, attempt: Attempt<'a>) -> bool {
+        Some(attempt.record.generation) <= self.repaired_generation
     }
 
     fn iter_writers(&self, field: usize) -> impl Iterator<Item = Attempt<'a>> + Clone {
@@ -132,12 +142,27 @@ impl<'a> History<'a> {
         })
     }
 
+    /// Whether `root` is the root of its generation's winner, or of what a next write replaced.
+    fn may_continue_from(&self, root: Attempt<'a>, field: usize) -> bool {
+        let siblings = self.writes.iter().filter(|each| {
+            each.record.generation == root.record.generation && !each.is_late_replacement()
+        });
+        let next_writes = self.list_next_writes(root.record, field);
+        let is_replaced = |sibling: &&Attempt<'_>| {
+            next_writes.iter().any(|next| next.may_have_seen(sibling.record))
+        };
+        (siblings.clone().next_back().into_iter())
+            .chain(siblings.filter(is_replaced))
+            .chain(&next_writes)
+            .any(|each| each.provenance.root == Some(root.provenance.write))
+    }
+
     /// Whether `winner` is the entry to name for `field` of `lost`.
     fn is_winner(&self, lost: Attempt<'a>, winner: &Record, field: usize) -> bool {
         let is_same = |each: &Attempt<'_>| each.record.get_id() == winner.get_id();
         let position = winner.get_position(field);
-        if self.iter_other_roots(lost).any(|root| is_same(&root)) {
-            return true;
+        if let Some(root) = self.iter_other_roots(lost).find(is_same) {
+            return self.has_removed_entry || self.may_continue_from(root, field);
         }
         let expected = match (lost.is_late(field), winner.get_operation()) {
             (true, OperationKind::Erase) => self.list_hiding_erases(lost.record),
@@ -258,9 +283,10 @@ impl<'a> History<'a> {
                 return None;
             }
         }
-        // While members change, the replica may count other ones than the simulation has.
-        let members =
-            self.simulation.list_nodes().filter(|_| !self.simulation.operator.has_sent_request);
+        // A replica may not know an added member yet, and may have forgotten a departing one.
+        let members = self.simulation.list_nodes().filter(|node| {
+            !self.simulation.nodes[*node].was_added && !self.simulation.nodes[*node].is_departing
+        });
         let may_be_aged = |record: &&Record| {
             is_aged(self.simulation, node, record.get_id())
                 && members.clone().all(|member| {
@@ -280,10 +306,13 @@ impl<'a> History<'a> {
         let provenances = &self.simulation.observations.provenances;
         let [lost, winner] = [&conflict.lost, &conflict.winner].map(get_record);
         // An add names no version, so it never replaces one knowingly.
-        let is_seen = winner.get_operation() != OperationKind::Add
-            && (provenances.find_provenance(winner)).is_some_and(|winner| {
-                winner.past.certain.contains(lost.get_id().0, lost.get_id().1)
-            });
+        let has_seen = |each: &Attempt<'_>| {
+            each.record.get_operation() != OperationKind::Add
+                && each.provenance.past.certain.contains(lost.get_id().0, lost.get_id().1)
+        };
+        let provenance = (provenances.find_provenance(winner))
+            .unwrap_or_else(|| panic!("violation C5: the winner of {conflict:?} is no client's"));
+        let is_seen = has_seen(&Attempt { record: winner, provenance });
         require!("C5", !is_seen, "{conflict:?} are not concurrent");
         tracing::debug!("check: a reported conflict");
         let lost = Attempt { record: lost, provenance: provenances.find_provenance(lost)? };
@@ -291,8 +320,13 @@ impl<'a> History<'a> {
         require!("C5", !fields.is_empty(), "{conflict:?} names no field");
         for field in &fields {
             let is_right = lost.provenance.written_fields.contains(field)
-                && (self.has_repair || self.is_winner(lost, winner, *field));
+                && (self.is_affected_by_repair(lost) || self.is_winner(lost, winner, *field));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
+            let mut attempts = self.list_next_writes(lost.record, *field);
+            attempts.retain(|each| each.provenance.write == provenance.write);
+            let is_seen = !lost.is_late(*field)
+                && attempts.iter().any(|each| has_seen(each) && !self.is_removed(each.record));
+            require!("C5", !is_seen, "another attempt of the winner saw the loser of {conflict:?}");
         }
         Some((lost, fields))
     }
@@ -326,23 +360,24 @@ pub fn check_conflicts(
     conflicts: &[&Conflict],
 ) {
     let history = History::new(simulation, names, watermark);
-    let mut reported = BTreeSet::new();
+    let (mut reported, mut listed) = (BTreeSet::new(), BTreeSet::new());
     for (lost, mut fields) in conflicts.iter().filter_map(|each| history.check_conflict(each)) {
+        let is_new = fields.iter().all(|field| listed.insert((lost.provenance.write, *field)));
+        require!("C5", is_new, "{conflicts:?} report a field of {:?} twice", lost.record);
         if fields.contains(&METADATA) {
             fields.extend(KEY_FIELDS);
         }
         reported.extend(fields.into_iter().map(|field| (lost.provenance.write, field)));
-    }
-    // A repair moves old values to a new position, and no loss to its entries is reported.
-    if history.has_repair {
-        return;
     }
     for field in REPORTED_FIELDS {
         let mut writes = BTreeMap::<_, Vec<_>>::new();
         for attempt in history.iter_writers(field) {
             writes.entry(attempt.provenance.write).or_default().push(attempt);
         }
-        writes.retain(|write, _| !reported.contains(&(*write, field)));
+        writes.retain(|write, attempts| {
+            !reported.contains(&(*write, field))
+                && !attempts.iter().any(|attempt| history.is_affected_by_repair(*attempt))
+        });
         for attempts in writes.values() {
             let missing = history.find_required_report(node, attempts, field);
             require!(

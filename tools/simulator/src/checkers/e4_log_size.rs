@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::KEY_ASSISTANT;
+use recallstore_model::{KEY_ASSISTANT, VersionVector};
 
 use super::e1_retention::allows_removal;
 use super::{r1_sequences, r3_convergence};
@@ -19,14 +19,19 @@ impl Simulation {
     /// Lets the history of a converged cluster expire, compacts every replica, and checks them again.
     pub fn check_full_compaction(&mut self) {
         let entry_count = self.model.iter_records().count();
+        let get_watermark =
+            |simulation: &Self, node| simulation.get_process(node).watermark.clone();
+        let initial =
+            Vec::from_iter(self.list_nodes().map(|node| (node, get_watermark(self, node))));
         self.compact_after_retention();
+        initial.iter().for_each(|(node, watermark)| check_stored_entries(self, *node, watermark));
         // What the merging updates of that purge superseded is history, which must expire too.
         if self.model.iter_records().count() > entry_count {
             self.compact_after_retention();
         }
         for node in self.list_nodes() {
             r1_sequences::check_stored_log(self, node);
-            check_stored_entries(self, node);
+            check_stored_entries(self, node, &get_watermark(self, node));
         }
         r3_convergence::check_answers(self);
         tracing::debug!("check: the log shrinks to its live data");
@@ -45,12 +50,14 @@ impl Simulation {
     }
 }
 
-fn check_stored_entries(simulation: &Simulation, node: usize) {
-    let (model, watermark) = (&simulation.model, &simulation.get_process(node).watermark);
+/// Checks that `node` stores no entry that was dead at `watermark`.
+fn check_stored_entries(simulation: &Simulation, node: usize, watermark: &VersionVector) {
+    let model = &simulation.model;
     for (name, bytes) in simulation.nodes[node].disk.lock().image.iter_durable_logs() {
         // E1 requires that member changes stay whole.
         let kept = scan_entries(bytes)
-            .filter(|entry| !entry.is_skip() && entry.assistant() != KEY_ASSISTANT);
+            .filter(|entry| !entry.is_skip() && entry.assistant() != KEY_ASSISTANT)
+            .filter(|entry| holds_entry(watermark, *entry));
         for record in kept.filter_map(|entry| model.find_record(get_entry_id(entry))) {
             // A removed entry has a superseder itself, unless a repair gave it up.
             let is_held = |other: &Record| {

@@ -24,8 +24,6 @@ pub struct Losses {
     pub unrecoverable: BTreeSet<EntryId>,
     /// The entries that a replica has given up. Other checkers accept any skip for them.
     pub abandoned: BTreeSet<EntryId>,
-    /// The assistants that have an abandoned entry or a successor.
-    pub affected_assistants: BTreeSet<String>,
     /// What the skips of the abandoned entries depend on.
     dependencies: Dependencies,
 }
@@ -66,7 +64,6 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
             _ => Record::from_header(entry),
         };
         simulation.model.insert_record(record);
-        simulation.observations.losses.affected_assistants.insert(entry.assistant().to_owned());
         simulation.observations.written.advance_to(entry.origin(), entry.sequence());
     }
 }
@@ -153,8 +150,6 @@ pub fn observe_stored_entry(simulation: &mut Simulation, entry: Entry<'_>) {
 fn abandon_entry(simulation: &mut Simulation, id: EntryId) {
     simulation.observations.losses.abandoned.insert(id);
     simulation.observations.compacted.removed.insert(id);
-    let assistant = simulation.model.find_entry(id).map(|entry| entry.assistant().to_owned());
-    simulation.observations.losses.affected_assistants.extend(assistant);
 }
 
 /// Reads every memory that was ever written from a converged replica.
