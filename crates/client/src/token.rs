@@ -98,7 +98,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn concurrent_writes_leave_a_complete_token_with_two_parts_per_origin() {
+    fn concurrent_writes_leave_a_complete_token_with_five_parts_per_origin() {
         let key = TokenKey([7; 32]);
         let mut numbers: Vec<u64> = (1..=1000).collect();
         fastrand::Rng::with_seed(1).shuffle(&mut numbers);
@@ -111,7 +111,8 @@ mod tests {
             expected.merge_token(&token);
             session.merge_response(None, &token.encode(&key));
             assert!(Token::decode(&session.export(), &key).unwrap().includes_token(&expected));
-            assert!(session.export().split(',').count() <= 6);
+            // A token has four ranges of writes for each origin, and the oldest needs both its ends.
+            assert!(session.export().split(',').count() <= 15);
         }
     }
 }

@@ -51,7 +51,9 @@ fn updates_of_different_fields_survive_and_a_lost_update_is_reported() {
             .map(|id| replica.send_empty(&format!("GET A/memories/{id}/trace")).expect_ok());
         assert_eq!(whole["fields"]["text"], text_update);
         assert_eq!(whole["fields"]["metadata"], metadata_update);
-        assert_eq!(keys["fields"]["text"], get_entry_id(&keys["history"][1]));
+        // A periodic purge can have added a merging update, so the history's length varies.
+        let put = keys["history"].as_array().unwrap().last().unwrap();
+        assert_eq!((&keys["fields"]["text"], &put["op"]), (&get_entry_id(put), &json!("put")));
         assert_eq!(keys["fields"]["metadata_keys"]["a"], key_update);
         assert_eq!(collect_field(&lost["history"], "lost_to"), json!([winner, null]));
 

@@ -129,7 +129,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_large_assistant_loses_its_entries_first_and_a_small_one_goes_as_a_whole() {
+    fn entries_go_before_their_view_and_those_of_a_large_assistant_go_first() {
         let build_footprint = |live_count, entry_count| Footprint {
             live_count,
             view_bytes: live_count * 550,
@@ -138,7 +138,8 @@ mod tests {
         };
         let (large_part, large_value) = build_footprint(10_000, 500).select_cheapest_part();
         let (small_part, small_value) = build_footprint(20, 20).select_cheapest_part();
-        assert_eq!((large_part, small_part), (Part::Entries, Part::Whole));
+        assert_eq!((large_part, small_part), (Part::Entries, Part::Entries));
+        assert_eq!(build_footprint(20, 0).select_cheapest_part().0, Part::Whole);
         assert!(100.0 * large_value < small_value);
     }
 

@@ -88,8 +88,10 @@ impl<'a> History<'a> {
             write.version.generation == generation && !write.is_late(FieldId::ROOT)
         };
         let find_replaced = || {
-            let seen = self.iter_seen_entries(next?).filter(is_in_generation);
-            seen.max_by_key(|write| write.version)
+            let next = next?;
+            entries
+                .iter()
+                .rfind(|write| is_in_generation(write) && next.has_seen_entry(write.version))
         };
         let state = next
             .filter(is_in_generation)

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::{Incarnation, Sequence};
 
 /// With more ranges on one origin, the oldest are joined whatever lies between them.
-const MAX_RANGES_PER_ORIGIN: usize = 8;
+const MAX_RANGES_PER_ORIGIN: usize = 4;
 
 /// The session wrote the entries `first` and `last`, and possibly some between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,7 +82,7 @@ mod tests {
             writes.push(WriteRange { origin, first: sequence, last: sequence });
             ranges.insert_range(writes[count - 1]);
             assert!(ranges.includes_ranges(&WriteRanges(writes[..].into())));
-            assert!((count.min(8)..=16).contains(&ranges.iter().count()));
+            assert!((count.min(4)..=8).contains(&ranges.iter().count()));
         }
         ranges.truncate_origin(Incarnation(0), None);
         ranges.truncate_origin(Incarnation(1), Some(Sequence(50_000)));

@@ -42,19 +42,18 @@ pub(super) struct AgeCheckpoints {
 }
 
 impl AgeCheckpoints {
-    /// Returns whether a checkpoint has changed.
     pub fn record_state(
         &mut self,
         watermark: &VersionVector,
         held_by_all: &VersionVector,
         running_time: Duration,
         settings: &Settings,
-    ) -> bool {
+    ) {
         let retention = settings.history_retention;
         let erasure_period = retention.min(settings.erasure_deadline / 3);
-        self.watermark.record_vector(watermark, running_time, retention)
-            | self.held_by_all.record_vector(held_by_all, running_time, retention)
-            | self.erasable.record_vector(watermark, running_time, erasure_period)
+        self.watermark.record_vector(watermark, running_time, retention);
+        self.held_by_all.record_vector(held_by_all, running_time, retention);
+        self.erasable.record_vector(watermark, running_time, erasure_period);
     }
 
     pub fn to_aged_state(&self) -> AgedState {
@@ -78,14 +77,13 @@ struct CheckpointSeries {
 }
 
 impl CheckpointSeries {
-    /// Records `current` at `time`, and ages what is `period` old. Returns whether anything changed.
-    fn record_vector(&mut self, current: &VersionVector, time: Duration, period: Duration) -> bool {
+    /// Records `current` at `time`, and ages what is `period` old.
+    fn record_vector(&mut self, current: &VersionVector, time: Duration, period: Duration) {
         let previous = self.recent.back().map_or(&self.aged, |(_, vector)| vector);
         // After a restart, `current` can be below the checkpoints.
         let mut vector = previous.clone();
         vector.extend(current.iter());
-        let has_grown = vector != *previous;
-        if has_grown {
+        if vector != *previous {
             // The last checkpoint is replaced until the one before it is an interval old.
             if let Some((earlier_time, _)) = self.recent.iter().nth_back(1)
                 && time.saturating_sub(*earlier_time) <= period / CHECKPOINTS_PER_PERIOD
@@ -98,7 +96,6 @@ impl CheckpointSeries {
         if let Some((_, vector)) = self.recent.drain(..aged_count).next_back() {
             self.aged = vector;
         }
-        has_grown || aged_count > 0
     }
 }
 

@@ -23,7 +23,6 @@ pub(crate) struct TimeRecorder {
     earlier_running_time: Duration,
     opened_at: Duration,
     checkpoints: AgeCheckpoints,
-    has_unsaved_checkpoints: bool,
     next_save_at: Duration,
 }
 
@@ -40,7 +39,6 @@ impl TimeRecorder {
             earlier_running_time: Duration::from_nanos(running_time).max(saved_at),
             opened_at: now,
             checkpoints,
-            has_unsaved_checkpoints: false,
             next_save_at: now,
         };
         Ok((recorder, reading))
@@ -57,8 +55,7 @@ impl TimeRecorder {
         now: Duration,
     ) {
         let (held_by_all, time) = (&snapshot.cluster.held_by_all, self.get_running_time(now));
-        self.has_unsaved_checkpoints |=
-            self.checkpoints.record_state(&snapshot.watermark, held_by_all, time, settings);
+        self.checkpoints.record_state(&snapshot.watermark, held_by_all, time, settings);
     }
 
     /// Writes the files, unless it has done so within `interval`.
@@ -76,11 +73,8 @@ impl TimeRecorder {
         let running_time = self.get_running_time(now);
         CLOCK_MARKER
             .write_values(volume, [version_time.0, wall_time.0, running_time.as_nanos() as u64])?;
-        if self.has_unsaved_checkpoints {
-            AGES_FILE.write_value(volume, &(running_time, &self.checkpoints))?;
-            self.has_unsaved_checkpoints = false;
-        }
-        Ok(())
+        // An unchanged file is written too, which repairs any corruption.
+        AGES_FILE.write_value(volume, &(running_time, &self.checkpoints))
     }
 
     fn get_running_time(&self, now: Duration) -> Duration {

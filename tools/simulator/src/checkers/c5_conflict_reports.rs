@@ -185,9 +185,9 @@ impl<'a> History<'a> {
                 && expected.iter().all(|next| self.is_removed(next.record) && is_later(next))
     }
 
-    /// Returns the greatest attempt of the write that the replica of `late` held, which a report
-    /// names. It returns `None` if all its attempts are absent or removed.
-    fn find_superseder(&self, late: Attempt<'a>, field: usize) -> Option<&'a Record> {
+    /// Returns the attempts that a report can name as the write that the replica of `late` held:
+    /// the greatest that no replica has removed, and those above it. Without one, it returns `None`.
+    fn find_superseders(&self, late: Attempt<'a>, field: usize) -> Option<Vec<&'a Record>> {
         let held = late.provenance.held_positions.get(&field);
         let writers = self.iter_writers(field).filter(|each| {
             Some(&each.record.get_position(field)) == held
@@ -199,8 +199,8 @@ impl<'a> History<'a> {
         let erases = self.list_hiding_erases(late.record);
         let erases = erases.into_iter().filter(|erase| late.may_have_seen(erase.record));
         let find_greatest = |attempts: Vec<Attempt<'a>>| {
-            let is_stored = attempts.iter().any(|each| !self.is_removed(each.record));
-            attempts.last().filter(|_| is_stored).map(|each| each.record)
+            let index = attempts.iter().rposition(|each| !self.is_removed(each.record))?;
+            Some(Vec::from_iter(attempts[index..].iter().map(|each| each.record)))
         };
         find_greatest(writers.collect()).or_else(|| find_greatest(erases.collect()))
     }
@@ -273,13 +273,14 @@ impl<'a> History<'a> {
     ) -> Option<[&'a Record; 2]> {
         let mut effective = Vec::from_iter(attempts.iter().filter(|each| !each.is_late(field)));
         effective.sort_by_key(|each| each.record.get_position(field));
-        let mut pair = [attempts.last()?.record; 2];
+        let (mut lost, mut winners) = (attempts.last()?.record, Vec::new());
         if effective.is_empty() {
-            pair[1] = self.find_superseder(*attempts.last()?, field)?;
+            winners = self.find_superseders(*attempts.last()?, field)?;
         }
-        for lost in effective {
-            pair = [lost.record, self.find_certain_winner(*lost, attempts, field)?];
-            if self.is_removed(pair[1]) {
+        for attempt in effective {
+            (lost, winners) =
+                (attempt.record, vec![self.find_certain_winner(*attempt, attempts, field)?]);
+            if self.is_removed(winners[0]) {
                 return None;
             }
         }
@@ -293,7 +294,8 @@ impl<'a> History<'a> {
                     has_arrived_before_retention(self.simulation, member, record.get_id())
                 })
         };
-        (!self.is_removed(pair[0]) && !pair.iter().all(may_be_aged)).then_some(pair)
+        let may_be_expired = may_be_aged(&lost) && winners.iter().any(may_be_aged);
+        (!self.is_removed(lost) && !may_be_expired).then_some([lost, winners[0]])
     }
 
     /// Checks one report, and returns the model's lost write and fields.
@@ -310,9 +312,9 @@ impl<'a> History<'a> {
             each.record.get_operation() != OperationKind::Add
                 && each.provenance.past.certain.contains(lost.get_id().0, lost.get_id().1)
         };
-        let provenance = (provenances.find_provenance(winner))
-            .unwrap_or_else(|| panic!("violation C5: the winner of {conflict:?} is no client's"));
-        let is_seen = has_seen(&Attempt { record: winner, provenance });
+        let provenance = provenances.find_provenance(winner);
+        let is_seen =
+            provenance.is_some_and(|provenance| has_seen(&Attempt { record: winner, provenance }));
         require!("C5", !is_seen, "{conflict:?} are not concurrent");
         tracing::debug!("check: a reported conflict");
         let lost = Attempt { record: lost, provenance: provenances.find_provenance(lost)? };
@@ -320,10 +322,11 @@ impl<'a> History<'a> {
         require!("C5", !fields.is_empty(), "{conflict:?} names no field");
         for field in &fields {
             let is_right = lost.provenance.written_fields.contains(field)
+                && (provenance.is_some() || lost.is_late(*field))
                 && (self.is_affected_by_repair(lost) || self.is_winner(lost, winner, *field));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
             let mut attempts = self.list_next_writes(lost.record, *field);
-            attempts.retain(|each| each.provenance.write == provenance.write);
+            attempts.retain(|each| Some(each.provenance.write) == provenance.map(|own| own.write));
             let is_seen = !lost.is_late(*field)
                 && attempts.iter().any(|each| has_seen(each) && !self.is_removed(each.record));
             require!("C5", !is_seen, "another attempt of the winner saw the loser of {conflict:?}");
