@@ -42,17 +42,16 @@ def check_logs(history: ClusterHistory) -> Iterator[str]:
 def verify_gaps(history: ClusterHistory, gap_counts: Counter[str]) -> Iterator[str]:
     """No page lists a change of keys or members.
 
-    Each change of the drill accounts for exactly one gap of its origin. Each attempt of the key
-    workload that was not refused accounts for at most one gap of its replica, and so does such a
-    change of members. A drain also accounts for one gap of the drained replica. Each replica can
-    record the loss of a destroyed entry, and one records its acceptance.
+    Each change of the drill, and each accepted loss, accounts for exactly one gap of its origin.
+    Each attempt of the key workload that was not refused accounts for at most one gap of its
+    replica, and so does such a change of members. A drain also accounts for one gap of the drained
+    replica. Each replica can record the loss of a destroyed entry.
     """
     unlisted_counts = Counter(event["origin"] for event in history.events["unlisted_entry"])
     attempt_counts = Counter(each["replica"] for each in history.list_unrefused_key_changes())
     member_changes = history.list_unrefused_member_changes()
     attempt_counts.update(each["replica"] for each in member_changes)
     attempt_counts.update(each["name"] for each in member_changes if each["kind"] == "drain")
-    attempt_counts.update(event["replica"] for event in history.events["loss_acceptance"])
     for _ in history.destroyed_entry_ids:
         attempt_counts.update({event["replica"] for event in history.events["start"]})
     for origin in sorted(gap_counts | unlisted_counts):

@@ -90,7 +90,9 @@ async def accept_loss(cluster: Cluster, *receipts: Json) -> None:
     losses = await record_loss_reports(cluster, entry_ids)
     body = {"ids": [loss["id"] for loss in losses]}
     await cluster.send_until_accepted(cluster.replicas[0], "POST", "/v1/losses/accept", body)
-    cluster.recorder.record_control("loss_acceptance", replica=cluster.replicas[0].name)
+    origin = (await cluster.wait_until_ready(cluster.replicas[0]))["origin"]
+    for _ in losses:
+        cluster.recorder.record_control("unlisted_entry", origin=origin)
     await record_loss_reports(cluster, [])
 
 

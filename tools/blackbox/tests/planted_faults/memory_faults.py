@@ -309,6 +309,13 @@ def skip_more_sequences_than_key_changes(history):
 
 
 @detected_by(cluster.check_logs)
+def skip_more_sequences_than_losses_and_acceptances(history):
+    destroy_last_write(history)
+    history.add_control("unlisted_entry", origin=FIRST)
+    omit_sequences(history, FIRST, 6)
+
+
+@detected_by(cluster.check_logs)
 def lose_origin_with_only_a_change_of_keys(history):
     history.add_control("unlisted_entry", origin="r1-1.c")
 
