@@ -70,10 +70,7 @@ impl AssistantView {
 
     /// Returns the record hash of `id`, if a lookup finds it live.
     pub fn find_record_hash(&self, id: &str) -> Option<u64> {
-        let cursors = self.segments().iter().filter_map(|segment| segment.seek_id(id.as_bytes()));
-        (cursors.filter(|cursor| cursor.get_id() == id.as_bytes()))
-            .find(|cursor| cursor.get_chunk().get_live_slots().contains(cursor.slot_index))
-            .map(|cursor| cursor.data.get_record(cursor.slot_index).compute_hash())
+        self.find_live_record(id.as_bytes()).map(|record| record.compute_hash())
     }
 
     /// Whether the memory of `sources` is live, with exactly the record that they give.

@@ -8,8 +8,8 @@ use std::cmp::Reverse;
 
 use bytemuck::{Pod, Zeroable};
 use recallstore_model::{
-    FieldId, FieldRevisions, Lineage, LogLocation, LogPosition, Sibling, SiblingRole, Timestamp,
-    Version, assign_roles, find_sibling_source,
+    FieldId, FieldRevisions, Incarnation, Lineage, LogLocation, LogPosition, Sequence, Sibling,
+    SiblingRole, Timestamp, Version, assign_roles, find_sibling_source,
 };
 use recallstore_vector::CodeFactors;
 use smallvec::SmallVec;
@@ -74,6 +74,10 @@ impl<'a> Record<'a> {
                 bytemuck::pod_read_unaligned(encoded.split_off(..size_of::<SourceHeader>())?);
             Some((header, encoded.split_off(..header.count_revision_bytes())?))
         }))
+    }
+
+    pub fn iter_entry_ids(&self) -> impl Iterator<Item = (Incarnation, Sequence)> + use<'a> {
+        self.iter_sources().map(|(header, _)| header.version.entry_id())
     }
 
     /// Yields the log entries that supply the memory's content, greatest version first.

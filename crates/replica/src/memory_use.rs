@@ -17,9 +17,12 @@ impl Replica {
         let replication_bytes = self.update_core(|core, _| {
             core.queue.count_foreign_bytes() + core.replicator.count_recent_frame_bytes()
         });
+        let row_runs = snapshot.layout.row_runs.iter();
         vec![
             ("cache", self.cache.byte_count()),
             ("memtables", index_tails.sum::<usize>() as u64),
+            ("segment_maps", snapshot.log.count_resident_bytes() as u64),
+            ("row_filters", row_runs.map(|run| run.count_resident_bytes() as u64).sum()),
             ("compaction", self.count_compaction_bytes()),
             ("replication", replication_bytes),
         ]

@@ -131,6 +131,10 @@ impl File for ThrottledFile {
         self.inner.reserve_space(offset, byte_count)
     }
 
+    fn release_reserved_space(&self) {
+        self.inner.release_reserved_space();
+    }
+
     fn sync_data(&self) -> io::Result<()> {
         self.inner.sync_data()
     }

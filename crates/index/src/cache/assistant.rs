@@ -12,6 +12,7 @@ use super::entries::EntryMap;
 use super::priority::Footprint;
 use super::table::Table;
 use crate::budget::WorkBudget;
+use crate::view::DroppedTombstones;
 use crate::{AssistantView, EntrySource, IndexSnapshot};
 
 /// The table slot, the `CachedAssistant` and the allocator's overhead, apart from the name.
@@ -44,6 +45,14 @@ struct ViewState {
     end: LogPosition,
     /// Stays set if the repack exceeded a non-blocking reader's budget.
     needs_repack: bool,
+    dropped: DroppedTombstones,
+}
+
+impl ViewState {
+    fn new(empty_view: AssistantView) -> Self {
+        let (end, needs_repack, dropped) = Default::default();
+        Self { view: Arc::new(empty_view), end, needs_repack, dropped }
+    }
 }
 
 impl CachedAssistant {
@@ -54,8 +63,11 @@ impl CachedAssistant {
         table: Weak<Table>,
     ) -> Arc<Self> {
         Arc::new_cyclic(|owner| {
-            let view = Arc::new(AssistantView::new(name.clone(), dimension, owner.clone()));
-            let state = Mutex::new(ViewState { view, end: LogPosition(0), needs_repack: false });
+            let state = Mutex::new(ViewState::new(AssistantView::new(
+                name.clone(),
+                dimension,
+                owner.clone(),
+            )));
             let footprint = Mutex::new(Some(Footprint::default()));
             Self { name, name_hash, table, state, entries: RwLock::default(), footprint }
         })
@@ -202,7 +214,7 @@ impl CachedAssistant {
         // After a failed load the assistant stays, because blocking readers may be waiting on it.
         let has_room = (self.advance_view(table, &mut state, snapshot, mode))
             .inspect_err(|_| self.update_size(&state.view))?;
-        if !has_room || state.view.segments().is_empty() {
+        if !has_room || state.view.content_end() == LogPosition(0) {
             table.remove(self);
         }
         Ok(if !has_room {
@@ -244,6 +256,11 @@ impl CachedAssistant {
                     }
                 }
                 let changes = sources.load_changes(budget)?;
+                if state.dropped.may_hide_change(&state.view, &changes) {
+                    tracing::debug!("loading a view again, because it may lack a tombstone");
+                    *state = ViewState::new(state.view.to_empty_view());
+                    return self.advance_view(table, state, snapshot, mode);
+                }
                 // This copies the bitmaps, but no chunk, and only if a reader holds the view.
                 Arc::make_mut(&mut state.view).apply_changes(changes, budget)?;
                 state.needs_repack = true;
@@ -251,8 +268,10 @@ impl CachedAssistant {
             state.end = snapshot.end;
         }
         if state.needs_repack {
-            Arc::make_mut(&mut state.view).repack_segments(budget)?;
+            Arc::make_mut(&mut state.view).repack_segments(&mut state.dropped, budget)?;
             state.needs_repack = false;
+            let tombstone_bytes = state.dropped.byte_count();
+            self.update_footprint(table, |old| Footprint { tombstone_bytes, ..old });
             self.resize_view(table, state.view.byte_count(), state.view.live_count());
         }
         Ok(true)

@@ -28,13 +28,15 @@ const BYTES_PER_READ_TIME: f32 = 32_000.0;
 pub(super) struct Footprint {
     pub live_count: usize,
     pub view_bytes: usize,
+    /// The record of the tombstones that the view has dropped.
+    pub tombstone_bytes: usize,
     pub entry_count: usize,
     pub entry_bytes: usize,
 }
 
 impl Footprint {
     pub fn byte_count(self) -> usize {
-        self.view_bytes + self.entry_bytes
+        self.view_bytes + self.tombstone_bytes + self.entry_bytes
     }
 
     /// Returns the reads that one byte of entries saves for each lookup. It falls with the size of
@@ -133,6 +135,7 @@ mod tests {
         let build_footprint = |live_count, entry_count| Footprint {
             live_count,
             view_bytes: live_count * 550,
+            tombstone_bytes: 0,
             entry_count,
             entry_bytes: entry_count * 2100,
         };

@@ -1,5 +1,6 @@
 //! The state of one assistant at one log position.
 
+mod dropped;
 mod parts;
 mod repack;
 mod segment;
@@ -8,8 +9,11 @@ use std::borrow::Cow;
 use std::fmt;
 use std::sync::{Arc, Weak};
 
+pub(crate) use dropped::DroppedTombstones;
 pub(crate) use parts::ViewParts;
-use recallstore_model::{LogLocation, LogPosition, Timestamp, Version};
+use recallstore_model::{
+    Dependencies, Incarnation, LogLocation, LogPosition, Sequence, Timestamp, Version,
+};
 use recallstore_storage::StorageResult;
 pub(crate) use segment::{Segment, ViewChunk};
 
@@ -41,6 +45,8 @@ pub struct AssistantView {
     content_end: LogPosition,
     /// The record with the latest timestamp, tombstones included.
     newest: (Timestamp, Version),
+    /// The entries of the tombstones that a repack has dropped.
+    dropped_entries: Dependencies,
     is_last_part: bool,
     /// Dangling unless the view is cached.
     owner: Weak<CachedAssistant>,
@@ -78,7 +84,7 @@ impl<'a> LiveMemory<'a> {
 
 impl AssistantView {
     pub(crate) fn new(assistant: Arc<str>, dimension: usize, owner: Weak<CachedAssistant>) -> Self {
-        let (segments, erase, content_end, newest) = Default::default();
+        let (segments, erase, content_end, newest, dropped_entries) = Default::default();
         Self {
             assistant,
             dimension,
@@ -86,9 +92,14 @@ impl AssistantView {
             erase,
             content_end,
             newest,
+            dropped_entries,
             is_last_part: true,
             owner,
         }
+    }
+
+    pub(crate) fn to_empty_view(&self) -> Self {
+        Self::new(self.assistant.clone(), self.dimension, self.owner.clone())
     }
 
     /// False if the view has only some of the assistant's ids, and a part with higher ids follows.
@@ -112,10 +123,17 @@ impl AssistantView {
         self.iter_live_records().map(LiveMemory)
     }
 
-    /// Yields the versions of all entries that determine the assistant's state, tombstones included.
-    pub fn iter_versions(&self) -> impl Iterator<Item = Version> {
+    /// Yields at least each origin's last entry that determines the state, tombstones included.
+    pub fn iter_entry_ids(&self) -> impl Iterator<Item = (Incarnation, Sequence)> {
         let records = self.iter_chunks().flat_map(ViewChunk::iter_winners);
-        records.flat_map(|record| record.iter_sources()).map(|(header, _)| header.version)
+        records.flat_map(|record| record.iter_entry_ids()).chain(self.dropped_entries.iter())
+    }
+
+    pub(crate) fn find_live_record(&self, id: &[u8]) -> Option<Record<'_>> {
+        (self.segments.iter().filter_map(|segment| segment.seek_id(id)))
+            .filter(|cursor| cursor.get_id() == id)
+            .find(|cursor| cursor.get_chunk().get_live_slots().contains(cursor.slot_index))
+            .map(|cursor| cursor.data.get_record(cursor.slot_index))
     }
 
     /// Returns the latest timestamp of any write, delete or erase, with its version.

@@ -1,11 +1,11 @@
 //! Keeps the garbage and the segment count of a cached view bounded.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
-use recallstore_model::Timestamp;
 use recallstore_storage::StorageResult;
 
-use super::{AssistantView, Segment, ViewChunk};
+use super::{AssistantView, DroppedTombstones, Segment, ViewChunk};
 use crate::budget::{Work, WorkBudget};
 use crate::chunk::{MAX_CHUNK_SLOTS, build_chunks};
 
@@ -17,24 +17,62 @@ const SIZE_RATIO: usize = 2;
 const MAX_SEGMENT_COUNT: usize = 32;
 /// A merge of a large view copies at most this fraction of it, which bounds the additional memory.
 const MERGE_SIZE_DIVISOR: usize = 4;
+/// Up to this many adjacent chunks with garbage are rewritten together, so that they become full.
+const MAX_JOINED_CHUNK_COUNT: usize = 8;
 
 impl AssistantView {
-    /// Changes only the layout, so the view is correct after an error too.
-    pub(crate) fn repack_segments(&mut self, budget: &mut WorkBudget) -> StorageResult<()> {
+    /// Changes only the layout, and moves tombstones to `dropped`. The view is correct after an error too.
+    pub(crate) fn repack_segments(
+        &mut self,
+        dropped: &mut DroppedTombstones,
+        budget: &mut WorkBudget,
+    ) -> StorageResult<()> {
+        self.remove_empty_chunks();
+        self.segments.sort_by_key(|segment| Reverse(segment.winner_count()));
+        let (erase, mut entries) = (self.erase, std::mem::take(&mut self.dropped_entries));
+        let result = self.rewrite_chunks(|chunks| {
+            let record_count = chunks.iter().map(|chunk| chunk.winner_count()).sum();
+            budget.reserve_work(Work::ProcessRecords(record_count))?;
+            let mut records = Vec::with_capacity(record_count);
+            for record in chunks.iter().flat_map(|chunk| chunk.iter_winners()) {
+                if record.slot.is_tombstone(erase) && !record.id.is_empty() {
+                    dropped.insert_record(record);
+                    entries.extend(record.iter_entry_ids());
+                } else {
+                    records.push(record);
+                }
+            }
+            Ok(Segment::new(build_chunks(&mut records, erase), erase))
+        });
+        self.dropped_entries = entries;
+        self.remove_empty_chunks();
+        result
+    }
+
+    fn remove_empty_chunks(&mut self) {
         for segment in &mut self.segments {
             segment.chunks.retain(|chunk| chunk.winner_count() > 0);
         }
         self.segments.retain(|segment| !segment.chunks.is_empty());
-        self.segments.sort_by_key(|segment| Reverse(segment.winner_count()));
+    }
+
+    /// Replaces the small segments, and the chunks with excess garbage, by results of `copy_chunks`.
+    fn rewrite_chunks(
+        &mut self,
+        mut copy_chunks: impl FnMut(&[&ViewChunk]) -> StorageResult<Segment>,
+    ) -> StorageResult<()> {
         if let Some(start) = self.find_merge_start() {
             let chunks = self.segments[start..].iter().flat_map(|segment| &segment.chunks);
-            let merged = copy_winners(chunks, self.erase, budget)?;
+            let merged = copy_chunks(&Vec::from_iter(chunks))?;
             self.segments.truncate(start);
             self.segments.push(merged);
         }
-        for chunk in self.segments.iter_mut().flat_map(|segment| &mut segment.chunks) {
-            if chunk.has_excess_garbage() {
-                *chunk = copy_winners([&*chunk].into_iter(), self.erase, budget)?.chunks.remove(0);
+        for Segment { chunks } in &mut self.segments {
+            let mut start = 0;
+            while let Some(range) = find_garbage_range(chunks, start) {
+                let copy = copy_chunks(&Vec::from_iter(&chunks[range.clone()]))?;
+                start = range.start + copy.chunks.len();
+                chunks.splice(range, copy.chunks);
             }
         }
         Ok(())
@@ -62,14 +100,9 @@ impl AssistantView {
     }
 }
 
-fn copy_winners<'a>(
-    chunks: impl Iterator<Item = &'a ViewChunk> + Clone,
-    erase: Timestamp,
-    budget: &mut WorkBudget,
-) -> StorageResult<Segment> {
-    let record_count = chunks.clone().map(ViewChunk::winner_count).sum();
-    budget.reserve_work(Work::ProcessRecords(record_count))?;
-    let mut records = Vec::with_capacity(record_count);
-    chunks.for_each(|chunk| chunk.iter_winners().for_each(|record| records.push(record)));
-    Ok(Segment::new(build_chunks(&mut records, erase), erase))
+/// Returns the first adjacent chunks from `start` on that have excess garbage.
+fn find_garbage_range(chunks: &[ViewChunk], start: usize) -> Option<Range<usize>> {
+    let first = start + chunks[start..].iter().position(ViewChunk::has_excess_garbage)?;
+    let following = chunks[first..].iter().take(MAX_JOINED_CHUNK_COUNT);
+    Some(first..first + following.take_while(|chunk| chunk.has_excess_garbage()).count())
 }

@@ -13,6 +13,8 @@ use crate::record::Record;
 
 /// A chunk is rewritten when more than one in this many slots hold obsolete data.
 const GARBAGE_RATIO: usize = 4;
+/// The same for tombstones, which are smaller.
+const TOMBSTONE_RATIO: usize = 2;
 
 /// An immutable chunk and its state in one view.
 #[derive(Clone)]
@@ -84,7 +86,10 @@ impl ViewChunk {
     }
 
     pub(super) fn has_excess_garbage(&self) -> bool {
-        self.garbage_count > 0 && self.garbage_count * GARBAGE_RATIO > self.chunk.data().slots.len()
+        let data = self.chunk.data();
+        let erase_count = usize::from(self.winners.contains(0) && data.get_id(0).is_empty());
+        let tombstone_count = self.winner_count - self.live_count() - self.bare.len() - erase_count;
+        self.garbage_count * GARBAGE_RATIO + tombstone_count * TOMBSTONE_RATIO > data.slots.len()
     }
 
     /// Derives the live slots from the winners and the assistant's latest `erase`.

@@ -22,7 +22,16 @@ pub(super) fn reopen_direct(cached: &fs::File) -> Option<fs::File> {
     // This path also reaches a file that has been renamed or removed.
     let path = format!("/proc/self/fd/{}", cached.as_raw_fd());
     let flags = OFlags::RDWR | OFlags::DIRECT | OFlags::CLOEXEC;
-    Some(rustix::fs::open(path, flags, Mode::empty()).ok()?.into())
+    let file = rustix::fs::open(path, flags, Mode::empty()).ok()?.into();
+    disable_access_times(&file, OFlags::DIRECT);
+    Some(file)
+}
+
+/// Updating an access time waits for the file system's journal, even in a non-blocking read.
+/// `other_flags` are the status flags of `file`.
+pub(super) fn disable_access_times(file: &fs::File, other_flags: OFlags) {
+    // It fails if another user owns the file, which only costs speed.
+    _ = rustix::fs::fcntl_setfl(file, other_flags | OFlags::NOATIME);
 }
 
 /// Fills `buffer` from only the sectors that it overlaps. Returns `None` after any failure.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 #[cfg(target_os = "linux")]
-use super::direct::{DirectFile, read_sectors_at};
+use super::direct::{DirectFile, disable_access_times, read_sectors_at};
 #[cfg(target_os = "linux")]
 use super::non_blocking::NonBlockingReader;
 use super::read_counters::count_device_read;
@@ -62,6 +62,8 @@ impl SystemDisk {
         // Every read names the exact range that it needs, so read-ahead only wastes page cache.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
+        #[cfg(target_os = "linux")]
+        disable_access_times(&file, rustix::fs::OFlags::empty());
         let file = Arc::new(file);
         Ok(Arc::new(SystemFile {
             #[cfg(target_os = "linux")]

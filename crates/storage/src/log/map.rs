@@ -8,6 +8,8 @@ use bytemuck::{Pod, Zeroable};
 use recallstore_model::{Dependencies, Entry, Incarnation, LogPosition, Sequence};
 use serde::{Deserialize, Serialize};
 
+const EXTENTS_PER_FENCE: usize = 32;
+
 /// What remains of an entry in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[repr(u8)]
@@ -75,6 +77,9 @@ pub(super) struct SegmentMap {
     pub rewrites: BTreeMap<Incarnation, u64>,
     /// Lets a repair tell which range a damaged skip stood for.
     pub first_sequences: BTreeMap<Incarnation, Sequence>,
+    /// The position of every `EXTENTS_PER_FENCE`th extent. It is small enough to stay in a CPU cache.
+    #[serde(skip)]
+    pub fences: Vec<LogPosition>,
 }
 
 impl SegmentMap {
@@ -88,6 +93,8 @@ impl SegmentMap {
         });
         if !is_adjacent {
             let offset = u32::try_from(self.frame_bytes).expect("a segment is smaller than 4 GiB");
+            self.fences
+                .extend(self.extents.len().is_multiple_of(EXTENTS_PER_FENCE).then_some(position));
             self.extents.push(Extent { position_and_form: position.0 << 2 | form as u64, offset });
         }
         self.first_sequences.entry(entry.incarnation()).or_insert(entry.first_sequence());
@@ -141,12 +148,22 @@ impl SegmentMap {
     pub fn decode_copy(copy: &[u8]) -> Option<Self> {
         let (content, checksum) = copy.split_last_chunk()?;
         let is_intact = crc32fast::hash(content) == u32::from_le_bytes(*checksum);
-        is_intact.then(|| postcard::from_bytes(content).ok())?
+        let map: Self = is_intact.then(|| postcard::from_bytes(content).ok())??;
+        let fences = map.extents.iter().step_by(EXTENTS_PER_FENCE).map(|extent| extent.position());
+        Some(Self { fences: fences.collect(), ..map })
+    }
+
+    pub fn count_resident_bytes(&self) -> usize {
+        size_of_val(&self.extents[..]) + size_of_val(&self.fences[..])
     }
 
     /// Returns the extent that holds `position`, or else the position and offset of the next one.
     fn find_extent(&self, position: LogPosition) -> Result<Extent, (LogPosition, u64)> {
-        let next_index = self.extents.partition_point(|extent| extent.position() <= position);
+        let fence_count = self.fences.partition_point(|fence| *fence <= position);
+        let start = fence_count.saturating_sub(1) * EXTENTS_PER_FENCE;
+        // The loads of a linear scan overlap, unlike those of a binary search.
+        let group = self.extents[start..].iter().take(EXTENTS_PER_FENCE);
+        let next_index = start + group.filter(|extent| extent.position() <= position).count();
         let next @ (_, next_offset) = self.get_extent_start(next_index);
         let previous = self.extents[..next_index].last().copied();
         let holds_position = |extent: &Extent| match extent.form() {

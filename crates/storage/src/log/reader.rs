@@ -107,6 +107,11 @@ impl LogReader {
         self.split_by_segment(range).map(count_bytes).sum()
     }
 
+    /// The memory of the segments' maps.
+    pub fn count_resident_bytes(&self) -> usize {
+        self.iter_maps(self.range()).map(SegmentMap::count_resident_bytes).sum()
+    }
+
     pub fn get_stored_form(&self, row: &Row) -> StoredForm {
         self.find_compacted_form(row.position).unwrap_or(row.original_form())
     }

@@ -51,6 +51,11 @@ impl RowRun {
         &self.summary
     }
 
+    /// The memory of the page directory and the filter.
+    pub fn count_resident_bytes(&self) -> usize {
+        size_of_val(&self.pages[..]) + size_of_val(&self.filter.0[..])
+    }
+
     /// Yields all rows in order. It yields an error for damaged pages, and continues after them.
     pub fn scan_rows(&self) -> impl Iterator<Item = StorageResult<Row>> + '_ {
         self.scan_from(RowKey::MIN, ReadMode::Blocking)
@@ -130,7 +135,11 @@ impl RowRun {
             page_rows.drain(..).for_each(|row| filter.insert(row.key.to_hash_bytes()));
         }
         let footer = Footer { pages, filter: filter.0, summary: Cow::Borrowed(summary) };
-        writer.finish_run(&postcard::to_stdvec(&footer).expect("a footer always serializes"))
+        let footer_bytes = postcard::experimental::serialized_size(&footer).unwrap_or_default();
+        let encoded = postcard::to_extend(&footer, Vec::with_capacity(footer_bytes));
+        // A footer can take tens of megabytes, and opening the run decodes it again.
+        drop(footer);
+        writer.finish_run(&encoded.expect("a footer always serializes"))
     }
 }
 

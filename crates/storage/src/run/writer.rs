@@ -5,6 +5,8 @@ use super::{Coverage, Run};
 use crate::staged_file::StagedFile;
 use crate::{CachePolicy, Directory, StorageResult, Volume};
 
+const FOOTER_PART_BYTES: usize = 256 << 10;
+
 /// Dropping an unfinished writer removes its file.
 pub struct RunWriter {
     staged: StagedFile,
@@ -45,7 +47,13 @@ impl RunWriter {
     /// Makes the run durable under its final name, and opens it.
     pub fn finish_run<R: Run>(mut self, footer: &[u8]) -> StorageResult<R> {
         let Self { directory, coverage, .. } = self;
-        let trailer = Trailer::new(coverage, self.append_block(&[footer])?);
+        let byte_count = footer.len().try_into().expect("a footer is smaller than 4 GiB");
+        let (offset, checksum) = (self.staged.byte_count(), crc32fast::hash(footer));
+        // In parts, so that the write buffer does not grow to the footer's size.
+        footer
+            .chunks(FOOTER_PART_BYTES)
+            .try_for_each(|part| self.staged.append_parts(&[part]).map(drop))?;
+        let trailer = Trailer::new(coverage, BlockHandle { offset, byte_count, checksum });
         self.staged.append_parts(&[bytemuck::bytes_of(&trailer)])?;
         let byte_count = self.staged.byte_count();
         let file = self.staged.publish_file(&coverage.range.to_file_name())?;

@@ -13,7 +13,7 @@ impl Planner<'_> {
             erased_count += u64::from(!self.draft.timing.is_later_write(memory.creation()));
             self.draft.timing.record_held_version(memory.creation());
         }
-        seen.extend(view.iter_versions().map(|version| version.entry_id()));
+        seen.extend(view.iter_entry_ids());
         seen.extend(self.iter_session_parents());
         // The view lacks superseded entries, so the rest of the watermark follows as far as it fits.
         let watermark = &self.context.snapshot.watermark;

@@ -55,7 +55,7 @@ impl Planner<'_> {
         view: &AssistantView,
     ) -> StorageResult<()> {
         // Any version or tombstone of the assistant can be the reason why an id did not match.
-        self.draft.outcome.relied_on.extend(view.iter_versions().map(|version| version.entry_id()));
+        self.draft.outcome.relied_on.extend(view.iter_entry_ids());
         for (memory, provenance) in &mut matches.memories {
             let key = RowKey::for_memory(self.assistant, &memory.id);
             if self.draft.timing.is_later_write(memory.timestamp) {
