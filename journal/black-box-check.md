@@ -392,3 +392,37 @@ Runs on 12 replicas, with an optimized build of 008bb83. That build has the vers
 
 Log pages of that build also omit the entry of a delete by filter without a match, which `check_logs` reports as a gap.
 Seed 711 on d64bb5d timed out while it waited for the complete log, probably because such an entry ended an origin.
+
+## Exact conflict reports
+
+Five rules of `checks/conflicts.py` and one of `check_logs` disagreed with the contract. Each new rule has planted faults in `tests/planted_faults/`.
+
+| Wrong assumption | Now | Planted faults |
+|---|---|---|
+| A winner that lacked a put must report its `created_at`, even if it held an update of that put. | The update stores that value, so the winner replaced it. The report is still required if the winner saw neither. | `omit_lost_created_at`, `omit_created_at_of_a_put_with_an_unseen_update` |
+| A retried delete without `superseded` was not late. | One that can have met a later delete is not required as a loser or a winner. One that certainly did must not be reported as a loser. | `report_delete_that_met_a_later_delete`, `omit_loss_to_a_retried_delete` |
+| A late write may be reported as lost to an attempt that had seen it. | It may not. | `name_attempt_that_had_seen_a_late_write` |
+| An erase can supersede an add that is not a timestamped retry. | Only a put, import or delete of its id can. | `mark_add_with_an_opaque_key_as_superseded_by_an_erase` |
+| An update of its own earlier attempt supersedes a retried put. | It does not, as for an add. | `mark_put_that_met_its_own_update_as_superseded` |
+| One request that accepts losses writes at most one unlisted entry. | Each accepted loss accounts for exactly one, on the accepting origin. | `skip_more_sequences_than_losses_and_acceptances` |
+
+The last rule failed `test_unreadable_sector_of_the_last_copy_loses_only_its_entries` when one replica both declared and accepted all three losses.
+If the other replica declared them, the unused allowance for declarations hid the error.
+
+Runs with an optimized build of ef250c3. The first four ran side by side on 32 cores, at a load average of about 70, with every fault once.
+They have the options in [Testing](../docs/testing.md#the-black-box-check), except that seed 814 has `--sessions 24 --rate 400 --tenants 64`.
+The last two ran on 2 cores, with few tenants so that conflicts are frequent.
+
+| Replicas | Seed and options | Verified reads | Entries | Reported conflicts checked | Violations |
+|---|---|---|---|---|---|
+| 3 x 4 | 811 | 122,633 | 58,204 | 1,398 | 0 |
+| 3 x 4 | 812 `--keys` | 151,780 | 84,154 | 2,620 | 0 |
+| 3 x 4 | 813 `--operations --keys` | 267,337 | 191,732 | 3,347 | 0 |
+| 3 x 4 | 814 `--python-client` | 51,253 | 58,428 | 1,053 | 0 |
+| 2 x 2 | 801 `--operations --keys --tenants 2` | 40,891 | 42,156 | 14,345 | 0 |
+| 2 x 2 | 802 `--tenants 1`, 20 clock faults among 46 | 40,215 | 44,440 | 69,046 | 0 |
+
+Seed 812 had 14 unverifiable reads, and 813 had one.
+
+Unresolved: an earlier run had one `check_memory_times` finding, an `updated_at` that was too early. It recurred in none of these runs, although seed 802 was meant to provoke it.
+Its cause is unknown, and the checker is unchanged.
