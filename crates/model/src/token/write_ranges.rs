@@ -30,12 +30,10 @@ impl WriteRanges {
 
     pub fn insert_range(&mut self, range: WriteRange) {
         self.0.insert(self.0.partition_point(|own| *own < range), range);
+        self.join_ranges(|left, right| right.first.0 <= left.last.0.saturating_add(1));
         let range_count = self.iter().filter(|own| own.origin == range.origin).count();
         let mut has_excess = range_count > MAX_RANGES_PER_ORIGIN;
-        self.join_ranges(|left, right| {
-            right.first.0 <= left.last.0.saturating_add(1)
-                || left.origin == range.origin && std::mem::take(&mut has_excess)
-        });
+        self.join_ranges(|left, _| left.origin == range.origin && std::mem::take(&mut has_excess));
     }
 
     /// Joins each two adjacent ranges of one origin for which `should_join` returns true.
