@@ -1,6 +1,6 @@
 # Deleted ids and idempotency keys in RAM and on disk
 
-**Unfinished.** The code is `experiments/deleted-ids/packed-blocks.patch`, for commit 38ba223.
+**Unfinished.** Only [the tombstones of cached views](#tombstones-in-cached-views) are in the product. The rest is `experiments/deleted-ids/packed-blocks.patch`, for commit 38ba223.
 
 ## Problem
 
@@ -26,9 +26,23 @@ Memory-mapping the structures was rejected without a build: a page fault would b
   were unreadable, and both became skips. Probably each was taken for the other's superseder, which would not depend on the patch. Both seeds passed
   after the fix and a rebase, which proves nothing. Seed 481 violates S3 throughout. None of the three was run without the patch.
 
+## Tombstones in cached views
+
+A cached view kept a record of about 136 B for every id that its assistant had ever deleted, and busy assistants delete the most.
+
+| Option | Result |
+|---|---|
+| A horizon below which arriving entries are looked up in the rows | Every update of an old memory is below it, so each replica would read rows while applying. Not built. |
+| Exact tombstones of 24 B | Still grows at a sixth of the rate, and needs a second comparison of versions. Not built. |
+| **Drop them from the view, keep a 32-bit hash of each id, and load the view again on a hit** | Chosen. The runs keep the tombstones, so no stored data changes. |
+
+A hit needs a record with content, a generation that is not above all dropped ones, and no live version of its id. A new put of a deleted id therefore causes no load.
+A deleted id now costs 5 to 10 B of RAM in its view, and only while that is cached. Sixty simulator seeds loaded 91 views again. The gain in reads was not measured by itself.
+The segment maps and row filters still grow with deleted ids, and a deleted id still takes 327 B of disk.
+
 ## Not built
 
-**Dropping tombstones from the index.** That every member holds a delete is not enough: a replica with an old disk can still write a lower version,
+**Dropping tombstones from the index runs.** That every member holds a delete is not enough: a replica with an old disk can still write a lower version,
 which would then be live in the index. The oldest run could store the greatest timestamp that it dropped, and a view could look up the rows for an
 unknown id that was created before it. An add with an opaque key always needs that lookup, since its repeat has a new creation time.
 
