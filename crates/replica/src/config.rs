@@ -89,7 +89,8 @@ impl Settings {
             write_queue_bytes: get_share(16, 4 << 20, 64 << 20) as usize,
             small_write_bytes: 128 << 10,
             backlog_commit_bytes: 0,
-            reserved_disk_bytes: get_share(8, 16 << 20, 1 << 30),
+            // Peers can fill half of it, and the rest must hold a flush and a rewritten segment.
+            reserved_disk_bytes: get_share(2, 32 << 20, 1 << 30),
             scrub_bytes_per_second: 4 << 20,
             garbage_percent: 20,
             compaction_plan_bytes: get_share(32, 1 << 20, 4 << 30),

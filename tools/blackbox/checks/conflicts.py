@@ -112,12 +112,12 @@ class ConflictModel:
             possible.add(UNNAMED_KEY)
         if are_tombstones(loser, winner) or not fields or not fields <= possible:
             return f"which overrides only {sorted(possible)}"
-        met_deletes = [] if can_be_late(loser) else self._list_met_deletes(loser)
-        if any(
-            e.timestamp > loser.timestamp and self._causality.has_held(loser, e)
-            for e in met_deletes
+        if not can_be_late(loser) and any(
+            delete.timestamp > entry.timestamp and self._causality.has_held(entry, delete)
+            for entry in (loser, winner)
+            for delete in self._list_met_deletes(entry)
         ):
-            return "although it met a later delete"
+            return "although one of them met a later delete"
         return "which had seen it" if self._causality.has_seen(winner, loser) else None
 
     def _list_intermediates(self, loser: Entry, winner: Entry, field: str) -> list[Entry]:

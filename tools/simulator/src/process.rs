@@ -97,8 +97,8 @@ pub struct Process {
     pub clocks: ClockHistory,
     /// The watermark at the last commit during which the replica served.
     pub watermark_while_serving: VersionVector,
-    /// For each node, the watermark when this process first listed it as a member.
-    pub watermarks_at_addition: BTreeMap<usize, VersionVector>,
+    /// For each node, what this machine had ever held when this process first listed it as a member.
+    pub held_at_addition: BTreeMap<usize, VersionVector>,
     /// `None` once the replica has become ready.
     pub catching_up_since: Option<Duration>,
     /// The watermark at the latest request for a compaction, until that has finished.
@@ -163,7 +163,7 @@ impl Simulation {
                     watermarks: Timeline::default(),
                     clocks: ClockHistory::default(),
                     watermark_while_serving: VersionVector::default(),
-                    watermarks_at_addition: BTreeMap::new(),
+                    held_at_addition: BTreeMap::new(),
                     catching_up_since: Some(self.now),
                     compaction_request: None,
                     entry_to_probe: None,

@@ -75,6 +75,20 @@ impl<'a> History<'a> {
             .unwrap_or_default()
     }
 
+    /// Returns the put or delete with an equal timestamp that `root` replaced. It had already
+    /// overridden the others that the replica of `root` held.
+    fn find_replaced_root(&self, root: &WriteSummary) -> Option<&'a WriteSummary> {
+        let generation =
+            root.find_replaced_generation().filter(|_| root.operation != OperationKind::Add);
+        let entries =
+            self.get_generation(generation.filter(|own| *own == root.version.generation)?);
+        entries.iter().rfind(|other| {
+            other.version < root.version
+                && other.can_be_continued()
+                && root.has_seen_entry(other.version)
+        })
+    }
+
     /// Returns the import or put of `generation` from which the memory continued. There are several
     /// after concurrent imports, or puts with equal timestamps. `next` is the write that followed.
     /// No memory continues from an attempt that arrived superseded.
@@ -85,7 +99,7 @@ impl<'a> History<'a> {
     ) -> Option<&'a WriteSummary> {
         let entries = self.get_generation(generation);
         let is_in_generation = |write: &&WriteSummary| {
-            write.version.generation == generation && !write.is_late(FieldId::ROOT)
+            write.version.generation == generation && write.can_be_continued()
         };
         let find_replaced = || {
             let next = next?;
@@ -162,7 +176,12 @@ impl<'a> FieldHistory<'a> {
             let next = next.and_then(|(_, winners)| winners.last().copied());
             let root = self.history.find_surviving_root(write.version.generation, next);
             if root.is_some_and(|root| root.id != write.id) {
-                return root.filter(|root| can_conflict(root) && !self.may_list(root, attempts));
+                let roots =
+                    std::iter::successors(root, |root| self.history.find_replaced_root(root));
+                let is_seen = roots.clone().any(|root| self.may_list(root, attempts));
+                return roots
+                    .last()
+                    .filter(|root| can_conflict(root) && !is_seen && root.id != write.id);
             }
         }
         let winners = match next {
@@ -197,13 +216,23 @@ impl<'a> FieldHistory<'a> {
                 && !write.has_seen_entry(late.version)
                 && (late.version.is_update() || write.version > late.version)
         };
-        let held = late.find_replaced_position(self.field);
+        let held = late.find_replaced_position(self.field).and_then(|held| {
+            let seen = self.history.iter_seen_entries(late).filter(is_other);
+            let positions = seen.map(|write| write.get_position(self.field));
+            if held.is_upper_bound() {
+                positions.filter(|each| *each <= held).max()
+            } else {
+                Some(held)
+            }
+        });
         let writer = held.filter(|held| *held >= late.get_position(self.field)).and_then(|held| {
-            let mut writers = self.overriders.get(&held).into_iter().flatten().copied();
+            let writers =
+                self.overriders.get(&held).into_iter().flatten().copied().filter(is_other);
+            // Another attempt can have been made after `late`, and does not show that it held it.
+            let writer = writers.max_by_key(|write| late.has_seen_entry(write.version));
             // If compaction has removed the writer, an update that kept its value can remain.
             let mut seen = self.history.iter_seen_entries(late).filter(is_other);
-            (writers.rfind(is_other))
-                .or_else(|| seen.find(|write| write.get_position(self.field) == held))
+            writer.or_else(|| seen.find(|write| write.get_position(self.field) == held))
         });
         let mut erases = self.history.find_hiding_erases(late).iter();
         writer.or_else(|| erases.rfind(|erase| !erase.has_seen_entry(late.version)))

@@ -57,6 +57,11 @@ impl Position {
         let latest = if field == FieldId::TEXT { container } else { latest };
         Self { generation, rank: (normalize(container), normalize(latest)) }
     }
+
+    /// Whether this only bounds the position of a value that was unreadable.
+    pub fn is_upper_bound(self) -> bool {
+        self.rank.1 == Revision::get_greatest_at(self.rank.1.timestamp)
+    }
 }
 
 /// Names the entry that wrote one field's value. `ROOT` stands for the fields without a revision.

@@ -119,6 +119,12 @@ impl WriteSummary {
             || !self.lost_fields.is_empty()
     }
 
+    /// Whether this entry became its replica's state. A delete that met a later delete did not.
+    pub(super) fn can_be_continued(&self) -> bool {
+        !self.is_late(FieldId::ROOT)
+            && self.find_replaced_generation() <= Some(self.version.generation)
+    }
+
     /// Whether this attempt arrived superseded in `field`.
     pub(super) fn is_late(&self, field: FieldId) -> bool {
         self.lost_fields.first() == Some(&FieldId::ROOT) || covers_field(&self.lost_fields, field)

@@ -138,7 +138,9 @@ impl SalvageCatalog {
     ) -> Option<(SalvageFile, SalvageExtent)> {
         let files = self.files.lock();
         let candidates = files.iter().filter_map(|(file, contents)| {
-            let extents = contents.as_ref()?.extents.get(&origin)?;
+            // A peer that knows `origin` only from a dependency does not know its replica's name.
+            let mut origins = contents.as_ref()?.extents.iter();
+            let (_, extents) = origins.find(|(own, _)| own.incarnation == origin.incarnation)?;
             let index = extents.partition_point(|extent| *extent.sequences.end() < sequence);
             Some((file, extents.get(index)?))
         });

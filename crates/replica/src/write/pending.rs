@@ -42,8 +42,10 @@ impl PendingWrite {
         relied_on.iter().for_each(|(origin, sequence)| token.record_write(*origin, *sequence));
         token.timestamp = frame.iter().map(Entry::timestamp).fold(token.timestamp, Ord::max);
         let last = frame.iter().last();
+        // This write is not joined with earlier ones yet, because an entry between them can still be lost.
+        token.join_write_ranges(&snapshot.keys.losses, &snapshot.watermark);
         frame.iter().for_each(|entry| token.record_entry(entry));
-        snapshot.prune_token(&mut token);
+        snapshot.cluster.prune_token(&mut token);
         let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
         // In format 2, deletes can follow an erase as a part of it.
         let operations = frame.iter().take(if erase.is_some() { 1 } else { usize::MAX });

@@ -241,6 +241,19 @@ def name_attempt_that_had_seen_a_late_write(history):
 
 
 @detected_by(conflicts.check_conflicts)
+def name_delete_that_met_a_later_delete_as_winner(history):
+    add_late_delete(history)
+    timestamp = history.commits["late delete"][0]["timestamp"]
+    history.commits["delete"][0].update(
+        dict.fromkeys(("timestamp", "generation", "revision"), timestamp + 1)
+    )
+    operations = [create_operation("put", "d", 20)]
+    history.add_write("before", "put", operations, SECOND, timestamp=timestamp - 1, session="third")
+    conflict = create_conflict(history.commits["before"][0], history.commits["late delete"][0])
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": [conflict], "next_cursor": "more"})
+
+
+@detected_by(conflicts.check_conflicts)
 def report_delete_that_met_a_later_delete(history):
     add_late_delete(history)
     timestamp = history.commits["late delete"][0]["timestamp"] + 1

@@ -46,8 +46,10 @@ impl Attempt<'_> {
         self.provenance.late_fields.contains(&field)
     }
 
+    /// A delete that met a later delete has no written fields.
     fn is_late_replacement(self) -> bool {
-        !self.record.is_update() && !self.provenance.late_fields.is_empty()
+        let Provenance { late_fields, written_fields, .. } = self.provenance;
+        !self.record.is_update() && (!late_fields.is_empty() || written_fields.is_empty())
     }
 
     fn may_have_seen(self, other: &Record) -> bool {
@@ -64,8 +66,8 @@ struct History<'a> {
     erases: Vec<Attempt<'a>>,
     /// Whether some replica has removed one of the entries.
     has_removed_entry: bool,
-    /// The latest generation in which a repair has given up one of the entries, or has written one.
-    repaired_generation: Option<Timestamp>,
+    /// The generations in which a repair has given up one of the entries, or has written one.
+    repaired_generations: BTreeSet<Timestamp>,
 }
 
 impl<'a> History<'a> {
@@ -93,13 +95,20 @@ impl<'a> History<'a> {
             OperationKind::Erase => record.revision,
             _ => record.generation,
         };
-        let repaired_generation = repaired.map(get_generation).max();
-        Self { simulation, watermark, writes, erases, has_removed_entry, repaired_generation }
+        let repaired_generations = repaired.map(get_generation).collect();
+        Self { simulation, watermark, writes, erases, has_removed_entry, repaired_generations }
     }
 
     /// A repair moves old values to a new position, and no loss to its entries is reported.
-    fn is_affected_by_repair(&self, attempt: Attempt<'a>) -> bool {
-        Some(attempt.record.generation) <= self.repaired_generation
+    fn is_affected_by_repair(&self, attempt: Attempt<'a>, field: usize) -> bool {
+        let next = self.list_next_writes(attempt.record, field).pop().map(|next| next.record);
+        let is_bound = |next: &&Record| {
+            next.get_operation() != OperationKind::Erase
+                && !self.is_removed(next)
+                && !attempt.is_late(field)
+        };
+        let last = next.filter(is_bound).map_or(Timestamp(u64::MAX), |next| next.generation);
+        self.repaired_generations.range(attempt.record.generation..=last).next().is_some()
     }
 
     fn iter_writers(&self, field: usize) -> impl Iterator<Item = Attempt<'a>> + Clone {
@@ -154,7 +163,16 @@ impl<'a> History<'a> {
         (siblings.clone().next_back().into_iter())
             .chain(siblings.filter(is_replaced))
             .chain(&next_writes)
-            .any(|each| each.provenance.root == Some(root.provenance.write))
+            .any(|each| {
+                let is_root =
+                    |other: &Attempt<'_>| each.provenance.root == Some(other.provenance.write);
+                // A root that replaced `root` knowingly continues from it.
+                let has_replaced = |other: Attempt<'_>| {
+                    other.record.get_operation() != OperationKind::Add
+                        && other.may_have_seen(root.record)
+                };
+                is_root(&root) || self.iter_other_roots(root).filter(is_root).any(has_replaced)
+            })
     }
 
     /// Whether `winner` is the entry to name for `field` of `lost`.
@@ -166,10 +184,7 @@ impl<'a> History<'a> {
         }
         let expected = match (lost.is_late(field), winner.get_operation()) {
             (true, OperationKind::Erase) => self.list_hiding_erases(lost.record),
-            (true, _) => {
-                let held = lost.provenance.held_positions[&field];
-                return position == held;
-            }
+            (true, _) => return lost.provenance.held_positions.get(&field) == Some(&position),
             (false, _) => self.list_next_writes(lost.record, field),
         };
         // Once the next write is removed, a replica can name only one that followed it.
@@ -186,7 +201,7 @@ impl<'a> History<'a> {
     }
 
     /// Returns the attempts that a report can name as the write that the replica of `late` held:
-    /// the greatest that no replica has removed, and those above it. Without one, it returns `None`.
+    /// a report prefers the one that `late` has seen. It returns `None` if all are removed.
     fn find_superseders(&self, late: Attempt<'a>, field: usize) -> Option<Vec<&'a Record>> {
         let held = late.provenance.held_positions.get(&field);
         let writers = self.iter_writers(field).filter(|each| {
@@ -199,10 +214,14 @@ impl<'a> History<'a> {
         let erases = self.list_hiding_erases(late.record);
         let erases = erases.into_iter().filter(|erase| late.may_have_seen(erase.record));
         let find_greatest = |attempts: Vec<Attempt<'a>>| {
-            let index = attempts.iter().rposition(|each| !self.is_removed(each.record))?;
-            Some(Vec::from_iter(attempts[index..].iter().map(|each| each.record)))
+            let greatest = attempts.iter().rposition(|each| !self.is_removed(each.record))?;
+            let seen = attempts[..greatest].iter().filter(|each| late.may_have_seen(each.record));
+            Some(Vec::from_iter(attempts[greatest..].iter().chain(seen).map(|each| each.record)))
         };
-        find_greatest(writers.collect()).or_else(|| find_greatest(erases.collect()))
+        // A replica that still stores a removed writer names that one instead of the erase.
+        let removed = writers.clone().map(|each| each.record);
+        find_greatest(writers.collect())
+            .or_else(|| Some(find_greatest(erases.collect())?.into_iter().chain(removed).collect()))
     }
 
     fn is_removed(&self, record: &Record) -> bool {
@@ -323,7 +342,10 @@ impl<'a> History<'a> {
         for field in &fields {
             let is_right = lost.provenance.written_fields.contains(field)
                 && (provenance.is_some() || lost.is_late(*field))
-                && (self.is_affected_by_repair(lost) || self.is_winner(lost, winner, *field));
+                && (self.is_winner(lost, winner, *field)
+                    // The model has no provenance for a repair's erase, so it cannot name that one.
+                    || self.is_affected_by_repair(lost, *field)
+                        && (!lost.is_late(*field) || winner.get_operation() == OperationKind::Erase));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
             let mut attempts = self.list_next_writes(lost.record, *field);
             attempts.retain(|each| Some(each.provenance.write) == provenance.map(|own| own.write));
@@ -379,7 +401,7 @@ pub fn check_conflicts(
         }
         writes.retain(|write, attempts| {
             !reported.contains(&(*write, field))
-                && !attempts.iter().any(|attempt| history.is_affected_by_repair(*attempt))
+                && !attempts.iter().any(|attempt| history.is_affected_by_repair(*attempt, field))
         });
         for attempts in writes.values() {
             let missing = history.find_required_report(node, attempts, field);

@@ -45,6 +45,11 @@ pub fn is_loss_violation(violation: &str) -> bool {
 
 /// Checks a loss record, and adds it and the successor of the lost entry to the model.
 pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &Entries) {
+    // A replica can still ship from its memory an entry that no disk has.
+    let recovered = frame.iter().find_map(|entry| match LossRecord::from_entry(entry)? {
+        LossRecord::Recovered(id, _) => Some((id.origin.incarnation, id.first)),
+        _ => None,
+    });
     for entry in frame.iter() {
         if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry) {
             check_declared_loss(simulation, node, &loss);
@@ -57,7 +62,11 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
         }
         let record = match entry.operation() {
             OperationKind::Update => {
-                let record = find_restored_state(simulation, node, entry).restore_with(entry);
+                let found = recovered.and_then(|id| simulation.model.find_record(id));
+                let record = match found.filter(|found| found.fields.matches_entry(entry)) {
+                    Some(found) => found.clone().restore_with(entry),
+                    None => find_restored_state(simulation, node, entry).restore_with(entry),
+                };
                 simulation.observations.entity_tags.check_written_tag(&record);
                 record
             }

@@ -101,7 +101,11 @@ impl Inode {
         if !self.dirty_sectors.contains(&sector) {
             // No process can see these bytes. They show the checkers that the content is gone.
             let bytes = self.locate_sector(sector, self.device.len());
-            self.device[bytes.clone()].fill(0xaa);
+            // Each byte must change, since an entry can have a single one in this sector.
+            let is_new = !self.unreadable_sectors.contains(&sector);
+            for byte in self.device[bytes.clone()].iter_mut().filter(|_| is_new) {
+                *byte = if *byte == 0xaa { 0x55 } else { 0xaa };
+            }
             self.evict_range(bytes);
             self.unreadable_sectors.insert(sector);
         }

@@ -49,8 +49,10 @@ impl Simulation {
             let verb = if backup.iter_files().next().is_some() { "restored" } else { "emptied" };
             tracing::debug!(node, "disk: {verb} {directories:?}");
             // Newer runs cover the copy's torn tail, so it is found later, like a flipped bit.
-            self.nodes[node].has_had_bit_flip |=
-                directories == [Directory::Log] && has_torn_tail(backup);
+            let has_torn_tail = has_torn_tail(&self.nodes[node].disk.lock().image);
+            self.nodes[node].has_had_bit_flip |= directories != Directory::ALL
+                && backup.iter_files().next().is_some()
+                && has_torn_tail;
         }
     }
 
