@@ -3,6 +3,7 @@
 use recallstore_testkit::{ReplicaProcess, wait_until};
 use serde_json::{Value, json};
 
+use crate::erasure::spawn_compact;
 use crate::keys::create_key;
 use crate::support::*;
 
@@ -22,6 +23,9 @@ fn get_entry_id(entry: &Value) -> Value {
 fn updates_of_different_fields_survive_and_a_lost_update_is_reported() {
     let cluster = configure_cluster(2, 2).with_proxies().start().unwrap();
     let (first, second) = (&cluster["r1-1"], &cluster["r2-1"]);
+    // A new replica's first periodic purge is due at once, and would write merging updates.
+    cluster.wait_until_converged();
+    assert!(spawn_compact(&cluster, &[]).wait_with_output().unwrap().status.success());
     for id in ["keys", "lost", "whole"] {
         let memory = json!({"text": "old", "metadata": {"kept": 0, "removed": 0}});
         first.send_json(&format!("PUT A/memories/{id}"), memory).expect_ok();
@@ -51,9 +55,7 @@ fn updates_of_different_fields_survive_and_a_lost_update_is_reported() {
             .map(|id| replica.send_empty(&format!("GET A/memories/{id}/trace")).expect_ok());
         assert_eq!(whole["fields"]["text"], text_update);
         assert_eq!(whole["fields"]["metadata"], metadata_update);
-        // A periodic purge can have added a merging update, so the history's length varies.
-        let put = keys["history"].as_array().unwrap().last().unwrap();
-        assert_eq!((&keys["fields"]["text"], &put["op"]), (&get_entry_id(put), &json!("put")));
+        assert_eq!(keys["fields"]["text"], get_entry_id(&keys["history"][1]));
         assert_eq!(keys["fields"]["metadata_keys"]["a"], key_update);
         assert_eq!(collect_field(&lost["history"], "lost_to"), json!([winner, null]));
 

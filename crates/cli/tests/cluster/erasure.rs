@@ -31,7 +31,7 @@ fn list_stored_fields(replica: &ReplicaProcess) -> Vec<&'static str> {
 }
 
 /// The command gets one URL and no cluster directory.
-fn spawn_compact(cluster: &Cluster, options: &[&str]) -> Child {
+pub fn spawn_compact(cluster: &Cluster, options: &[&str]) -> Child {
     Command::new(env!("CARGO_BIN_EXE_recallstore"))
         .args(["compact", "--wait", "--url", &cluster["r1-1"].url, "--dir"])
         .arg(cluster.directory().join("absent"))
