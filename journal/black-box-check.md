@@ -426,3 +426,5 @@ Seed 812 had 14 unverifiable reads, and 813 had one.
 
 Unresolved: an earlier run had one `check_memory_times` finding, an `updated_at` that was too early. It recurred in none of these runs, although seed 802 was meant to provoke it.
 Its cause is unknown, and the checker is unchanged.
+
+Seed 821 with `--keys` on 12 replicas and f877535 had 151,506 verified reads, 82,959 entries and no violation.

@@ -44,3 +44,6 @@ Such an entry was never on a second replica, which two changes use:
 
 The next 16,800 seeds, which included those four, had no false report. One remains possible: a replicated write of another session, lost on all members, between two writes of this one.
 An unreadable sector says nothing about its writer, so no bounded token can exclude that and still report every real loss.
+
+**Concurrent tokens.** A client drops a token that the others include. With ranges, it keeps five for each origin instead of two, and drops those within the oldest, joined range.
+If a later token covers several of the kept ranges, the replica no longer needs that join, and a dropped write is in no range. Its loss would then go unreported. This was found by reading, and is not fixed.

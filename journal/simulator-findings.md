@@ -370,3 +370,35 @@ One checker was relaxed wrongly on the way: a put that dropped a client embeddin
 check restored, the first fix turned out to be incomplete, because a late write in the same commit cleared its mark.
 
 On 41e4620, seeds 2,300,000 to 2,399,999 and 14,300,000 to 14,349,999 passed at their first run.
+
+## The long runs of format 3
+
+Each range has 20,000 seeds, and 10,000 with membership changes from 8,000,000 higher. Each was new for its build.
+
+| First seed | Failures |
+|---|---|
+| 400,000 | 9 |
+| 500,000 | 8; one after the fixes below |
+| 600,000 | 3 |
+
+| Finding | Wrong part | Change |
+|---|---|---|
+| A corrupt `ages` file stayed corrupt on an idle replica. | Product | It is written at each save. |
+| Of writes with equal timestamps, the named winner had seen the loser, or was a delete that had met a later delete. | Product | A report names the tied write that the survivor replaced. Such a delete is no candidate. |
+| A late delete over a corrupt memory had `superseded`, but no report. | Product | Its upper bound of the replaced position is resolved through its parents. |
+| A loss was declared while a peer's salvage file had the entry. The request named the origin's replica `unknown`. | Product | The lookup uses the incarnation. |
+| A session was told of another's lost write, because its ranges were joined before its own write was acknowledged. | Product | The next request joins them. |
+| Two replicas of a region pulled one origin for five minutes after a slow relay had recovered. | Product | The exclusion ends when the relay has caught up. |
+| E1 forgot what a machine had held before its disk was replaced by an old copy. C5 demanded reports that had aged under another winner. S7 had no model of a recovered entry. | Checkers | |
+| An unreadable sector left an entry's only byte in it unchanged. Partial restores in several steps could cover a torn tail. | Simulator | |
+
+The cause of seed 8,503,299 was inferred and not traced: it passed after the change to unreadable sectors.
+
+**Open**
+
+| Seed | Violation |
+|---|---|
+| 8,500,411 | C5. A late put is reported as lost to a later attempt of its superseder, which had held it, while the attempt that it met has not arrived. The report should wait for that attempt. |
+| 601,936 | W4. A write after the heal is refused with `index_backlog`, 2 ms after the peer's flush had ended that backlog. |
+| 8,602,471 | S6. Three repairs stay pending for 60 s, although their requests are refused in every round. Not diagnosed. |
+| 8,609,663 | E2. A requested compaction is at 81% after 60 s. Not diagnosed. |

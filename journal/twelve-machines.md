@@ -50,3 +50,27 @@ The [read model](../experiments/twelve-machines/read-model) predicted these read
 - **Generators belong to a region,** so a region can be cut off with its clients. Choosing each session's replica at random among four would have made the cache's job
   easier: a replica would see 19% of the assistants instead of 23%. So an assistant's three sessions take three different replicas, and each replica sees 25%.
 - **One run has several rates and faults.** Loading takes minutes on 21 machines, so generators report each second's histogram, and any range is summarized afterwards.
+
+## The first run of the product
+
+Build f877535, on AVX-512 machines with 80 ms between regions and 2 to 4 of 96 cores stolen. One run had ten minutes of the peak, two faults, and twice the peak.
+Some disks filled, so the generators never converged or verified their answers. The results of seven of the nine were then lost by mistake, so the callers' columns cover two.
+
+| Seconds | Event | Searches refused or over 1 s | Search p99, ms | Reads per search | Answers per core | Greatest disk use, GB |
+|---|---|---:|---:|---:|---:|---:|
+| 45 to 645 | The peak | 0 | 24 | 2.58 | 2,400 | 21.2 |
+| 648 to 778 | A region killed for 60 s | 0.72% | 416 | 4.40 | 2,130 | 24.0 |
+| 778 to 900 | Another cut off with its clients for 60 s | 0.33% | 130 | 3.82 | 1,940 | 25.4 |
+| 930 to 990 | 170,000 a second, with full disks | 61% | | 7.04 | 1,810 | 25.6 |
+
+- **The faults miss 99.99%.** Nearly all failures were `overloaded`: at the kill, at the region's return, and at the heal. There were none while the region was cut off. Each event raised the reads per search to 4.2 to 4.9, and the disks' mean read time by up to twice.
+  The second fault already met full disks. No second design was built yet. Candidates are to pace a returning replica's catch-up by its read latency, and to let a refused search wait instead.
+- **Six replicas never recovered from their full disks.** Peers' entries may use half of the reserve, which left 38 MB, and one rewritten segment needs up to 76 MB. Each freed byte went to the backlog at once.
+  The default reserve is now four times as large. That was not tested at this scale.
+- **The cost per operation rises for as long as the run lasts,** from 2,950 to 2,100 answers per core. Merges and compaction grow from 4 to 11 cores, because every pass reads the rows of all deleted ids and idempotency keys.
+  Segment maps (80 MiB), row filters (64 MiB) and uncounted memory (300 MiB) displace the cache. [The packed blocks](deleted-ids.md) address the first two.
+- Event loops were sampled for blocking calls for 80 s. Four samples had one: a buffered read of rows that waited for the device's queue, and a deleted file's last close.
+  In the steady state before `O_NOATIME`, refusals had come every 35 s. Whether access times caused those was not established.
+
+**Compaction throttled** to 8 MB/s, in the steady state on an 8-core machine with 400,000 memories: for 90 s at the peak, 67% of the writes were refused as `index_backlog`, and 10 s after the rate fell, all searches were under 3 ms again.
+But 0.34% of the searches were refused as `overloaded`, all in the first 20 s, when the generator on the same machine also lagged. All 88,910 verified answers were right, and the watermarks were equal after 0.1 s.
