@@ -245,13 +245,10 @@ impl Replicator {
 
     fn monitor_relay(&mut self, origin: Origin, missing_count: u64, now: Duration) {
         let Inbound { accepted, accepted_bytes, subscription, .. } = *self.get_inbound(origin);
-        let excluded_name = self.get_inbound(origin).relay_monitor.get_excluded_relay();
         let relay = (subscription
             .and_then(|subscription| self.find_linked_peer(subscription.link)))
         .filter(|peer| peer.is_same_region && peer.member.name != origin.replica);
-        let excluded = self.iter_contacts().find(|peer| Some(peer.member.name) == excluded_name);
         let sample = StreamSample {
-            excluded_relay_sequence: excluded.map(|peer| peer.durable.get(origin.incarnation)),
             time: now,
             relay: relay.map(|peer| peer.member.name),
             is_source_exhausted: relay

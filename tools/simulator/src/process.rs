@@ -48,6 +48,10 @@ pub struct Node {
     pub watermarks_at_exit: BTreeMap<Incarnation, VersionVector>,
     /// The entries that any process on this node has published.
     pub ever_held: VersionVector,
+    /// For each listed member, the value of `ever_held` when this node last learned of it.
+    pub held_at_addition: BTreeMap<usize, VersionVector>,
+    /// Whether a fault has replaced the log, so that a copy of the runs can be ahead of it.
+    pub has_older_log: bool,
     pub arrivals: Arrivals,
     /// The sum of the uptimes of the processes that have ended.
     earlier_running_time: Duration,
@@ -71,6 +75,8 @@ impl Node {
             logged_at_exit: VersionVector::default(),
             watermarks_at_exit: BTreeMap::new(),
             ever_held: VersionVector::default(),
+            held_at_addition: BTreeMap::new(),
+            has_older_log: false,
             arrivals: Arrivals::default(),
             earlier_running_time: Duration::ZERO,
         }
@@ -97,8 +103,6 @@ pub struct Process {
     pub clocks: ClockHistory,
     /// The watermark at the last commit during which the replica served.
     pub watermark_while_serving: VersionVector,
-    /// For each node, what this machine had ever held when this process first listed it as a member.
-    pub held_at_addition: BTreeMap<usize, VersionVector>,
     /// `None` once the replica has become ready.
     pub catching_up_since: Option<Duration>,
     /// The watermark at the latest request for a compaction, until that has finished.
@@ -163,7 +167,6 @@ impl Simulation {
                     watermarks: Timeline::default(),
                     clocks: ClockHistory::default(),
                     watermark_while_serving: VersionVector::default(),
-                    held_at_addition: BTreeMap::new(),
                     catching_up_since: Some(self.now),
                     compaction_request: None,
                     entry_to_probe: None,

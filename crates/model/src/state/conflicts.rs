@@ -179,8 +179,11 @@ impl<'a> FieldHistory<'a> {
                 let roots =
                     std::iter::successors(root, |root| self.history.find_replaced_root(root));
                 let is_seen = roots.clone().any(|root| self.may_list(root, attempts));
+                let is_above = |other: &&WriteSummary| other.version > write.version;
                 return roots
+                    .take_while(is_above)
                     .last()
+                    .or(root)
                     .filter(|root| can_conflict(root) && !is_seen && root.id != write.id);
             }
         }

@@ -31,8 +31,6 @@ pub(crate) struct StreamSample {
     pub accepted: Sequence,
     /// The last sequence that any connected peer holds.
     pub offered: Sequence,
-    /// The last sequence that the excluded relay holds, if there is one.
-    pub excluded_relay_sequence: Option<Sequence>,
     pub accepted_bytes: u64,
     /// The entries of all origins that this replica lacks.
     pub missing_count: u64,
@@ -68,9 +66,7 @@ impl RelayMonitor {
     }
 
     pub fn record_sample(&mut self, sample: StreamSample) {
-        // Once the relay has caught up, each entry would cross the regions twice for no gain.
-        let has_caught_up = sample.excluded_relay_sequence >= Some(sample.offered);
-        self.exclusion.take_if(|(_, end)| sample.time >= *end || has_caught_up);
+        self.exclusion.take_if(|(_, end)| sample.time >= *end);
         if self.probe.is_some() {
             return self.evaluate_probe(sample);
         }

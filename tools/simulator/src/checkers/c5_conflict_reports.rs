@@ -152,7 +152,7 @@ impl<'a> History<'a> {
     }
 
     /// Whether `root` is the root of its generation's winner, or of what a next write replaced.
-    fn may_continue_from(&self, root: Attempt<'a>, field: usize) -> bool {
+    fn may_continue_from(&self, root: Attempt<'a>, lost: Attempt<'a>, field: usize) -> bool {
         let siblings = self.writes.iter().filter(|each| {
             each.record.generation == root.record.generation && !each.is_late_replacement()
         });
@@ -170,6 +170,7 @@ impl<'a> History<'a> {
                 let has_replaced = |other: Attempt<'_>| {
                     other.record.get_operation() != OperationKind::Add
                         && other.may_have_seen(root.record)
+                        && root.record.get_rank() > lost.record.get_rank()
                 };
                 is_root(&root) || self.iter_other_roots(root).filter(is_root).any(has_replaced)
             })
@@ -180,7 +181,7 @@ impl<'a> History<'a> {
         let is_same = |each: &Attempt<'_>| each.record.get_id() == winner.get_id();
         let position = winner.get_position(field);
         if let Some(root) = self.iter_other_roots(lost).find(is_same) {
-            return self.has_removed_entry || self.may_continue_from(root, field);
+            return self.has_removed_entry || self.may_continue_from(root, lost, field);
         }
         let expected = match (lost.is_late(field), winner.get_operation()) {
             (true, OperationKind::Erase) => self.list_hiding_erases(lost.record),
@@ -345,7 +346,7 @@ impl<'a> History<'a> {
                 && (self.is_winner(lost, winner, *field)
                     // The model has no provenance for a repair's erase, so it cannot name that one.
                     || self.is_affected_by_repair(lost, *field)
-                        && (!lost.is_late(*field) || winner.get_operation() == OperationKind::Erase));
+                        && (!lost.is_late(*field) || provenance.is_none() && winner.get_operation() == OperationKind::Erase));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
             let mut attempts = self.list_next_writes(lost.record, *field);
             attempts.retain(|each| Some(each.provenance.write) == provenance.map(|own| own.write));

@@ -167,7 +167,7 @@ fn may_ignore_member(simulation: &Simulation, node: usize, other: usize, record:
             && super::holds_removal(simulation, &simulation.observations.written, other);
     super::holds_removal(simulation, &process.logged, other)
         || may_be_unknown
-            && (process.held_at_addition.get(&other))
+            && (simulation.nodes[node].held_at_addition.get(&other))
                 .is_none_or(|held| holds_entry(held, record.entry.as_entry()))
 }
 

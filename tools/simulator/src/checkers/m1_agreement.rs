@@ -51,11 +51,10 @@ pub fn check_known_members(simulation: &mut Simulation, node: usize) {
         if known.contains(&simulation.nodes[other].member) {
             let is_removed = expected == ExpectedMembership::Removed;
             require!("M1", !is_removed, "node {node} holds the removal of {other}, but lists it");
-            if !simulation.get_process(node).held_at_addition.contains_key(&other) {
-                let held = simulation.nodes[node].ever_held.clone();
-                simulation.get_process_mut(node).held_at_addition.insert(other, held);
-            }
+            let machine = &mut simulation.nodes[node];
+            machine.held_at_addition.entry(other).or_insert_with(|| machine.ever_held.clone());
         } else {
+            simulation.nodes[node].held_at_addition.remove(&other);
             let is_member = expected == ExpectedMembership::Member;
             require!("M1", !is_member, "node {node} omits the member {other}");
         }

@@ -63,10 +63,11 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
         let record = match entry.operation() {
             OperationKind::Update => {
                 let found = recovered.and_then(|id| simulation.model.find_record(id));
-                let record = match found.filter(|found| found.fields.matches_entry(entry)) {
-                    Some(found) => found.clone().restore_with(entry),
-                    None => find_restored_state(simulation, node, entry).restore_with(entry),
-                };
+                let record =
+                    match found.filter(|found| is_valid_recovery(simulation, node, found, entry)) {
+                        Some(found) => found.clone().restore_with(entry),
+                        None => find_restored_state(simulation, node, entry).restore_with(entry),
+                    };
                 simulation.observations.entity_tags.check_written_tag(&record);
                 record
             }
@@ -75,6 +76,28 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
         simulation.model.insert_record(record);
         simulation.observations.written.advance_to(entry.origin(), entry.sequence());
     }
+}
+
+/// Whether `copy` returns the abandoned entry `found`, and undoes no client's write.
+fn is_valid_recovery(
+    simulation: &Simulation,
+    node: usize,
+    found: &Record,
+    copy: Entry<'_>,
+) -> bool {
+    let (Simulation { model, observations, .. }, lost) = (simulation, found.entry.as_entry());
+    let watermark = &simulation.get_process(node).watermark;
+    let is_later_write = |other: &Record| {
+        other.generation > found.generation
+            && observations.provenances.find_provenance(other).is_some()
+    };
+    observations.losses.abandoned.contains(&found.get_id())
+        && (lost.assistant(), lost.id()) == (copy.assistant(), copy.id())
+        && found.fields.matches_entry(copy)
+        && !model.iter_versions(lost.assistant(), lost.id(), watermark).any(is_later_write)
+        && !model
+            .iter_versions(lost.assistant(), "", watermark)
+            .any(|erase| found.creation < erase.revision)
 }
 
 /// Returns the earlier state of the memory that `successor` restores. No delete may have replaced it.

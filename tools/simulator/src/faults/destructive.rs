@@ -49,10 +49,12 @@ impl Simulation {
             let verb = if backup.iter_files().next().is_some() { "restored" } else { "emptied" };
             tracing::debug!(node, "disk: {verb} {directories:?}");
             // Newer runs cover the copy's torn tail, so it is found later, like a flipped bit.
-            let has_torn_tail = has_torn_tail(&self.nodes[node].disk.lock().image);
-            self.nodes[node].has_had_bit_flip |= directories != Directory::ALL
+            let machine = &mut self.nodes[node];
+            machine.has_older_log |= directories.contains(&Directory::Log);
+            machine.has_had_bit_flip |= machine.has_older_log
+                && directories.len() == 1
                 && backup.iter_files().next().is_some()
-                && has_torn_tail;
+                && has_torn_tail(&machine.disk.lock().image);
         }
     }
 
