@@ -380,6 +380,7 @@ Each range has 20,000 seeds, and 10,000 with membership changes from 8,000,000 h
 | 400,000 | 9 |
 | 500,000 | 8; one after the fixes below |
 | 600,000 | 3 |
+| 706,000, with 6,000 of each kind | 1 |
 
 | Finding | Wrong part | Change |
 |---|---|---|
@@ -388,17 +389,19 @@ Each range has 20,000 seeds, and 10,000 with membership changes from 8,000,000 h
 | A late delete over a corrupt memory had `superseded`, but no report. | Product | Its upper bound of the replaced position is resolved through its parents. |
 | A loss was declared while a peer's salvage file had the entry. The request named the origin's replica `unknown`. | Product | The lookup uses the incarnation. |
 | A session was told of another's lost write, because its ranges were joined before its own write was acknowledged. | Product | The next request joins them. |
-| Two replicas of a region pulled one origin for five minutes after a slow relay had recovered. | Product | The exclusion ends when the relay has caught up. |
 | E1 forgot what a machine had held before its disk was replaced by an old copy. C5 demanded reports that had aged under another winner. S7 had no model of a recovered entry. | Checkers | |
 | An unreadable sector left an entry's only byte in it unchanged. Partial restores in several steps could cover a torn tail. | Simulator | |
 
-The cause of seed 8,503,299 was inferred and not traced: it passed after the change to unreadable sectors.
+The cause of seed 8,503,299 was inferred and not traced: it passed after the change to unreadable sectors, but 8,708,270 has the same symptom.
+A review found four of these checker changes too wide, and one report that could name a lower write as the winner. All five were narrowed.
 
 **Open**
 
 | Seed | Violation |
 |---|---|
 | 8,500,411 | C5. A late put is reported as lost to a later attempt of its superseder, which had held it, while the attempt that it met has not arrived. The report should wait for that attempt. |
+| 408,395 and 8,402,346 | Traffic. Two replicas of a region pull one origin for five minutes after a slow relay has recovered. Ending the exclusion once the relay holds all that is offered passed both seeds, but failed `a_slow_relay_delays_no_other_replica`, and was reverted. |
+| 8,708,270 | S7. An entry is declared lost although the checker counts a copy. Not diagnosed. |
 | 601,936 | W4. A write after the heal is refused with `index_backlog`, 2 ms after the peer's flush had ended that backlog. |
 | 8,602,471 | S6. Three repairs stay pending for 60 s, although their requests are refused in every round. Not diagnosed. |
 | 8,609,663 | E2. A requested compaction is at 81% after 60 s. Not diagnosed. |

@@ -74,3 +74,22 @@ Some disks filled, so the generators never converged or verified their answers. 
 
 **Compaction throttled** to 8 MB/s, in the steady state on an 8-core machine with 400,000 memories: for 90 s at the peak, 67% of the writes were refused as `index_backlog`, and 10 s after the rate fell, all searches were under 3 ms again.
 But 0.34% of the searches were refused as `overloaded`, all in the first 20 s, when the generator on the same machine also lagged. All 88,910 verified answers were right, and the watermarks were equal after 0.1 s.
+
+## The second run
+
+The same build on the same machines, 33 minutes later, when more cores were stolen. All nine generators reported, and 411,258 verified answers were right.
+
+| Seconds | Completed per second | Searches refused or over 1 s | Search p99, ms | Reads per search | Per core | Stolen cores |
+|---|---:|---:|---:|---:|---:|---:|
+| 45 to 645 | 84,964 | 0.049% | 98 | 2.73 | 2,280 | 6.1 |
+| 345 to 645 | 84,954 | 0.097% | 142 | 3.08 | 2,070 | 7.1 |
+| 650 to 690, at 170,000 | 93,482 | 62% | | 6.15 | 1,740 | 8.6 |
+| 695 to 720, at 85,000 again | 83,442 | 2.2% | | 4.86 | 1,790 | 9.2 |
+
+No search was refused in the first 540 s, with a p99 of 37 to 56 ms in each minute up to the eighth. Refusals began when ten cores were stolen, and a disk filled in the same five minutes; the two were not separated.
+So the required ten minutes without a refusal are **missed** in this run, and met in the first only by the two generators that reported.
+
+Under overload, uncounted memory rose from 280 to 670 MiB and took 60% of the cache, which doubled the reads per search. **That is a feedback loop:** the cluster had not recovered 30 s later.
+What holds that memory was not measured. Queued requests are the likely cause.
+
+0.2.0 was not run on these machines. Its earlier 2,500 to 2,900 per core came from runs of 100 s on others, and this build had 2,950 in its second minute. So no gain per core is shown.
