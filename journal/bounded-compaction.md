@@ -28,3 +28,10 @@ Only the last was built.
 
 In a simulator scenario, a purge of 1,200 dead versions stays within 1.25 KiB under a limit of 1 KiB, and takes over ten scans.
 The gains of pacing and jitter in latency were not measured. The memory between passes still grows: see [deleted-ids.md](deleted-ids.md).
+
+## Two later changes, not timed by themselves
+
+- In a steady-state profile, looking up the stored form of dead rows took 4.8% of the replica's CPU, a third of compaction's. Segment maps now keep the position of every 32nd extent, to shorten that search.
+- A row run's footer was in memory up to four times while the run was finished. It is now written in parts, and the original is freed first.
+
+Both were in the build of [the twelve-machine runs](twelve-machines.md#the-first-run-of-the-product), where compaction still took 4.3 to 4.6 of about 36 cores. No gain is shown.
