@@ -1,0 +1,23 @@
+"""Marks the test of an open bug, so that only its assertion counts as the expected failure."""
+
+import contextlib
+
+import pytest
+
+
+class BrokenPromiseError(AssertionError):
+    """An assertion inside `check_promise` failed."""
+
+
+@contextlib.contextmanager
+def check_promise():
+    """Encloses the assertions that show a bug, and none of the setup."""
+    try:
+        yield
+    except AssertionError as error:
+        raise BrokenPromiseError(*error.args) from error
+
+
+def mark_known_issue(reason, *, is_deterministic=True):
+    """Expects a failure in `check_promise`. If `is_deterministic`, a pass fails the test."""
+    return pytest.mark.xfail(reason=reason, raises=BrokenPromiseError, strict=is_deterministic)
