@@ -29,10 +29,13 @@ def require_loop_mounts():
         pytest.skip(reason)
 
 
+def get_binary():
+    return Path(os.environ.get("RECALLSTORE_BINARY", DEFAULT_BINARY))
+
+
 @contextlib.asynccontextmanager
 async def run_scenario(directory, **options):
-    binary = Path(os.environ.get("RECALLSTORE_BINARY", DEFAULT_BINARY))
-    async with observe_cluster(directory, ClusterOptions(binary, **options)) as cluster:
+    async with observe_cluster(directory, ClusterOptions(get_binary(), **options)) as cluster:
         yield cluster
     report = check_history(directory / "history")
     print(report.format_text())
