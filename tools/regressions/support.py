@@ -1,8 +1,10 @@
 """A cluster without the history check, and plain HTTP requests and commands for it."""
 
 import asyncio
+import inspect
 import os
 import subprocess
+import time
 import uuid
 from dataclasses import dataclass
 
@@ -26,6 +28,26 @@ def run_cluster(directory, **options):
     """Returns an async context manager. `options` are fields of `ClusterOptions`."""
     defaults = {"binary": get_binary(), "dimension": DIMENSION}
     return start_cluster(directory, ClusterOptions(**defaults | options))
+
+
+async def poll_until(condition, timeout_s):
+    """Returns whether `condition`, which may be async, became true within `timeout_s`."""
+    deadline = time.monotonic() + timeout_s
+    while not (await result if inspect.isawaitable(result := condition()) else result):
+        if time.monotonic() > deadline:
+            return False
+        await asyncio.sleep(0.1)
+    return True
+
+
+async def purge_replicas(cluster):
+    """Also flushes the rows, and ends the purge that every new disk starts by itself."""
+    await cluster.wait_until_replicated()
+    await asyncio.gather(*map(cluster.compact_log, cluster.replicas))
+
+
+async def kill_replicas(replicas):
+    await asyncio.gather(*(replica.kill() for replica in replicas))
 
 
 @dataclass(frozen=True)
@@ -122,6 +144,10 @@ class ApiClient:
         if response.code not in ("ok", "not_found"):
             raise RuntimeError(f"the get of {memory_id} on {replica.name} got {response}")
         return response.body if response.code == "ok" else None
+
+    async def list_ids(self, replica):
+        page = await self.send_until_ok(replica, "POST", "list", {"limit": 10_000})
+        return [memory["id"] for memory in page["memories"]]
 
     async def create_api_key(self, replica, role, **fields):
         """Returns the response, which has `id` and `key`."""

@@ -33,6 +33,8 @@ class Replica:
         """The error of the wall clock, from the next start on."""
         self.has_ready_peer = False
         """Whether it starts with that error beside a ready peer, so that no clock may move."""
+        self.command_prefix: list[str] = []
+        """The arguments before the binary, from the next start on."""
         self._binary = binary
         self._copy_directory = directory / "old-data"
         self.output_path = directory.parent.parent / f"{self.name}.log"
@@ -64,6 +66,7 @@ class Replica:
             has_ready_peer=self.has_ready_peer,
         )
         command = build_clock_prefix(self.directory.parent, self.clock_offset_s)
+        command += self.command_prefix
         command += [str(self._binary), "serve", "--config", str(self.config_path)]
         with self.output_path.open("ab") as output:
             self._process = subprocess.Popen(command, stdout=output, stderr=output)
@@ -83,11 +86,20 @@ class Replica:
         finally:
             self.send_signal(signal.SIGCONT)
 
+    def get_process(self) -> subprocess.Popen[bytes]:
+        assert self._process is not None, f"{self.name} is not running"
+        return self._process
+
     def get_resident_bytes(self) -> int:
         """Leaves out mapped files, whose pages the kernel can reclaim."""
-        assert self._process is not None, f"{self.name} is not running"
-        status = Path(f"/proc/{self._process.pid}/status").read_text()
-        [kibibytes] = re.findall(r"RssAnon:\s*(\d+) kB", status)
+        return self._read_status_bytes("RssAnon")
+
+    def get_peak_resident_bytes(self) -> int:
+        return self._read_status_bytes("VmHWM")
+
+    def _read_status_bytes(self, field_name: str) -> int:
+        status = Path(f"/proc/{self.get_process().pid}/status").read_text()
+        [kibibytes] = re.findall(rf"{field_name}:\s*(\d+) kB", status)
         return int(kibibytes) << 10
 
     def raise_if_exited(self) -> None:
