@@ -28,6 +28,8 @@ DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
 DEFAULT_RETENTION_S = 3600
 SPARE_ENDPOINTS = ("spare-1", "spare-2")
 # Linux defaults to 32,768, but some machines start their range here.
+# The Rust tests have other locks, and take the ports below this one.
+MIN_PORT = 11_264
 MIN_EPHEMERAL_PORT = 16_384
 
 # A port stays reserved while its replica is stopped, and after its removal.
@@ -338,7 +340,7 @@ def open_port_locks() -> int:
 def find_free_ports(port_count: int) -> int:
     """Stays below the ephemeral range, so no connection takes the port of a stopped replica."""
     while True:
-        base_port = random.randrange(10_000, MIN_EPHEMERAL_PORT - port_count)
+        base_port = random.randrange(MIN_PORT, MIN_EPHEMERAL_PORT - port_count)
         ports = range(base_port, base_port + port_count)
         if _reserved_ports.intersection(ports):
             continue

@@ -6,7 +6,8 @@ use anyhow::{Context, Result, ensure};
 
 const BLOCK_SIZE: u16 = 64;
 /// Below the ephemeral range, so that no outgoing connection takes a stopped replica's port.
-const BLOCKS: std::ops::Range<u16> = 9_000 / BLOCK_SIZE..16_384 / BLOCK_SIZE;
+/// The Python harness has other locks, and takes the ports from 11,264 on.
+const BLOCKS: std::ops::Range<u16> = 7_680 / BLOCK_SIZE..11_264 / BLOCK_SIZE;
 
 /// A block of ports. A listener on its first port is the lock, which ends with the process.
 pub(crate) struct PortBlock {
