@@ -148,10 +148,18 @@ class Replica:
         return sizes
 
     def read_files(self) -> Iterator[tuple[str, bytes]]:
-        """Yields the name and content of the output file and of each data file."""
-        for path in (self.output_path, *self.data_directory.rglob("*")):
-            with contextlib.suppress(FileNotFoundError, IsADirectoryError):
-                yield f"{path.parent.name}/{path.name}", path.read_bytes()
+        """Yields the name and content of the output file and of each data file.
+
+        The scan restarts if a listed file is missing, because its content may have a new name.
+        """
+        while True:
+            with contextlib.suppress(FileNotFoundError):
+                paths = [path for path in self.data_directory.rglob("*") if not path.is_dir()]
+                contents = {path: path.read_bytes() for path in paths}
+                break
+        contents[self.output_path] = self.output_path.read_bytes()
+        for path, content in contents.items():
+            yield f"{path.parent.name}/{path.name}", content
 
     def find_files(self, pattern: bytes) -> list[str]:
         return [name for name, content in self.read_files() if pattern in content]

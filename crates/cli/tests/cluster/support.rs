@@ -81,11 +81,22 @@ pub fn get_string<'a>(object: &'a Value, key: &str) -> &'a str {
     object[key].as_str().unwrap_or_else(|| panic!("{object} has no string {key}"))
 }
 
-/// Concatenates all files under `path`. One that a merge removes meanwhile counts as empty.
+/// Concatenates all files under `path`. The scan restarts if a file is removed or renamed
+/// meanwhile, because its content may have moved to a file that the scan has not listed.
 pub fn read_files(path: &Path) -> Vec<u8> {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flat_map(|entry| read_files(&entry.unwrap().path())).collect(),
-        Err(_) => fs::read(path).unwrap_or_default(),
+    let mut content = Vec::new();
+    wait_until("a scan reads every file that it lists", || {
+        content.clear();
+        append_files(path, &mut content).is_ok()
+    });
+    content
+}
+
+fn append_files(path: &Path, content: &mut Vec<u8>) -> std::io::Result<()> {
+    if path.is_dir() {
+        fs::read_dir(path)?.try_for_each(|entry| append_files(&entry?.path(), content))
+    } else {
+        fs::read(path).map(|bytes| content.extend(bytes))
     }
 }
 
