@@ -16,6 +16,24 @@ from tools.blackbox.tests.scenario import (
 )
 
 DAY_S = 86_400
+MAX_CLOCK_SKEW_NS = 500_000_000
+
+
+async def wait_for_clock(cluster, replica, reference):
+    """Waits until `replica` passes the present time of `reference`, which C6 allows to lead."""
+
+    async def fetch_time(source):
+        path = "/v1/status"
+        result = await cluster.transport.exchange_request(source.name, "GET", path, None, None)
+        return result["server_time"]
+
+    async def has_passed():
+        skew_ns = reference_time - await fetch_time(replica)
+        assert skew_ns < MAX_CLOCK_SKEW_NS
+        return skew_ns < 0
+
+    reference_time = await fetch_time(reference)
+    await cluster.wait_until(f"later time on {replica.name}", has_passed)
 
 
 async def test_hostile_times_do_not_move_the_clocks(tmp_path):
@@ -53,7 +71,9 @@ async def test_region_with_wrong_clocks_does_not_affect_the_other(tmp_path, offs
         await cluster.wait_until_replicated()
         with isolate_region(cluster, "r2"):
             await write_until(cluster, region[0], create_put("earlier", "text"))
+            await wait_for_clock(cluster, correct, region[0])
             await write_until(cluster, correct, create_erase())
+            await wait_for_clock(cluster, region[0], correct)
             await write_until(cluster, region[0], create_put("later", "text"))
         await cluster.wait_until_replicated()
         page = await cluster.post_until_accepted(correct, f"/v1/assistants/{ASSISTANT}/list")
