@@ -1,0 +1,90 @@
+"""Corrupts every copy of log entries, and follows the runbook for lost entries."""
+
+import contextlib
+
+from tools.blackbox.recording import is_covered
+from tools.regressions.support import ApiClient, kill_replicas, poll_until, run_cli
+
+
+async def list_losses(cluster, replica):
+    """Returns None if `replica` refuses the request."""
+    return (await ApiClient(cluster).send_once(replica, "GET", "/v1/losses")).body.get("losses")
+
+
+def corrupt_entries(replicas, *texts):
+    """Flips a bit of each of `texts` in the logs of stopped or paused replicas."""
+    for replica in replicas:
+        for text in texts:
+            for path, offset in replica.find_in_log(text.encode()):
+                replica.flip_bit_at(path, offset)
+
+
+async def wait_for_loss(cluster):
+    """Waits until every replica reports a loss, has no pending repair, and serves."""
+    for replica in cluster.replicas:
+        await cluster.wait_for_status(
+            replica,
+            "declared loss",
+            lambda status: (
+                status["lost_entry_count"] and not status["counters"]["damage_pending_count"]
+            ),
+        )
+    await cluster.wait_until_replicated()
+    await cluster.wait_until_connected()
+
+
+async def lose_entries_with_rows(cluster, *texts):
+    """Corrupts running replicas, whose rows still identify the entries."""
+
+    async def has_loss():
+        # A concurrent compaction can replace a corrupt segment by an intact copy.
+        with contextlib.ExitStack() as stack:
+            for replica in cluster.replicas:
+                stack.enter_context(replica.pause_process())
+            corrupt_entries(cluster.replicas, *texts)
+        for replica in cluster.replicas:
+            await ApiClient(cluster).send_once(replica, "POST", "/v1/audit")
+        return await poll_until(lambda: list_losses(cluster, cluster.replicas[0]), 3)
+
+    await cluster.wait_until_replicated()
+    await cluster.wait_until("declared loss", has_loss)
+    await wait_for_loss(cluster)
+
+
+async def lose_unflushed_entry(cluster, text):
+    """Restarts all replicas with the entry corrupt, so that none can derive its row."""
+    await cluster.wait_until_replicated()
+    await kill_replicas(cluster.replicas)
+    corrupt_entries(cluster.replicas, text)
+    for replica in cluster.replicas:
+        replica.start()
+    await wait_for_loss(cluster)
+
+
+async def create_backup(cluster):
+    path = cluster.directory / "cluster.backup"
+    await cluster.wait_until_replicated()
+    await cluster.run_until_success(cluster.replicas[0], "backup", "create", path)
+    return path
+
+
+async def recover_lost_entries(cluster, replica, backup_path):
+    """Restores `replica`, and returns as soon as it has recovered all lost entries locally."""
+    await replica.kill()
+    await replica.delete_data()
+    arguments = ("restore", "replica", backup_path, "--config", replica.config_path)
+    result = await run_cli(cluster, None, *arguments)
+    assert result.returncode == 0, result.stderr
+    target = (await cluster.wait_until_ready(cluster.replicas[0]))["watermark"]
+    replica.start()
+    await cluster.wait_for_status(
+        replica,
+        "recovery of the lost entries",
+        lambda status: is_covered(target, status["watermark"]) and not status["lost_entry_count"],
+    )
+
+
+async def accept_losses(cluster, replica):
+    if losses := await list_losses(cluster, replica):
+        body = {"ids": [loss["id"] for loss in losses]}
+        await ApiClient(cluster).send_until_final(replica, "POST", "/v1/losses/accept", body)

@@ -1,0 +1,107 @@
+"""Log damage that cannot be repaired or declared lost, because a member is down."""
+
+import os
+
+import pytest
+
+from tools.blackbox.harness.disk import BLOCK_BYTES
+from tools.regressions.entry_loss import corrupt_entries
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cli, run_cluster
+
+
+@mark_known_issue("a salvage file stops compaction until every member has answered")
+async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path) as cluster:
+        torn, peer, absent = cluster.replicas
+        client, secret = ApiClient(cluster), "card number 4111"
+        await purge_replicas(cluster)
+        await client.put_memory(torn, "card", secret)
+        await cluster.wait_until_replicated()
+        await peer.kill()
+
+        # Builds the files that a power loss leaves during the commit of two writes: a block of the
+        # first is missing, the second is intact, and no running replica holds either.
+        synced_path = torn.data_directory / "log/synced"
+        synced_content = synced_path.read_bytes()
+        for memory_id in ("torn", "intact"):
+            await client.put_memory(torn, memory_id, "x" * 3 * BLOCK_BYTES)
+        await kill_replicas([torn, absent])
+        synced_path.write_bytes(synced_content)
+        path, offset = torn.find_in_log(b"x" * BLOCK_BYTES)[0]
+        with path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes(BLOCK_BYTES), offset + -offset % BLOCK_BYTES)
+
+        torn.start()
+        peer.start()
+        await client.delete_memory(torn, "card")
+        await cluster.wait_until_replicated([torn, peer])
+        await cluster.start_compaction(torn)
+
+        async def assert_text_is_purged():
+            assert torn.find_files(secret.encode()) == []
+
+        await wait_for_promise(assert_text_is_purged)
+
+
+@mark_known_issue("a backup omits salvaged entries, and fails at a corrupt flushed entry")
+@pytest.mark.parametrize("is_flushed", [False, True], ids=["unflushed", "flushed"])
+async def test_backup_of_lone_survivor_has_all_intact_entries(
+    tmp_path, wait_for_promise, is_flushed
+):
+    backup_path = tmp_path / "survivor.backup"
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        survivor = cluster.replicas[0]
+        await purge_replicas(cluster)
+        for memory_id in ("earlier", "corrupt", "later"):
+            await ApiClient(cluster).put_memory(survivor, memory_id, f"{memory_id} text")
+        if is_flushed:
+            await purge_replicas(cluster)
+        await kill_replicas(cluster.replicas)
+        corrupt_entries([survivor], "corrupt text")
+        survivor.start()
+        await cluster.wait_for_status(survivor, "status", bool)
+
+        async def assert_backup_succeeds():
+            arguments = ("backup", "create", backup_path, "--allow-stale", "--timeout=2")
+            result = await run_cli(cluster, survivor, *arguments)
+            assert result.returncode == 0, result.stderr
+
+        await wait_for_promise(assert_backup_succeeds)
+
+    (tmp_path / "restored").mkdir()
+    async with run_cluster(
+        tmp_path / "restored", replicas_per_region=2, backup=backup_path
+    ) as cluster:
+        replica = cluster.replicas[0]
+        memory_ids = await ApiClient(cluster).list_ids(replica)
+        status = await cluster.wait_until_ready(replica)
+        with check_promise():
+            assert memory_ids == ["earlier", "later"]
+            assert status["lost_entry_count"] == 1
+
+
+@mark_known_issue("a catch-up waits for an entry that no peer can send", is_deterministic=False)
+async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
+    tmp_path, wait_for_promise
+):
+    async with run_cluster(tmp_path) as cluster:
+        holder, restarted, absent = cluster.replicas
+        client = ApiClient(cluster)
+        await restarted.kill()
+        await client.put_memory(holder, "corrupt", "corrupt text")
+        await cluster.compact_log(holder)
+        # After a restart, `holder` has the entry only in its files.
+        await cluster.restart_replica(holder)
+        await cluster.wait_until_replicated([holder, absent])
+        await absent.kill()
+        with holder.pause_process():
+            corrupt_entries([holder], "corrupt text")
+        restarted.start()
+        await cluster.wait_for_peer_state(restarted, holder, "ready")
+
+        async def assert_write_succeeds():
+            request = ("PUT", "memories/drink", {"text": "tea"})
+            assert (await ApiClient(cluster, "bob").send_once(holder, *request)).code == "ok"
+
+        await wait_for_promise(assert_write_succeeds)
