@@ -1,0 +1,103 @@
+"""Acknowledged writes that only a removed or forgotten member holds."""
+
+from tools.blackbox.harness.cluster import find_free_ports
+from tools.blackbox.harness.faults import partition_links
+from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.replica import Replica
+from tools.blackbox.tests.scenario import isolate_region
+from tools.regressions.entry_loss import list_losses
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ApiClient, kill_replicas, poll_until, run_cli, run_cluster
+
+# A step that is still refused after this time counts as safely refused.
+REFUSAL_TIMEOUT_S = 10
+
+
+async def is_acknowledged(cluster, replica, *request):
+    async def has_succeeded():
+        return (await ApiClient(cluster).send_once(replica, *request)).code == "ok"
+
+    return await poll_until(has_succeeded, REFUSAL_TIMEOUT_S)
+
+
+async def try_put_memory(cluster, replica):
+    return await is_acknowledged(cluster, replica, "PUT", "memories/drink", {"text": "tea"})
+
+
+async def try_remove_member(cluster, replica, mode):
+    path, body = f"/v1/cluster/members/{replica.name}/remove", {"name": replica.name, "mode": mode}
+    return await is_acknowledged(cluster, cluster.replicas[0], "POST", path, body)
+
+
+@mark_known_issue("the entries of a removed replica that returns are discarded without a report")
+async def test_write_of_forcibly_removed_region_arrives_or_is_reported(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        member, _, writer, _ = cluster.replicas
+        client = ApiClient(cluster)
+        with isolate_region(cluster, "r2"):
+            await client.put_memory(writer, "drink", "tea")
+            for replica in cluster.get_region("r2"):
+                await cluster.run_until_success(
+                    member, "cluster", "remove", replica.name, "--mode=force"
+                )
+
+        async def assert_write_is_held_or_reported():
+            assert await client.get_memory(member, "drink") or await list_losses(cluster, member)
+
+        await wait_for_promise(assert_write_is_held_or_reported)
+
+
+# The first removal must arrive within the 2 s in which the silent `writer` counts as ready.
+@mark_known_issue("a removed replica can be the second copy of a write", is_deterministic=False)
+async def test_removal_of_unreachable_members_keeps_acknowledged_write(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        member, _, writer, second_copy = cluster.replicas
+        await second_copy.kill()
+        for replica in cluster.replicas[:3]:
+            await cluster.wait_until_unreachable(replica, second_copy)
+        # The confirmation follows the report of `writer` that it has lost `second_copy`.
+        await ApiClient(cluster).put_memory(member, "seat", "window", durability="region")
+        with partition_links(cluster, cluster.get_boundary_links([writer, second_copy])):
+            await try_remove_member(cluster, second_copy, "unreachable")
+            second_copy.start()
+            is_written = await try_put_memory(cluster, writer)
+            await try_remove_member(cluster, writer, "unreachable")
+
+        async def assert_write_is_held():
+            assert not is_written or await ApiClient(cluster).get_memory(member, "drink")
+
+        await wait_for_promise(assert_write_is_held)
+
+
+async def try_start_new_member(cluster, name):
+    """Returns None if the addition fails. The other replicas keep their old lists of members."""
+    root, port = cluster.replicas[0].directory.parent, find_free_ports(2)
+    configs = {replica: replica.config_path.read_text() for replica in cluster.replicas}
+    arguments = ("cluster", "add", name, "--region=r1", f"--port={port}", f"--dir={root}")
+    result = await run_cli(cluster, cluster.replicas[0], *arguments)
+    for replica, config in configs.items():
+        replica.config_path.write_text(config)
+    if result.returncode:
+        return None
+    added = Replica(cluster.binary, root / name, "r1", cluster.recorder)
+    await cluster.start_added_replica(added, f"http://{LOOPBACK}:{port}")
+    return added
+
+
+@mark_known_issue("a member is a second copy before all hold its addition", is_deterministic=False)
+async def test_read_does_not_silently_miss_write_of_forgotten_member(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        writer, peer, uninformed = older_members = list(cluster.replicas)
+        await uninformed.kill()
+        if not (added := await try_start_new_member(cluster, "r1-4")):
+            return
+        await peer.kill()
+        is_written = await try_put_memory(cluster, writer)
+        await kill_replicas([writer, added])
+        await writer.delete_data()
+        await peer.delete_data()
+        for replica in older_members:
+            replica.start()
+        response = await ApiClient(cluster).send_until_final(uninformed, "GET", "memories/drink")
+        with check_promise():
+            assert not is_written or response.code == "ok" or "unreached_replicas" in response.body
