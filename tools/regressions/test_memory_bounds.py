@@ -118,7 +118,7 @@ class Http2Uploader:
         window_bytes = min(
             connection.outbound_flow_control_window, connection.remote_settings.initial_window_size
         )
-        body = b'{"text": "tea"}'.ljust(window_bytes)
+        body = b'{"text": "tea"}'.ljust(window_bytes)[:window_bytes]
         headers = {
             ":method": "POST",
             ":scheme": "http",

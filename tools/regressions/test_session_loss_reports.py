@@ -89,7 +89,7 @@ async def test_second_loss_is_reported_after_old_disks_return(tmp_path):
             assert code == "session_write_lost"
 
 
-@mark_known_issue("a token's ranges cover the writes of other sessions")
+@mark_known_issue("a token's ranges cover the writes of other sessions", is_deterministic=False)
 async def test_loss_of_another_session_is_not_reported(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]

@@ -1,0 +1,141 @@
+"""Requests that block a replica. The tests measure its CPU time, which excludes waiting."""
+
+import asyncio
+import base64
+import os
+from pathlib import Path
+
+from tools.blackbox.tests.scenario import isolate_region
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ApiClient, purge_replicas, run_cluster
+
+TUNING = {"worker_threads": 4, "memory_budget_mb": 1024}
+MAX_CPU_SECONDS = 0.3
+
+
+def get_cpu_seconds(replica):
+    fields = Path(f"/proc/{replica.get_process().pid}/stat").read_text().rpartition(")")[2].split()
+    user_ticks, system_ticks = map(int, fields[11:13])
+    return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+
+
+async def measure_cpu_seconds(replica, request):
+    start_seconds = get_cpu_seconds(replica)
+    await request
+    return get_cpu_seconds(replica) - start_seconds
+
+
+async def measure_other_tenant(cluster, replica, batch_task):
+    """Returns the most CPU time that passed during one put, until `batch_task` is done."""
+    client, samples = ApiClient(cluster, "other"), [0]
+    while not batch_task.done():
+        samples.append(await measure_cpu_seconds(replica, client.put_memory(replica, "a", "tea")))
+        await asyncio.sleep(0.02)
+    return max(samples)
+
+
+def create_metadata(key_count):
+    return {f"{index:x}": 0 for index in range(key_count)}
+
+
+def create_patches(memory_id, count):
+    keys = create_metadata(count)
+    return [{"op": "update", "id": memory_id, "metadata_patch": {key: 1}} for key in keys]
+
+
+def encode_two_byte_varint(number):
+    return bytes([number & 0x7F | 0x80, number >> 7])
+
+
+@mark_known_issue(
+    "a token with a wrong signature is decoded in quadratic time", is_deterministic=False
+)
+async def test_long_invalid_token_is_refused_cheaply(tmp_path):
+    origin_count = 7800
+    writes = b"".join(encode_two_byte_varint(200 + index) + b"\1" for index in range(origin_count))
+    payload = b"\0" + encode_two_byte_varint(origin_count) + writes + bytes(18)
+    token = base64.urlsafe_b64encode(payload).decode().rstrip("=")
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+
+        async def send_requests():
+            for _ in range(2):
+                response = await client.send_until_final(replica, "GET", "memories/a", token=token)
+                assert response.code == "invalid_token"
+
+        cpu_seconds = await measure_cpu_seconds(replica, send_requests())
+        with check_promise():
+            assert cpu_seconds < MAX_CPU_SECONDS
+
+
+@mark_known_issue("alternating siblings are merged in quadratic time", is_deterministic=False)
+async def test_search_is_cheap_after_patches_on_both_sides_of_partition(tmp_path):
+    async with run_cluster(
+        tmp_path, region_count=2, replicas_per_region=2, tuning=TUNING
+    ) as cluster:
+        local, _, remote, _ = cluster.replicas
+        client = ApiClient(cluster)
+        await client.put_memory(local, "profile", "profile")
+        await purge_replicas(cluster)
+        with isolate_region(cluster, "r2"):
+            for value in range(140):
+                for replica in (local, remote):
+                    patch = {f"{replica.name}-{index}": value for index in range(100)}
+                    await client.patch_memory(replica, "profile", {"metadata_patch": patch})
+        await cluster.wait_until_replicated()
+        search = client.send_until_ok(local, "POST", "search", {"text": "profile"})
+        cpu_seconds = await measure_cpu_seconds(local, search)
+        with check_promise():
+            assert cpu_seconds < MAX_CPU_SECONDS
+
+
+@mark_known_issue("the commit thread plans an outdated batch again", is_deterministic=False)
+async def test_outdated_batch_does_not_block_other_tenants(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(replica, "large", "", create_metadata(6000))
+        await client.put_memory(replica, "deleted", "")
+        body = {"operations": create_patches("large", 300) + create_patches("deleted", 1)}
+        start_seconds = get_cpu_seconds(replica)
+        batch_task = asyncio.create_task(client.send_until_final(replica, "POST", "batch", body))
+        await cluster.wait_until(
+            "start of the first plan",
+            lambda: batch_task.done() or get_cpu_seconds(replica) > start_seconds + 0.1,
+        )
+        await client.delete_memory(replica, "deleted")
+        cpu_seconds = await measure_other_tenant(cluster, replica, batch_task)
+        with check_promise():
+            assert cpu_seconds < MAX_CPU_SECONDS
+
+
+@mark_known_issue("a short batch is planned on the event loop at any size", is_deterministic=False)
+async def test_short_batch_on_large_metadata_does_not_block_other_tenants(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        memory = {"id": "large", "text": "", "metadata": create_metadata(50_000)}
+        await client.send_until_ok(replica, "POST", "import", {"memories": [memory]})
+        await client.get_memory(replica, "large")
+        body = {"operations": create_patches("large", 12) + create_patches("absent", 1)}
+        batch_task = asyncio.create_task(client.send_until_final(replica, "POST", "batch", body))
+        cpu_seconds = await measure_other_tenant(cluster, replica, batch_task)
+        assert batch_task.result().code == "precondition_failed"
+        with check_promise():
+            assert cpu_seconds < MAX_CPU_SECONDS
+
+
+@mark_known_issue("conflicts take quadratic time in the patched keys", is_deterministic=False)
+async def test_conflict_list_is_cheap_for_memory_with_many_patched_keys(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        earlier_key = await client.create_timestamped_key(replica)
+        await client.put_memory(replica, "busy", "winner")
+        await client.put_memory(replica, "busy", "loser", idempotency_key=earlier_key)
+        replacement = {"op": "update", "id": "busy", "metadata": {}}
+        updates = [each for patch in create_patches("busy", 700) for each in (replacement, patch)]
+        for start in range(0, len(updates), 1000):
+            await client.commit_batch(replica, updates[start : start + 1000])
+        path = f"/v1/conflicts?assistant={client.assistant}"
+        cpu_seconds = await measure_cpu_seconds(replica, client.send_until_ok(replica, "GET", path))
+        with check_promise():
+            assert cpu_seconds < MAX_CPU_SECONDS

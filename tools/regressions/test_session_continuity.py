@@ -1,0 +1,114 @@
+"""A session keeps its guarantees after a burst of writes, a restore, or the return of old disks."""
+
+import asyncio
+
+import recallstore
+from tools.blackbox.harness.disk import run_command
+from tools.blackbox.tests.scenario import KIB, MIB, isolate_region, require_loop_mounts
+from tools.regressions.entry_loss import create_backup
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ASSISTANT, ApiClient, kill_replicas, poll_until, run_cluster
+
+MAX_HEADER_BYTES = 32 * KIB
+
+
+@mark_known_issue(
+    "the Python client keeps one token for each concurrent call", is_deterministic=False
+)
+async def test_python_session_can_read_after_burst_of_writes(tmp_path, wait_for_promise):
+    write_count = 700
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica, endpoints = cluster.replicas[0], cluster.transport.endpoints
+        async with recallstore.AsyncClient(
+            endpoints.urls[replica.name],
+            endpoints.api_key,
+            timeout=120,
+            max_concurrency=write_count,
+        ) as client:
+            await client.put_memory(ASSISTANT, "drink", "tea")
+            adds = [
+                asyncio.create_task(client.add_memory(ASSISTANT, "note"))
+                for _ in range(write_count)
+            ]
+            # An add that is retried with the long token takes its whole timeout.
+            await cluster.wait_until(
+                "end of the burst",
+                lambda: len(client.token) > MAX_HEADER_BYTES or all(add.done() for add in adds),
+            )
+            await asyncio.wait(adds, timeout=2)
+            read = asyncio.create_task(client.get_memory(ASSISTANT, "drink"))
+
+            async def assert_read_succeeds():
+                assert read.done(), f"the token has {len(client.token)} bytes"
+                assert read.exception() is None
+
+            try:
+                await wait_for_promise(assert_read_succeeds)
+            finally:
+                for task in (*adds, read):
+                    task.cancel()
+                await asyncio.gather(*adds, read, return_exceptions=True)
+
+
+@mark_known_issue("a restored cluster refuses a foreign token that is newer than the restore")
+async def test_restored_cluster_accepts_later_token_of_old_cluster(tmp_path):
+    (tmp_path / "restored").mkdir()
+    async with run_cluster(tmp_path, replicas_per_region=2) as old:
+        await ApiClient(old).put_memory(old.replicas[0], "drink", "tea")
+        options = {"replicas_per_region": 2, "backup": await create_backup(old)}
+        async with run_cluster(tmp_path / "restored", **options) as restored:
+            token = (await ApiClient(old).put_memory(old.replicas[0], "seat", "window"))["token"]
+            request = (restored.replicas[0], "GET", "memories/drink")
+            response = await ApiClient(restored).send_until_final(*request, token=token)
+            with check_promise():
+                assert response.code == "ok"
+
+
+def copy_disk_image(replica, source_suffix, target_suffix):
+    """A copy of the blocks also keeps the inodes, so a replica cannot recognize it."""
+    path = replica.disk.mount_point
+    replica.disk.unmount()
+    run_command("cp", path.with_suffix(source_suffix), path.with_suffix(target_suffix))
+    replica.disk.mount()
+
+
+@mark_known_issue("a token omits a version that all members have held", is_deterministic=False)
+async def test_update_on_old_disks_supersedes_version_that_its_session_read(tmp_path):
+    require_loop_mounts()
+    options = {"region_count": 2, "replicas_per_region": 2, "loop_disk_bytes": 32 * MIB}
+    tuning = {"segment_bytes": MIB, "reserved_disk_bytes": 5 * MIB}
+    async with run_cluster(tmp_path, tuning=tuning, **options) as cluster:
+        writer = cluster.replicas[0]
+        updater, _ = reverted = cluster.get_region("r2")
+        client = ApiClient(cluster)
+        await client.put_memory(writer, "drink", "tea")
+        await cluster.wait_until_replicated()
+        await kill_replicas(reverted)
+        for replica in reverted:
+            copy_disk_image(replica, ".img", ".snapshot")
+            replica.start()
+        await client.put_memory(writer, "drink", "coffee")
+
+        async def is_held_by_all():
+            trace = await client.send_until_ok(writer, "GET", "memories/drink/trace")
+            return len(trace["held_by"]) == len(cluster.replicas)
+
+        await cluster.wait_until("copy on every member", is_held_by_all)
+        await cluster.wait_until_connected()
+        token = (await client.get_memory(writer, "drink"))["token"]
+
+        async def is_update_acknowledged():
+            request = (updater, "PATCH", "memories/drink", {"metadata_patch": {"pinned": True}})
+            return (await client.send_once(*request, token=token)).code == "ok"
+
+        with isolate_region(cluster, "r2"):
+            await kill_replicas(reverted)
+            for replica in reverted:
+                copy_disk_image(replica, ".snapshot", ".img")
+                replica.start()
+            await cluster.wait_until_replicated(reverted)
+            is_acknowledged = await poll_until(is_update_acknowledged, 2)
+        await cluster.wait_until_replicated()
+        memory = await client.get_memory(writer, "drink")
+        with check_promise():
+            assert not is_acknowledged or memory["metadata"] == {"pinned": True}
