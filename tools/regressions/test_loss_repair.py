@@ -1,0 +1,220 @@
+"""The repair and the recovery of a lost entry must keep all other writes."""
+
+import asyncio
+
+from tools.blackbox.harness.faults import partition_links
+from tools.blackbox.tests.scenario import KIB, isolate_region
+from tools.regressions.entry_loss import (
+    corrupt_entries,
+    create_backup,
+    list_losses,
+    lose_entries_with_rows,
+    lose_unflushed_entry,
+    recover_lost_entries,
+    wait_for_loss,
+)
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cluster
+
+PREVIOUS_TEXT = "previous version"
+LOST_TEXT = "lost version"
+PATCH = {"metadata_patch": {"pinned": True}}
+COMPACTING_TUNING = {"segment_bytes": 16 * KIB, "history_retention_seconds": 1}
+REPLICATION_DELAY_S = 0.5
+
+
+async def put_two_versions(cluster):
+    await purge_replicas(cluster)
+    for text in (PREVIOUS_TEXT, LOST_TEXT):
+        await ApiClient(cluster).put_memory(cluster.replicas[0], "drink", text)
+    await cluster.wait_until_replicated()
+
+
+async def write_concurrent_updates(cluster):
+    """Sets `LOST_TEXT` in r1 and applies `PATCH` in r2."""
+    editor, _, patcher, _ = cluster.replicas
+    client = ApiClient(cluster)
+    await client.put_memory(editor, "drink", PREVIOUS_TEXT)
+    await purge_replicas(cluster)
+    with isolate_region(cluster, "r2"):
+        await client.commit_batch(editor, [{"op": "update", "id": "drink", "text": LOST_TEXT}])
+        await client.patch_memory(patcher, "drink", PATCH)
+    await cluster.wait_until_replicated()
+
+
+async def compact_unrelated_memory(cluster):
+    """Overwrites another assistant's memory, and waits until its old versions are removed."""
+    client, writer = ApiClient(cluster, "bob"), cluster.replicas[0]
+    # The first memory stays live, so that the current segment has too little garbage for a rewrite.
+    for memory_id in ["live"] + ["overwritten"] * 14:
+        await client.put_memory(writer, memory_id, "x" * 60_000)
+
+    async def is_compacted():
+        request = ("GET", "memories/overwritten/trace")
+        traces = [await client.send_until_ok(replica, *request) for replica in cluster.replicas]
+        return all(len(trace["history"]) < 13 for trace in traces)
+
+    await cluster.wait_until("removal of an overwritten version", is_compacted)
+
+
+async def delay_replication(cluster, sender, receiver):
+    link = (sender.name, receiver.name)
+    cluster.network.set_delay(link, REPLICATION_DELAY_S)
+    # Only a new connection gets the delay.
+    with partition_links(cluster, [link], is_reset=True):
+        await cluster.wait_until_unreachable(sender, receiver)
+    await cluster.wait_until_connected()
+
+
+async def check_patch_survives(cluster):
+    await cluster.wait_until_replicated()
+    memory = await ApiClient(cluster).get_memory(cluster.replicas[0], "drink")
+    with check_promise():
+        assert memory is not None
+        assert memory["metadata"] == PATCH["metadata_patch"]
+
+
+async def check_patch_is_refused_or_survives(cluster, replica):
+    response = await ApiClient(cluster).send_once(replica, "PATCH", "memories/drink", PATCH)
+    if not response.is_retryable:
+        assert response.code == "ok"
+        await check_patch_survives(cluster)
+
+
+@mark_known_issue("any compaction on the origin makes a repair delete", is_deterministic=False)
+async def test_repair_keeps_intact_previous_version(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=COMPACTING_TUNING) as cluster:
+        writer = cluster.replicas[0]
+        await put_two_versions(cluster)
+        await compact_unrelated_memory(cluster)
+        is_stored = all(replica.find_files(PREVIOUS_TEXT.encode()) for replica in cluster.replicas)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        memory = await ApiClient(cluster).get_memory(writer, "drink")
+        with check_promise():
+            assert (memory and memory["text"]) == (PREVIOUS_TEXT if is_stored else None)
+
+
+@mark_known_issue("any compaction on the origin makes a repair delete the surviving updates")
+async def test_repair_keeps_intact_concurrent_update(tmp_path):
+    options = {"region_count": 2, "replicas_per_region": 2, "tuning": COMPACTING_TUNING}
+    async with run_cluster(tmp_path, **options) as cluster:
+        await write_concurrent_updates(cluster)
+        await compact_unrelated_memory(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        await check_patch_survives(cluster)
+
+
+@mark_known_issue("a repair's successor wins over a concurrent update", is_deterministic=False)
+async def test_update_during_repair_is_refused_or_survives(tmp_path):
+    tuning = {"scrub_bytes_per_second": 1}
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+        repairer, updater = cluster.replicas
+        client = ApiClient(cluster)
+        await put_two_versions(cluster)
+        await delay_replication(cluster, repairer, updater)
+        # The search caches the entry, so that the update does not read the corrupt copy.
+        await client.send_until_ok(updater, "POST", "search", {"text": LOST_TEXT})
+        with repairer.pause_process(), updater.pause_process():
+            corrupt_entries(cluster.replicas, LOST_TEXT)
+
+        async def has_loss():
+            await client.send_once(repairer, "POST", "/v1/audit")
+            return await list_losses(cluster, repairer)
+
+        await cluster.wait_until("declared loss", has_loss)
+        await check_patch_is_refused_or_survives(cluster, updater)
+
+
+@mark_known_issue(
+    "a repair's successor wins over an update in salvage files", is_deterministic=False
+)
+async def test_update_survives_while_its_holders_await_repairs(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        *holders, repairer = cluster.replicas
+        client = ApiClient(cluster)
+        await put_two_versions(cluster)
+        # After a flush and a restart, `repairer` has the entry's row, and no copy in RAM.
+        await cluster.compact_log(repairer)
+        await cluster.restart_replica(repairer)
+        await cluster.wait_until_replicated()
+        with partition_links(cluster, cluster.get_boundary_links([repairer]), is_reset=True):
+            receipt = await client.patch_memory(holders[0], "drink", PATCH)
+            await kill_replicas(holders)
+            with repairer.pause_process():
+                corrupt_entries(cluster.replicas, LOST_TEXT)
+            await client.send_once(repairer, "POST", "/v1/audit")
+        for replica in holders:
+            replica.start()
+        await wait_for_loss(cluster)
+        await cluster.wait_for_status(
+            repairer,
+            "arrival of the update",
+            lambda status: status["watermark"].get(receipt["origin"], 0) >= receipt["sequence"],
+        )
+        await check_patch_survives(cluster)
+
+
+@mark_known_issue("a recovered update replaces the fields of its concurrent updates")
+async def test_recovered_update_keeps_concurrent_patch(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        await write_concurrent_updates(cluster)
+        backup_path = await create_backup(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        await recover_lost_entries(cluster, cluster.replicas[-1], backup_path)
+        await check_patch_survives(cluster)
+
+
+@mark_known_issue("a recovered put wins over a concurrent update", is_deterministic=False)
+async def test_update_during_recovery_is_refused_or_survives(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        updater, peer, restored = cluster.replicas
+        await put_two_versions(cluster)
+        backup_path = await create_backup(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        for receiver in (updater, peer):
+            cluster.network.set_delay((restored.name, receiver.name), REPLICATION_DELAY_S)
+        await recover_lost_entries(cluster, restored, backup_path)
+        await check_patch_is_refused_or_survives(cluster, updater)
+
+
+@mark_known_issue("a recovered entry wins over the later entries of its batch")
+async def test_recovered_put_stays_below_delete_of_same_batch(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        writer, restored = cluster.replicas
+        client = ApiClient(cluster)
+        await purge_replicas(cluster)
+        put = {"op": "put", "id": "drink", "text": LOST_TEXT}
+        await client.commit_batch(writer, [put, {"op": "delete", "id": "drink"}])
+        backup_path = await create_backup(cluster)
+        await lose_unflushed_entry(cluster, LOST_TEXT)
+        await recover_lost_entries(cluster, restored, backup_path)
+        await cluster.wait_until_replicated()
+        memory_ids = await client.list_ids(writer)
+        with check_promise():
+            assert memory_ids == []
+
+
+@mark_known_issue("compaction drops a delete in favor of a repair's delete", is_deterministic=False)
+async def test_exported_deletions_include_delete_before_lost_put(tmp_path):
+    deletions_path = tmp_path / "cluster.deletions"
+    tuning = {"history_retention_seconds": 1}
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+        writer = cluster.replicas[0]
+        client = ApiClient(cluster)
+        await client.put_memory(writer, "drink", PREVIOUS_TEXT)
+        backup_path = await create_backup(cluster)
+        await client.delete_memory(writer, "drink")
+        await client.put_memory(writer, "drink", LOST_TEXT)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        # No response shows that an entry has reached the retention.
+        await asyncio.sleep(3 * tuning["history_retention_seconds"])
+        await purge_replicas(cluster)
+        arguments = ("backup", "export-deletions", deletions_path, "--since", backup_path)
+        await cluster.run_until_success(writer, *arguments)
+
+    (tmp_path / "restored").mkdir()
+    options = {"replicas_per_region": 2, "backup": backup_path, "deletions": deletions_path}
+    async with run_cluster(tmp_path / "restored", **options) as cluster:
+        memory_ids = await ApiClient(cluster).list_ids(cluster.replicas[0])
+        with check_promise():
+            assert memory_ids == []
