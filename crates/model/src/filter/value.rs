@@ -18,14 +18,37 @@ const MAX_DECODED_DEPTH: usize = MAX_METADATA_DEPTH + 2;
 pub(super) enum Value<'a> {
     Null,
     Boolean(bool),
-    /// The nearest f64, and what a 64-bit integer lost by rounding to it. Rounding is monotonic,
-    /// so the lexicographic order of the pair is the exact numeric order.
-    Number(f64, i16),
+    /// The nearest f64, and the exact magnitude if that is at least 2^53, where distinct integers
+    /// share an f64. Rounding is monotonic, so the magnitude only breaks ties.
+    Number(f64, Option<DecimalMagnitude>),
     /// A string in RFC 3339 form, with its distance from the Unix epoch.
     Instant(SignedDuration, Cow<'a, [u8]>),
     String(Cow<'a, [u8]>),
     Array(Vec<Value<'a>>),
     Object(BTreeMap<Vec<u8>, Value<'a>>),
+}
+
+/// The absolute value of a number literal that is at least 1. The derived order is the numeric one.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct DecimalMagnitude {
+    integer_digit_count: i64,
+    /// Without leading and trailing zeros.
+    digits: Box<str>,
+}
+
+impl DecimalMagnitude {
+    fn parse(literal: &str) -> Option<Self> {
+        let literal = literal.trim_start_matches('-');
+        let (mantissa, exponent) = literal.split_once(['e', 'E']).unwrap_or((literal, "0"));
+        let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+        let digits = [integer, fraction].concat();
+        let digits = digits.trim_start_matches('0');
+        let exponent = i64::from(exponent.parse::<i32>().ok()?);
+        Some(Self {
+            integer_digit_count: digits.len() as i64 - fraction.len() as i64 + exponent,
+            digits: digits.trim_end_matches('0').into(),
+        })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -77,13 +100,10 @@ impl<'a> Value<'a> {
     fn decode_number(json: &[u8]) -> Option<Self> {
         let text = str::from_utf8(json).ok()?;
         let nearest = text.parse::<f64>().ok().filter(|number| number.is_finite())?;
-        let is_exact = nearest.abs() < (1_u64 << f64::MANTISSA_DIGITS) as f64;
-        let integer = if is_exact { None } else { text.parse::<i128>().ok() };
-        let remainder = integer
-            .filter(|integer| (i64::MIN.into()..=u64::MAX.into()).contains(integer))
-            .map_or(0, |integer| integer - nearest as i128);
+        let is_large = nearest.abs() >= (1_u64 << f64::MANTISSA_DIGITS) as f64;
+        let magnitude = if is_large { DecimalMagnitude::parse(text) } else { None };
         // Adding zero turns -0.0 into 0.0.
-        Some(Self::Number(nearest + 0.0, remainder as i16))
+        Some(Self::Number(nearest + 0.0, magnitude))
     }
 
     pub fn from_text(text: Cow<'a, [u8]>) -> Self {
@@ -104,7 +124,7 @@ impl<'a> Value<'a> {
         match self {
             Self::Null => Value::Null,
             Self::Boolean(boolean) => Value::Boolean(boolean),
-            Self::Number(nearest, remainder) => Value::Number(nearest, remainder),
+            Self::Number(nearest, magnitude) => Value::Number(nearest, magnitude),
             Self::Instant(instant, text) => Value::Instant(instant, text.into_owned().into()),
             Self::String(text) => Value::String(text.into_owned().into()),
             Self::Array(values) => Value::Array(values.into_iter().map(Self::into_owned).collect()),
@@ -156,8 +176,9 @@ impl Ord for Value<'_> {
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Boolean(left), Self::Boolean(right)) => left.cmp(right),
-            (Self::Number(left, left_remainder), Self::Number(right, right_remainder)) => {
-                left.total_cmp(right).then(left_remainder.cmp(right_remainder))
+            (Self::Number(left, left_magnitude), Self::Number(right, right_magnitude)) => {
+                let order = left_magnitude.cmp(right_magnitude);
+                left.total_cmp(right).then(if *left < 0.0 { order.reverse() } else { order })
             }
             (Self::Instant(left, _), Self::Instant(right, _)) => left.cmp(right),
             (Self::String(left), Self::String(right)) => left.cmp(right),
