@@ -116,6 +116,16 @@ impl LogReader {
         self.find_compacted_form(row.position).unwrap_or(row.original_form())
     }
 
+    /// Returns the stored size of the entry of `row`, which must be whole or bare.
+    pub fn count_entry_bytes(&self, row: &Row) -> u64 {
+        if self.find_compacted_form(row.position) != Some(StoredForm::Bare) {
+            return row.location().byte_count.into();
+        }
+        // A bare entry has its own extent, so any later position maps to the next stored entry.
+        let segment = self.find_segment(row.position).0;
+        segment.to_file_offset(row.position + 1) - segment.to_file_offset(row.position)
+    }
+
     /// Returns `None` if the segment at `position` was never rewritten.
     pub fn find_compacted_form(&self, position: LogPosition) -> Option<StoredForm> {
         let map = (position < self.closed_end).then(|| self.find_segment(position).0.map())??;

@@ -1,7 +1,7 @@
 //! The unit of compaction: adjacent segments, and the dead entries to remove from them.
 
 use recallstore_model::LogPosition;
-use recallstore_storage::{LogRange, LogReader};
+use recallstore_storage::{LogRange, LogReader, StoredForm};
 
 use crate::maintenance::dead_versions::Supersession;
 
@@ -12,6 +12,9 @@ pub(super) struct RewriteJob {
     pub stored_bytes: u64,
     /// An estimate of the space that the rewrite frees.
     pub garbage_bytes: u64,
+    /// The part of `garbage_bytes` that may remain. A bare entry keeps its extension, which can be
+    /// nearly all of the entry, and whose size no row has.
+    uncertain_garbage_bytes: u64,
     /// The size of the complete list of dead entries, even if that was evicted.
     pub list_bytes: u64,
     /// Serialized `(LogPosition, Supersession)` pairs, which take a third of the structs' memory.
@@ -27,6 +30,7 @@ impl RewriteJob {
             segment_count: log.split_by_segment(range).count() as u64,
             stored_bytes: log.count_stored_bytes(range),
             garbage_bytes: 0,
+            uncertain_garbage_bytes: 0,
             list_bytes: 0,
             dead_entries: Some(Vec::new()),
         }
@@ -41,6 +45,9 @@ impl RewriteJob {
         const MESSAGE: &str = "a supersession always serializes";
         let pair = (position, supersession);
         self.garbage_bytes += garbage_bytes;
+        if supersession.form == StoredForm::Bare {
+            self.uncertain_garbage_bytes += garbage_bytes;
+        }
         self.list_bytes += postcard::experimental::serialized_size(&pair).expect(MESSAGE) as u64;
         if let Some(list) = &mut self.dead_entries {
             // Doubling the capacity would leave a quarter of the plan's memory unused.
@@ -57,6 +64,7 @@ impl RewriteJob {
         self.segment_count += next.segment_count;
         self.stored_bytes += next.stored_bytes;
         self.garbage_bytes += next.garbage_bytes;
+        self.uncertain_garbage_bytes += next.uncertain_garbage_bytes;
         self.list_bytes += next.list_bytes;
         let lists = self.dead_entries.take().zip(next.dead_entries);
         self.dead_entries = lists.map(|(first, second)| [first, second].concat());
@@ -97,5 +105,10 @@ impl RewriteJob {
 
     pub fn count_output_bytes(&self) -> u64 {
         self.stored_bytes.saturating_sub(self.garbage_bytes)
+    }
+
+    /// Returns the size of the output if no entry shrinks by becoming bare.
+    pub fn count_max_output_bytes(&self) -> u64 {
+        self.stored_bytes.saturating_sub(self.garbage_bytes - self.uncertain_garbage_bytes)
     }
 }

@@ -160,7 +160,8 @@ impl GarbageScan {
             return;
         }
         self.resident_bytes -= job.count_resident_bytes();
-        let garbage_bytes = estimate_bytes(row, form) - estimate_bytes(row, target_form);
+        let stored_bytes = snapshot.log.count_entry_bytes(row);
+        let garbage_bytes = stored_bytes.saturating_sub(estimate_bytes(row, target_form));
         job.add_dead_entry(row.position, &supersession, garbage_bytes);
         self.resident_bytes += job.count_resident_bytes();
         // The list of a single job may exceed the limit, since the size of a segment bounds it.

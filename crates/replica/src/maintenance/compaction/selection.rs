@@ -50,7 +50,8 @@ pub(super) fn select_jobs(
         |job: &RewriteJob| job.stored_bytes * SMALL_SEGMENT_DIVISOR < settings.segment_bytes;
     let can_join = |group: &RewriteJob, job: &RewriteJob| {
         group.range.end == job.range.start
-            && group.count_output_bytes() + job.count_output_bytes() <= settings.segment_bytes
+            && group.count_max_output_bytes() + job.count_max_output_bytes()
+                <= settings.segment_bytes
             && (job.list_bytes == 0
                 || group.list_bytes + job.list_bytes <= settings.compaction_plan_bytes)
     };
