@@ -35,6 +35,15 @@ pub struct ApiKey {
     pub is_revoked: AtomicBool,
 }
 
+impl ApiKey {
+    pub fn check_not_revoked(&self) -> Result<(), StoreError> {
+        if !self.is_revoked.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        Err(StoreError::new(ErrorCode::Unauthorized, format!("key {} was revoked", self.id)))
+    }
+}
+
 /// What a replica knows about one id. A revocation can arrive before its key.
 #[derive(Clone, Debug, Default)]
 pub struct KeyState {

@@ -18,7 +18,7 @@ use super::prepare::Plan;
 use super::queue::{DerivedSpan, ForeignSpans, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
 use crate::disk_space::may_use_reserve;
-use crate::keys::KeyTable;
+use crate::keys::{ApiKey, KeyTable};
 use crate::membership::is_member_change;
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
@@ -171,6 +171,12 @@ impl Replica {
         let rows = snapshot.rows();
         let is_foreign = |row: &Row| row.version.incarnation != self.config.origin.incarnation;
         for mut local in writes {
+            // This thread applies revocations, so no write of the key follows one in a later group.
+            if let Some(Err(error)) = local.write.api_key.as_deref().map(ApiKey::check_not_revoked)
+            {
+                (local.callback)(Err(error));
+                continue;
+            }
             let PreparedWrite { plan, planned_at, .. } = &local.write;
             let (read_keys, ordered_keys, built_in_keys) = match plan {
                 Plan::Commit(draft) => {

@@ -5,6 +5,7 @@
 //! |------ a refusal leaves nothing ------|  |------------- nothing can refuse -------------|
 //! ```
 
+mod attempt_lookup;
 mod backlog;
 mod commit;
 mod early;

@@ -18,13 +18,15 @@ use super::validate::{compute_fingerprint, validate_request};
 use crate::error::Failure;
 use crate::read::{build_context, check_token_for_update};
 use crate::snapshot::Snapshot;
-use crate::{Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
+use crate::{ApiKey, Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
 
 /// A larger batch is prepared on a thread that may block.
 const MAX_NON_BLOCKING_OPERATION_COUNT: usize = 32;
 
 /// A validated write that has left no trace yet.
 pub struct PreparedWrite {
+    /// The caller's key. The commit refuses the write if that is revoked by then.
+    pub api_key: Option<Arc<ApiKey>>,
     pub(super) request: Arc<WriteRequest>,
     identity: Option<RequestIdentity>,
     /// As it was on arrival, before any plan.
@@ -110,7 +112,15 @@ impl Replica {
         let plan =
             self.plan_write(request, (identity, timing), admission, &mut scans, &snapshot, mode)?;
         let planned_at = snapshot.log.end();
-        Ok(PreparedWrite { request: request.clone(), identity, timing, plan, planned_at, scans })
+        Ok(PreparedWrite {
+            api_key: None,
+            request: request.clone(),
+            identity,
+            timing,
+            plan,
+            planned_at,
+            scans,
+        })
     }
 
     pub(super) fn replan_write(

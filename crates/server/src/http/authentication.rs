@@ -28,6 +28,20 @@ pub(super) enum Caller {
 
 impl Api {
     pub(super) fn authenticate_caller(&self, headers: &HeaderMap) -> ApiResult<Caller> {
+        let caller = self.identify_caller(headers)?;
+        if let Caller::Key(key) = &caller
+            && let Some(rate) = key.record.rate_limit
+            && !try_admit_request(&key.next_request_at, rate, self.host.get_monotonic_time())
+        {
+            let id = key.id;
+            let message = format!("key {id} exceeds its rate_limit of {rate} requests per second");
+            return Err(StoreError::new(ErrorCode::RateLimited, message));
+        }
+        Ok(caller)
+    }
+
+    /// Like `authenticate_caller`, without the rate limit.
+    pub(super) fn identify_caller(&self, headers: &HeaderMap) -> ApiResult<Caller> {
         let text = parse_bearer_key(headers)?;
         // `blake3::Hash` compares in constant time.
         let hash = blake3::hash(text);
@@ -39,13 +53,7 @@ impl Api {
         let id = parse_key_id(text).ok_or_else(refuse_unknown)?;
         let state = self.replica.find_key(id)?;
         let key = state.key.filter(|key| hash == key.record.hash).ok_or_else(refuse_unknown)?;
-        check_not_revoked(&key)?;
-        if let Some(rate) = key.record.rate_limit
-            && !try_admit_request(&key.next_request_at, rate, self.host.get_monotonic_time())
-        {
-            let message = format!("key {id} exceeds its rate_limit of {rate} requests per second");
-            return Err(StoreError::new(ErrorCode::RateLimited, message));
-        }
+        key.check_not_revoked()?;
         Ok(Caller::Key(key))
     }
 
@@ -63,11 +71,6 @@ impl Api {
         let hash = hash_parts(&[&cluster_id.0.to_le_bytes(), &number.to_le_bytes()]);
         KeyId { number, checksum: u128::from_le_bytes(hash) as u32 }
     }
-}
-
-pub(super) fn check_not_revoked(key: &ApiKey) -> ApiResult<()> {
-    let is_revoked = key.is_revoked.load(Ordering::Acquire);
-    if is_revoked { Err(refuse_key(format!("key {} was revoked", key.id))) } else { Ok(()) }
 }
 
 pub(super) fn parse_bearer_key(headers: &HeaderMap) -> ApiResult<&[u8]> {

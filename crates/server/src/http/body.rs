@@ -1,6 +1,5 @@
 //! Receives and parses request bodies within limits on size, memory and time.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,12 +9,10 @@ use hyper::body::{Body, Incoming};
 use recallstore_api::parse_object;
 use recallstore_model::limits::{MAX_BODY_BYTES, MAX_FILTER_BYTES, check_range};
 use recallstore_model::{ErrorCode, StoreError};
-use recallstore_replica::ApiKey;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::authentication::check_not_revoked;
 use super::execution::RequestExecutor;
 use super::request_memory::{MIN_TRANSFER_BYTES, STALL_INTERVAL};
 use super::{Api, ApiResult};
@@ -31,8 +28,6 @@ const MAX_STRING_BYTES: usize = MAX_FILTER_BYTES;
 const MAX_EMPTY_BODY_BYTES: usize = 8 << 10;
 
 pub(super) struct RequestBody {
-    /// Checked again after the body, which a client could withhold until after a revocation.
-    pub key: Option<Arc<ApiKey>>,
     /// Holds the memory of the body, and runs the work that follows from it.
     pub executor: RequestExecutor,
     api: &'static Api,
@@ -45,7 +40,6 @@ pub(super) struct RequestBody {
 impl RequestBody {
     pub fn new(api: &'static Api, tenant: Tenant, version: Version, stream: Incoming) -> Self {
         Self {
-            key: None,
             executor: RequestExecutor::new(api, tenant),
             api,
             max_bytes: MAX_BODY_BYTES,
@@ -66,7 +60,8 @@ impl RequestBody {
         convert: impl FnOnce(T) -> ApiResult<U> + Send + 'static,
     ) -> ApiResult<U> {
         let bytes = self.receive_bytes().await?;
-        self.key.as_deref().map_or(Ok(()), check_not_revoked)?;
+        // A client can withhold the body until after a revocation.
+        self.executor.check_key()?;
         let byte_count = bytes.len();
         let parse_body = move || {
             check_string_lengths(&bytes)?;

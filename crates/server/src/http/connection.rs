@@ -153,7 +153,7 @@ async fn serve_connection(
 }
 
 /// A repeated write must not get a refusal, since this replica may hold its earlier attempt.
-fn may_repeat_write(headers: &HeaderMap) -> bool {
+pub(super) fn may_repeat_write(headers: &HeaderMap) -> bool {
     headers.contains_key(IDEMPOTENCY_KEY)
         && headers.get(FIRST_ATTEMPT).is_none_or(|value| value != "true")
 }

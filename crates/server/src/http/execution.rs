@@ -8,7 +8,8 @@ use recallstore_model::filter::Filter;
 use recallstore_model::limits::MAX_FILTER_BYTES;
 use recallstore_model::{ErrorCode, StoreError};
 use recallstore_replica::{
-    PreparedWrite, ReadMode, RequestError, RequestResult, WriteResponse, collect_deferred_reads,
+    ApiKey, PreparedWrite, ReadMode, RequestError, RequestResult, WriteResponse,
+    collect_deferred_reads,
 };
 #[cfg(target_os = "linux")]
 use recallstore_storage::DeferredRead;
@@ -75,6 +76,8 @@ impl Workload {
 pub(super) struct RequestExecutor {
     /// Whether the client prefers another replica for this request.
     pub is_displaced: bool,
+    /// The caller's key, unless it is the root key. It can be revoked while the request waits.
+    pub key: Option<Arc<ApiKey>>,
     api: &'static Api,
     tenant: Tenant,
     /// Covers all that the request has received, decoded and read so far.
@@ -85,7 +88,13 @@ pub(super) struct RequestExecutor {
 impl RequestExecutor {
     pub fn new(api: &'static Api, tenant: Tenant) -> Self {
         let memory = Reservation::new(&api.pools.memory);
-        Self { is_displaced: false, api, tenant, memory, has_submitted_write: false }
+        Self { is_displaced: false, key: None, api, tenant, memory, has_submitted_write: false }
+    }
+
+    /// Fails if `key` is revoked. A key is marked before any later write becomes visible, so a read
+    /// that precedes a successful check has seen no such write.
+    pub fn check_key(&self) -> ApiResult<()> {
+        self.key.as_deref().map_or(Ok(()), ApiKey::check_not_revoked)
     }
 
     pub fn tenant(&self) -> Tenant {
@@ -149,6 +158,7 @@ impl RequestExecutor {
                 ((result, call), usage) =
                     Box::pin(self.run_on_thread(workload, base_bytes, run_call)).await?;
             }
+            self.check_key()?;
             let required_bytes = base_bytes + workload.estimate_memory(usage.byte_count);
             if usage.is_exceeded
                 || result.is_ok() && !self.memory.try_resize(tenant, required_bytes)
@@ -244,7 +254,8 @@ impl RequestExecutor {
     }
 
     /// Submits `write` within the tenant's share of the commit queue, and waits for its result.
-    pub async fn commit_write(&mut self, write: PreparedWrite) -> ApiResult<WriteResponse> {
+    pub async fn commit_write(&mut self, mut write: PreparedWrite) -> ApiResult<WriteResponse> {
+        write.api_key = self.key.clone();
         let queue_permit = match write.byte_count() {
             ..=MAX_UNCOUNTED_WRITE_BYTES => None,
             byte_count => Some(self.acquire_commit_queue(byte_count).await?),
@@ -317,6 +328,6 @@ impl RequestExecutor {
         let job_memory = memory.clone();
         let result = pool.run_job(thread_permit, move || job(&job_memory)).await;
         self.memory = memory.lock().take();
-        result
+        self.check_key().and(result)
     }
 }

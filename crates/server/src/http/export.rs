@@ -12,7 +12,6 @@ use recallstore_api::{ExportHeader, MemoryRenderer};
 use recallstore_model::OwnedEntry;
 use recallstore_replica::{ApiKey, PinnedMemories, RequestResult};
 
-use super::authentication::check_not_revoked;
 use super::response::estimate_bytes;
 use super::{Api, Response};
 use crate::tenant::Tenant;
@@ -48,7 +47,7 @@ impl ExportStream {
         if self.memories.memory_count() == 0 {
             return Ok(None);
         }
-        self.key.as_deref().map_or(Ok(()), check_not_revoked)?;
+        self.key.as_deref().map_or(Ok(()), ApiKey::check_not_revoked)?;
         let pool = &self.api.pools.request_threads;
         // A refusal would discard all that was sent. The reserved memory bounds these waiters.
         let permit = pool.threads().acquire_without_queue_limit(self.tenant, 1).await?;

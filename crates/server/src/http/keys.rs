@@ -98,7 +98,7 @@ impl Api {
 
     /// Mixes the caller's key into the idempotency key. Callers then cannot collide, and nobody
     /// can derive a created key from a replica's files.
-    fn parse_key_write_options(&self, headers: &HeaderMap) -> ApiResult<WriteOptions> {
+    pub(super) fn parse_key_write_options(&self, headers: &HeaderMap) -> ApiResult<WriteOptions> {
         let mut options = headers::parse_write_options(headers, self)?;
         if let Some(key) = &mut options.idempotency_key {
             check_range(

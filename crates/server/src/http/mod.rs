@@ -24,6 +24,7 @@ mod observation;
 mod openapi;
 mod pools;
 mod read;
+mod repeats;
 mod request_id;
 mod request_memory;
 mod response;
@@ -129,6 +130,12 @@ impl Api {
         let mut observation = Observation::start(&self.metrics, &head.headers);
         let result =
             self.dispatch_request(&mut observation, &head, caller, &mut body, is_versioned).await;
+        let result = match result {
+            Err(error) if repeats::needs_attempt_lookup(&error, &head.headers) => {
+                Err(Box::pin(self.verify_refusal(error, &head, &mut body.executor)).await)
+            }
+            result => result,
+        };
         let mut memory = None;
         let result = result.and_then(|response| {
             // A stream keeps the memory that its request has reserved.
@@ -194,7 +201,7 @@ impl Api {
             body.executor.set_assistant(name);
         }
         if let Ok(Caller::Key(key)) = &caller {
-            body.key = Some(key.clone());
+            body.executor.key = Some(key.clone());
         }
         let parameters = Parameters::parse(query, route.list_parameter_names())?;
         if !route.has_body() {

@@ -204,7 +204,7 @@ impl Reader<'_> {
             self.read_snapshot(Workload::WideScan, pin_memories, |_| EXPORT_BUFFER_BYTES).await?;
         let next_cursor = memories.next_start.as_ref().map(|name| kind.encode_cursor(name));
         let header = ExportHeader { memory_count: memories.memory_count(), next_cursor, read };
-        let (tenant, key) = (self.body.executor.tenant(), self.body.key.clone());
+        let (tenant, key) = (self.body.executor.tenant(), self.body.executor.key.clone());
         Ok(ExportStream { api, tenant, key, memories }.into_response(&header))
     }
 

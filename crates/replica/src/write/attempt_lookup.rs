@@ -1,0 +1,20 @@
+//! Looks up an idempotency key without the body of its request.
+
+use recallstore_model::RequestKey;
+use recallstore_storage::{ReadMode, RowKey};
+
+use crate::{Replica, RequestResult};
+
+impl Replica {
+    /// Returns whether this replica has stored a write to `assistant` with `idempotency_key`.
+    pub fn holds_attempt(
+        &self,
+        assistant: &str,
+        idempotency_key: &[u8],
+        mode: ReadMode,
+    ) -> RequestResult<bool> {
+        let key = RowKey::for_request(assistant, RequestKey::new(assistant, idempotency_key));
+        let rows = self.snapshot.load_full().rows().list_rows(key, mode);
+        Ok(!rows.map_err(|error| self.convert_failure(error))?.is_empty())
+    }
+}

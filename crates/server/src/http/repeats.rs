@@ -1,0 +1,56 @@
+//! Keeps a rate limit or an overload from reporting a committed write as refused.
+//!
+//! Both can end a request before its body is read, and so before its plan looks for a stored attempt.
+
+use http::HeaderMap;
+use http::request::Parts;
+use recallstore_model::{ErrorCode, KEY_ASSISTANT, StoreError};
+
+use super::connection::may_repeat_write;
+use super::execution::{RequestExecutor, Workload};
+use super::route::{KeyRoute, Route};
+use super::{Api, headers};
+
+pub(super) fn needs_attempt_lookup(error: &StoreError, headers: &HeaderMap) -> bool {
+    matches!(error.code, ErrorCode::RateLimited | ErrorCode::Overloaded)
+        && may_repeat_write(headers)
+}
+
+impl Api {
+    /// Returns `refusal`, or an unknown outcome if this replica may hold an attempt of the request.
+    pub(super) async fn verify_refusal(
+        &'static self,
+        refusal: StoreError,
+        head: &Parts,
+        executor: &mut RequestExecutor,
+    ) -> StoreError {
+        let Some((assistant, key)) = self.parse_attempt_key(head) else { return refusal };
+        let find_attempt = move |mode| self.replica.holds_attempt(&assistant, &key, mode);
+        if executor.call_replica(Workload::KeyedWrite, find_attempt).await == Ok(false) {
+            return refusal;
+        }
+        let message = format!(
+            "{refusal}, and an earlier attempt with this Idempotency-Key may be committed; \
+             repeat the request with the same key"
+        );
+        StoreError::new(ErrorCode::ReplicationTimeout, message)
+    }
+
+    /// Returns the assistant and the idempotency key, if `head` is a write that its caller may make.
+    fn parse_attempt_key(&self, head: &Parts) -> Option<(String, Vec<u8>)> {
+        let query = head.uri.query().unwrap_or_default();
+        let route = Route::parse(head.method.as_str(), head.uri.path(), query).ok()?;
+        let caller = self.identify_caller(&head.headers).ok()?;
+        caller.check_access(&route.get_required_access()).ok()?;
+        let (assistant, options) = match route {
+            Route::Write { assistant, .. } => {
+                (assistant, headers::parse_write_options(&head.headers, self))
+            }
+            Route::Keys(KeyRoute::Create | KeyRoute::Revoke { .. }) => {
+                (KEY_ASSISTANT.to_owned(), self.parse_key_write_options(&head.headers))
+            }
+            _ => return None,
+        };
+        Some((assistant, options.ok()?.idempotency_key?))
+    }
+}

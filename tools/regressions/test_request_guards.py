@@ -1,0 +1,108 @@
+"""A revocation, a rate limit or an overload meets a request that is waiting or repeated."""
+
+import asyncio
+import contextlib
+from urllib.parse import urlsplit
+
+from orjson import Fragment
+
+from tools.regressions.support import ASSISTANT, ApiClient, format_timestamped_key, run_cluster
+
+OPTIONS = {"replicas_per_region": 2, "tuning": {"memory_budget_mb": 64}}
+OVERSIZED_BODY_BYTES = 8_000_000
+
+
+@contextlib.asynccontextmanager
+async def block_oversized_requests(cluster, replica, api_key):
+    """Occupies the tenant's only slot for an oversized request with a slow upload."""
+    url = urlsplit(cluster.transport.endpoints.urls[replica.name])
+    reader, writer = await asyncio.open_connection(url.hostname, url.port)
+    writer.write(
+        f"POST /v1/assistants/{ASSISTANT}/batch HTTP/1.1\r\nHost: {url.netloc}\r\n"
+        f"Authorization: Bearer {api_key}\r\nContent-Length: {OVERSIZED_BODY_BYTES}\r\n"
+        "Expect: 100-continue\r\n\r\n".encode()
+    )
+    # The replica reserves the memory before it asks for the body.
+    assert b"100 Continue" in await reader.readline()
+
+    async def send_padding():
+        while not writer.is_closing():
+            writer.write(b" " * 40_000)
+            await asyncio.sleep(0.5)
+
+    upload = asyncio.create_task(send_padding())
+    try:
+        yield
+    finally:
+        upload.cancel()
+        writer.close()
+
+
+async def test_waiting_requests_of_a_revoked_key_miss_later_writes(tmp_path):
+    async with run_cluster(tmp_path, **OPTIONS) as cluster:
+        replica, admin = cluster.replicas[0], ApiClient(cluster)
+        key = await admin.create_api_key(replica, "write", assistant=ASSISTANT)
+        tenant = ApiClient(cluster, api_key=key["key"])
+        # The body is small enough to be received, and its filter then waits for memory.
+        body = {"filter": Fragment('{"kind":' + " " * 600_000 + '"later"}')}
+        async with block_oversized_requests(cluster, replica, key["key"]):
+            requests = [
+                asyncio.create_task(tenant.send_once(replica, "POST", route, body))
+                for route in ("list", "list", "delete")
+            ]
+            await asyncio.wait(requests, timeout=1)
+            await admin.revoke_api_key(replica, key["id"])
+            await admin.put_memory(replica, "note", "after the revocation", {"kind": "later"})
+        responses = await asyncio.gather(*requests)
+        assert [each.body for each in responses if each.body.get("memories")] == []
+        assert await admin.get_memory(replica, "note")
+
+
+async def test_a_submitted_write_does_not_commit_after_its_key_is_revoked(tmp_path):
+    async with run_cluster(tmp_path, **OPTIONS) as cluster:
+        replica, admin = cluster.replicas[0], ApiClient(cluster)
+        for _ in range(5):
+            key = await admin.create_api_key(replica, "write", assistant=ASSISTANT)
+            tenant = ApiClient(cluster, api_key=key["key"])
+            now_ns = (await admin.send_until_final(replica, "GET", "/v1/status")).server_time
+            # The submitted write waits for the time of its key.
+            options = {"idempotency_key": format_timestamped_key(now_ns + 490_000_000)}
+            put = asyncio.create_task(
+                tenant.send_once(replica, "PUT", "memories/early", {"text": "tea"}, **options)
+            )
+            await asyncio.wait([put], timeout=0.05)
+            await admin.revoke_api_key(replica, key["id"])
+            later = await admin.put_memory(replica, "later", "coffee")
+            response = await put
+            assert response.code != "ok" or response.body["sequence"] < later["sequence"]
+
+
+async def test_a_rate_limit_refuses_only_a_write_without_a_stored_attempt(tmp_path):
+    async with run_cluster(tmp_path, **OPTIONS) as cluster:
+        replica = cluster.replicas[0]
+        key = await ApiClient(cluster).create_api_key(replica, "admin", rate_limit=1)
+        client = ApiClient(cluster, api_key=key["key"])
+
+        async def send_burst(request, keys):
+            attempts = (client.send_once(replica, *request, idempotency_key=key) for key in keys)
+            return {response.code for response in await asyncio.gather(*attempts)}
+
+        for request in (
+            ("POST", "memories", {"text": "tea"}),
+            ("POST", "/v1/keys", {"role": "read"}),
+        ):
+            await client.commit_write(replica, *request, idempotency_key="stored")
+            assert "rate_limited" not in await send_burst(request, ["stored"] * 50)
+            assert "rate_limited" in await send_burst(request, map(str, range(50)))
+
+
+async def test_an_overload_does_not_refuse_a_committed_write(tmp_path):
+    async with run_cluster(tmp_path, **OPTIONS) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster)
+        request = "POST", "memories", {"text": Fragment(" " * OVERSIZED_BODY_BYTES + '"tea"')}
+        receipt = await client.commit_write(replica, *request, idempotency_key="stored")
+        async with block_oversized_requests(cluster, replica, cluster.transport.endpoints.api_key):
+            response = await client.send_once(replica, *request, idempotency_key="stored")
+        assert response.code != "overloaded"
+        repeat = await client.commit_write(replica, *request, idempotency_key="stored")
+        assert (repeat["id"], repeat["replayed"]) == (receipt["id"], True)
