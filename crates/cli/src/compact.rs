@@ -1,12 +1,13 @@
 //! `compact`, which erases dead content and can confirm that on every member.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
+use futures_util::future::join_all;
 use recallstore_client::api::StatusResponse;
-use recallstore_client::{Error, Origin, ReplicaClient, ReplicaName, Sequence};
+use recallstore_client::{Error, ReplicaClient, ReplicaName};
+use recallstore_model::VersionVector;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -14,6 +15,7 @@ use crate::answers::{Answer, query_replicas};
 use crate::connection::ClientArguments;
 use crate::losses::warn_about_losses;
 use crate::output::{format_progress, print_diagnostic, print_json, print_table};
+use crate::watermarks::{count_missing_entries, merge_watermarks};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
@@ -35,9 +37,6 @@ pub struct CompactArguments {
     #[command(flatten)]
     client: ClientArguments,
 }
-
-/// The last sequence of each origin that any member held at the start.
-type Target = BTreeMap<Origin, Sequence>;
 
 #[derive(Serialize)]
 struct Outcome {
@@ -94,30 +93,91 @@ async fn erase_members(
     arguments: &ClientArguments,
     deadline: Instant,
 ) -> Result<BTreeMap<String, Result<()>>> {
-    let fetch_status = |member: Member| tokio::spawn(async { (member.get_status().await, member) });
-    let fetches: Vec<_> = list_members(arguments).await?.into_iter().map(fetch_status).collect();
-    let (mut results, mut reachable, mut target) = (BTreeMap::new(), Vec::new(), Target::new());
-    for fetch in fetches {
-        match fetch.await? {
-            (Ok(status), member) => {
-                for (origin, sequence) in status.watermark.0 {
-                    let last = target.entry(origin).or_default();
-                    *last = sequence.max(*last);
-                }
-                reachable.push(member);
+    loop {
+        let members = list_members(arguments).await?;
+        let mut round = ErasureRound::start(&members).await;
+        let initial_statuses = round.statuses.clone();
+        // Until a member holds a delete or overwrite, its updates copy the dead content. The second
+        // wait covers those updates, and no entry after them has such content.
+        for _ in 0..2 {
+            let target = merge_watermarks(round.statuses.values());
+            round.run_step(|member| member.wait_for_entries(&target, deadline)).await;
+        }
+        round.run_step(|member| member.erase_content(deadline)).await;
+        round.run_step(Member::get_status).await;
+        let change = (round.statuses.values())
+            .find_map(|status| Some((status.name, describe_change(status, &initial_statuses)?)));
+        match change.filter(|_| round.errors.is_empty()) {
+            Some((name, change)) if Instant::now() < deadline => {
+                print_diagnostic(&format!("{name} {change}, so the compaction starts again"));
+                sleep(POLL_INTERVAL).await;
+                continue;
             }
-            (Err(error), member) => drop(results.insert(member.name.to_string(), Err(error))),
+            Some((name, change)) => {
+                round.errors.insert(name, anyhow!("--wait-timeout expired, and it {change}"));
+            }
+            None => {}
+        }
+        return Ok(round.into_results());
+    }
+}
+
+/// Describes a change that can put dead content back. A new process or member may have an old
+/// disk, or may have copied the log of a member that had not compacted yet.
+fn describe_change(
+    status: &StatusResponse,
+    initial_statuses: &BTreeMap<ReplicaName, StatusResponse>,
+) -> Option<String> {
+    if status.origin != initial_statuses[&status.name].origin {
+        return Some("has restarted".to_owned());
+    }
+    let added = status.peers.iter().find(|peer| !initial_statuses.contains_key(&peer.name))?;
+    Some(format!("reports the new member {}", added.name))
+}
+
+/// One attempt to confirm all members. No member starts a step before all have ended the last one.
+struct ErasureRound<'a> {
+    members: &'a [Member],
+    /// The latest status of each member that has not failed.
+    statuses: BTreeMap<ReplicaName, StatusResponse>,
+    errors: BTreeMap<ReplicaName, anyhow::Error>,
+}
+
+impl<'a> ErasureRound<'a> {
+    async fn start(members: &'a [Member]) -> Self {
+        let mut round = Self { members, statuses: BTreeMap::new(), errors: BTreeMap::new() };
+        round.run_step(Member::get_status).await;
+        round
+    }
+
+    /// Runs `step` concurrently on the members that have not failed.
+    async fn run_step<F>(&mut self, step: impl Fn(&'a Member) -> F)
+    where
+        F: Future<Output = Result<StatusResponse>>,
+    {
+        let members: Vec<&'a Member> =
+            self.members.iter().filter(|member| !self.errors.contains_key(&member.name)).collect();
+        let results = join_all(members.iter().copied().map(step)).await;
+        self.statuses.clear();
+        for (member, result) in members.into_iter().zip(results) {
+            match result {
+                Ok(status) => drop(self.statuses.insert(member.name, status)),
+                Err(error) => drop(self.errors.insert(member.name, error)),
+            }
         }
     }
-    let target = Arc::new(target);
-    let spawn_erasure = |member: Member| {
-        let target = target.clone();
-        (member.name, tokio::spawn(async move { member.erase_content(&target, deadline).await }))
-    };
-    for (name, erasure) in reachable.into_iter().map(spawn_erasure).collect::<Vec<_>>() {
-        results.insert(name.to_string(), erasure.await?);
+
+    /// One failure leaves all members unconfirmed, because its member can still send dead content.
+    fn into_results(mut self) -> BTreeMap<String, Result<()>> {
+        let failed_name = self.errors.keys().next().copied();
+        let build_error =
+            |name| anyhow!("it has compacted, but {name} can still send it dead content");
+        let take_result = |member: &Member| {
+            let error = self.errors.remove(&member.name).or_else(|| failed_name.map(build_error));
+            (member.name.to_string(), error.map_or(Ok(()), Err))
+        };
+        self.members.iter().map(take_result).collect()
     }
-    Ok(results)
 }
 
 /// Fetches the peers of the selected replicas. A selected URL takes precedence over a configured one.
@@ -147,26 +207,50 @@ async fn list_members(arguments: &ClientArguments) -> Result<Vec<Member>> {
 
 impl Member {
     /// A compaction erases only what its replica knows to be dead, and an entry that arrives later
-    /// has its content. So the request must follow all of `target`, on one process.
-    async fn erase_content(&self, target: &Target, deadline: Instant) -> Result<()> {
-        let (mut requested_origin, mut next_report_at) = (None, Instant::now());
-        let mut reported = String::new();
+    /// has its content. So the compaction must follow all of `target`.
+    async fn wait_for_entries(
+        &self,
+        target: &VersionVector,
+        deadline: Instant,
+    ) -> Result<StatusResponse> {
+        let describe_wait = |status: &StatusResponse| {
+            let missing_count = count_missing_entries(target, &status.watermark);
+            (missing_count > 0)
+                .then(|| format!("waiting for {missing_count} entries from its peers"))
+        };
+        let result = self.poll_status(deadline, describe_wait).await;
+        if result.is_err() && Instant::now() >= deadline {
+            // The member stays unconfirmed, but erases what it knows to be dead.
+            _ = self.client.start_compaction().await;
+        }
+        result
+    }
+
+    /// Also returns after a restart, which discards the request. The caller compares the origins.
+    async fn erase_content(&self, deadline: Instant) -> Result<StatusResponse> {
+        self.retry_request(|| self.client.start_compaction()).await?;
+        let describe_wait = |status: &StatusResponse| {
+            Some(format!("compacting, at {}", format_progress(status.compaction?)))
+        };
+        let status = self.poll_status(deadline, describe_wait).await?;
+        ensure!(
+            status.version.is_some(),
+            "it runs a release before 0.3.0, which keeps overwritten values of concurrent updates; \
+             upgrade it first"
+        );
+        Ok(status)
+    }
+
+    /// Returns the first status for which `describe_wait` returns `None`.
+    async fn poll_status(
+        &self,
+        deadline: Instant,
+        describe_wait: impl Fn(&StatusResponse) -> Option<String>,
+    ) -> Result<StatusResponse> {
+        let (mut reported, mut next_report_at) = (String::new(), Instant::now());
         loop {
             let status = self.get_status().await?;
-            let held: Target = status.watermark.0.into_iter().collect();
-            let count_missing = |(origin, last): (_, &Sequence)| {
-                last.0.saturating_sub(held.get(origin).map_or(0, |sequence| sequence.0))
-            };
-            let state = match (target.iter().map(count_missing).sum(), status.compaction) {
-                (0_u64, _) if requested_origin != Some(status.origin) => {
-                    self.retry_request(|| self.client.start_compaction()).await?;
-                    requested_origin = Some(status.origin);
-                    continue;
-                }
-                (0, None) => return Ok(()),
-                (0, Some(progress)) => format!("compacting, at {}", format_progress(progress)),
-                (missing_count, _) => format!("waiting for {missing_count} entries from its peers"),
-            };
+            let Some(state) = describe_wait(&status) else { return Ok(status) };
             let now = Instant::now();
             if now >= deadline {
                 bail!("--wait-timeout expired while it was {state}");

@@ -15,10 +15,12 @@ mod keys;
 mod losses;
 mod mcp;
 mod output;
+mod partial_write;
 mod read;
 mod serve;
 mod transfer;
 mod values;
+mod watermarks;
 mod write;
 
 use std::process::ExitCode;
@@ -105,6 +107,7 @@ fn main() -> ExitCode {
     output::print_diagnostic(&format!("error: {error:#}"));
     match error.downcast_ref() {
         Some(Error::Unknown(_)) => EXIT_UNKNOWN.into(),
+        _ if error.is::<partial_write::PartialWrite>() => ExitCode::FAILURE,
         Some(error) if error.is_retryable() => EXIT_RETRYABLE.into(),
         _ => ExitCode::FAILURE,
     }

@@ -14,6 +14,7 @@ use serde_json::value::RawValue;
 
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_fields, print_json, print_line};
+use crate::partial_write::PartialWrite;
 use crate::values::{parse_embedding, parse_json};
 
 #[derive(Args)]
@@ -181,7 +182,11 @@ async fn delete_matches(
         let options = WriteOptions { idempotency_key: key.as_deref(), ..write.to_options() };
         let response = (session.delete_matching(assistant, &request, options).await)
             .inspect_err(|error| print_unknown_outcome(error, &write.client))
-            .with_context(|| format!("failed after {deleted_count} deletes"))?;
+            .map_err(anyhow::Error::from)
+            .map_err(|error| match deleted_count {
+                0 => error.context("failed after 0 deletes"),
+                _ => error.context(PartialWrite(format!("failed after {deleted_count} deletes"))),
+            })?;
         deleted_count += response.deleted_count;
         if !response.has_more || key.is_some() && response.deleted_count == 0 {
             break response;

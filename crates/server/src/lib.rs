@@ -21,6 +21,7 @@ mod queue_delay;
 mod random;
 mod resources;
 mod server;
+mod staged_restore;
 mod tenant;
 mod throttle;
 mod tls;
@@ -35,3 +36,4 @@ pub use init::{
 pub use random::generate_random_bytes;
 pub use resources::{compute_default_memory_budget, reserve_file_descriptors};
 pub use server::run_server;
+pub use staged_restore::{STAGING_NAME, remove_staged_restore};

@@ -20,6 +20,7 @@ use crate::memory_limit::{ReleaseFreeMemory, enforce_memory_limit};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
 use crate::random::generate_random_bytes;
 use crate::resources::Resources;
+use crate::staged_restore::remove_staged_restore;
 use crate::throttle::ThrottledDisk;
 use crate::tls::watch_certificates;
 
@@ -132,6 +133,7 @@ fn open_replica(
 ) -> Result<Replica> {
     let describe_failure = || format!("cannot open {}", config.data_directory.display());
     let disk = SystemDisk::open(&config.data_directory).with_context(describe_failure)?;
+    remove_staged_restore(&config.data_directory)?;
     let incarnation =
         Incarnation::for_replica(config.name, u64::from_le_bytes(generate_random_bytes()));
     let replica_config = ReplicaConfig {

@@ -23,13 +23,16 @@ def list_markers(body: Json) -> list[str]:
 
 
 def find_dead_markers(history: TenantHistory, watermark: Sequences) -> dict[str, Entry]:
-    """Returns the values that are superseded at `watermark`, unless a later write kept them."""
+    """Returns the values that are superseded at `watermark`, unless a later request has them."""
     versions = list_versions_at(history, watermark)
     live = {marker for version in versions for marker in list_markers(version.state.body)}
     owners = defaultdict(list)
     for entry in (each for each in history.entries.values() if not each.is_merged):
         for marker in {marker for state in entry.states for marker in list_markers(state.body)}:
-            owners[marker].append(entry)
+            # An update of a lagging replica copies a dead value, which does not revive it.
+            is_copied = entry.change and marker not in list_markers(entry.change.operation)
+            if not is_copied or history.origins.is_covered(entry.entry_id, watermark):
+                owners[marker].append(entry)
     return {
         marker: entries[0]
         for marker, entries in owners.items()

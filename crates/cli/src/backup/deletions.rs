@@ -1,5 +1,6 @@
 //! Exports the deletes, erases and key revocations that a backup lacks.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -15,6 +16,9 @@ use serde_json::json;
 use super::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
 use super::download::{Download, SourceArguments};
 use crate::output::{print_json, print_line};
+
+/// Set in the copies' incarnation, so that a delete hides a version with an equal timestamp.
+const HIGH_BITS: u64 = u64::MAX << 36;
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
@@ -36,7 +40,7 @@ pub struct DeletionEncoder {
 
 impl DeletionEncoder {
     pub fn new(format_version: u32) -> Self {
-        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()) | HIGH_BITS);
         let replica = "restore".parse().expect("the name is valid");
         Self { origin: Origin { incarnation, replica }, last_sequence: Sequence(0), format_version }
     }
@@ -51,11 +55,19 @@ impl DeletionEncoder {
 
     /// Each copy keeps its timestamp, so it hides exactly the versions that the original hid.
     pub fn copy_entries<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> Entries {
-        let copy_entry = |entry: Entry<'_>| {
+        self.encode_deletions(entries.map(|entry| (entry, entry.timestamp())))
+    }
+
+    /// Copies each entry with the timestamp that it is paired with.
+    fn encode_deletions<'a>(
+        &mut self,
+        deletions: impl Iterator<Item = (Entry<'a>, Timestamp)>,
+    ) -> Entries {
+        let copy_entry = |(entry, timestamp): (Entry<'_>, Timestamp)| {
             let draft = build_draft(entry.operation(), entry.assistant(), entry.id());
-            self.encode_frame(draft, entry.cluster_id(), entry.timestamp())
+            self.encode_frame(draft, entry.cluster_id(), timestamp)
         };
-        Entries::concat(&entries.map(copy_entry).collect::<Vec<_>>())
+        Entries::concat(&deletions.map(copy_entry).collect::<Vec<_>>())
     }
 
     pub fn revoke_keys(
@@ -106,6 +118,37 @@ fn iter_deletions(frames: &Entries) -> impl Iterator<Item = Entry<'_>> {
     frames.iter().filter(move |entry| {
         let is_loss = matches!(LossRecord::from_entry(*entry), Some(LossRecord::Declared(_)));
         !std::mem::replace(&mut follows_loss, is_loss && !entry.ends_frame()) && is_deletion(entry)
+    })
+}
+
+/// Returns the deletes whose memory a later entry of the same frame puts again. A skip may stand
+/// for such a put.
+fn find_replaced_deletes(frames: &Entries) -> HashSet<(Incarnation, Sequence)> {
+    let (mut replaced, mut frame_deletes) = (HashSet::new(), Vec::<Entry<'_>>::new());
+    for entry in frames.iter() {
+        if entry.operation() == OperationKind::Delete {
+            frame_deletes.push(entry);
+        } else {
+            let deletes =
+                frame_deletes.extract_if(.., |delete| entry.is_skip() || delete.id() == entry.id());
+            replaced.extend(deletes.map(|delete| delete.version().entry_id()));
+        }
+        if entry.ends_frame() {
+            frame_deletes.clear();
+        }
+    }
+    replaced
+}
+
+/// Yields the deletions of `frames`, each with the timestamp of its copy.
+///
+/// The backup may hold another attempt of a batch that deletes a memory and puts it again. That put
+/// has the delete's timestamp, so the copy is one nanosecond earlier and hides only older versions.
+fn iter_timed_deletions(frames: &Entries) -> impl Iterator<Item = (Entry<'_>, Timestamp)> {
+    let replaced = find_replaced_deletes(frames);
+    iter_deletions(frames).map(move |entry| {
+        let is_replaced = replaced.contains(&entry.version().entry_id());
+        (entry, Timestamp(entry.timestamp().0.saturating_sub(is_replaced.into())))
     })
 }
 
@@ -160,7 +203,8 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     let is_new = |entry: &Entry<'_>| !exported.contains(entry.incarnation(), entry.sequence());
     download
         .read_frames(|frames| {
-            writer.write_frames(&encoder.copy_entries(iter_deletions(frames).filter(is_new)))
+            let deletions = iter_timed_deletions(frames).filter(|(entry, _)| is_new(entry));
+            writer.write_frames(&encoder.encode_deletions(deletions))
         })
         .await?;
     writer.publish_file()?;

@@ -7,12 +7,15 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::future::join_all;
-use recallstore_client::api::{OpenBackupRequest, OpenBackupResponse, PeerState, Watermark};
+use recallstore_client::api::{
+    OpenBackupRequest, OpenBackupResponse, PeerState, StatusResponse, Watermark,
+};
 use recallstore_client::{Error, Failure, ReplicaClient};
 use recallstore_model::{Entries, ErrorCode, ReplicaName};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::archive::{FrameParser, check_format_version};
+use super::catch_up::{fetch_peer_statuses, wait_for_peer_entries, warn_about_lag};
 use super::create_progress_bar;
 use crate::output::print_diagnostic;
 use crate::read::warn_about_unreached;
@@ -73,7 +76,7 @@ async fn repair_log(replica: &ReplicaClient) -> Result<bool> {
 
 #[derive(clap::Args)]
 pub struct SourceArguments {
-    /// Accept a replica that is catching up, such as the only survivor of its cluster
+    /// Accept a replica that lags or is catching up, such as the only survivor of its cluster
     #[arg(long)]
     allow_stale: bool,
     #[command(flatten)]
@@ -89,22 +92,33 @@ impl Download {
     /// Opens a backup on the best connected replica that can serve one.
     pub async fn open(arguments: &SourceArguments, since: Watermark) -> Result<Self> {
         let request = OpenBackupRequest { since, allow_stale: arguments.allow_stale };
-        let replicas = arguments.transfer.client.create_client()?.list_replicas();
-        let unreached_peers = join_all(replicas.iter().map(fetch_unreached_peers)).await;
-        let mut replicas = Vec::from_iter(replicas.into_iter().zip(unreached_peers));
+        let client = &arguments.transfer.client;
+        let replicas = client.create_client()?.list_replicas();
+        let statuses = join_all(replicas.iter().map(fetch_status)).await;
+        let mut replicas = Vec::from_iter(replicas.into_iter().zip(statuses));
         // A cut-off replica stays ready, but lacks every write since the cut.
-        replicas.sort_by_key(|(_, unreached)| unreached.as_ref().map_or(usize::MAX, Vec::len));
+        replicas.sort_by_key(|(_, status)| {
+            status.as_ref().map_or(usize::MAX, |status| list_unreached_peers(status).len())
+        });
         let mut replicas = replicas.into_iter();
         loop {
-            let (replica, unreached) = replicas.next().expect("a client has at least one URL");
+            let (replica, status) = replicas.next().expect("a client has at least one URL");
+            let peers = match &status {
+                Some(status) => fetch_peer_statuses(client, status).await,
+                None => Vec::new(),
+            };
+            // After a heal, a replica is ready and reaches its peers long before it has their writes.
+            if !arguments.allow_stale && !peers.is_empty() {
+                wait_for_peer_entries(client, &replica, &peers).await?;
+            }
             let result = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await;
             match result.unwrap_or(Err(Error::Unavailable(Failure::Timeout(CONTROL_TIMEOUT)))) {
                 Ok(backup) => {
                     check_format_version(backup.source.format_version)?;
-                    warn_about_unreached(
-                        backup.source.origin.replica,
-                        &unreached.unwrap_or_default(),
-                    );
+                    if let Some(status) = &status {
+                        warn_about_unreached(status.name, &list_unreached_peers(status));
+                        warn_about_lag(status, &peers, &backup.source.watermark);
+                    }
                     return Ok(Self { backup, replica });
                 }
                 Err(error) if error.is_retryable() && replicas.len() > 0 => {
@@ -148,10 +162,13 @@ impl Download {
 }
 
 /// Returns `None` if `replica` does not answer.
-async fn fetch_unreached_peers(replica: &ReplicaClient) -> Option<Vec<ReplicaName>> {
-    let peers = timeout(CONTROL_TIMEOUT, replica.get_status()).await.ok()?.ok()?.peers;
-    let unreached = peers.iter().filter(|peer| peer.state == PeerState::Unreachable);
-    Some(unreached.map(|peer| peer.name).collect())
+pub(super) async fn fetch_status(replica: &ReplicaClient) -> Option<StatusResponse> {
+    timeout(CONTROL_TIMEOUT, replica.get_status()).await.ok()?.ok()
+}
+
+fn list_unreached_peers(status: &StatusResponse) -> Vec<ReplicaName> {
+    let unreached = status.peers.iter().filter(|peer| peer.state == PeerState::Unreachable);
+    unreached.map(|peer| peer.name).collect()
 }
 
 fn is_unreadable(error: &Error) -> bool {

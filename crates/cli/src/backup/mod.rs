@@ -1,6 +1,7 @@
 //! `backup` and `restore`. journal/backup.md gives the reasons for their design.
 
 mod archive;
+mod catch_up;
 mod deletions;
 mod download;
 mod restore;

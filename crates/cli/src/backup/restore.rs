@@ -7,7 +7,9 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{ClusterId, Entries, Incarnation, LogPosition, Timestamp, VersionVector};
-use recallstore_server::{ServerConfig, generate_random_bytes, plan_cluster};
+use recallstore_server::{
+    STAGING_NAME, ServerConfig, generate_random_bytes, plan_cluster, remove_staged_restore,
+};
 use recallstore_storage::{CachePolicy, Directory, Disk, LogWriter, SystemDisk, Volume};
 use tempfile::TempDir;
 
@@ -19,7 +21,6 @@ use crate::output::print_diagnostic;
 
 /// The rows of one segment are derived in memory, so this must suit the smallest memory budget.
 const SEGMENT_BYTES: u64 = 32 << 20;
-const STAGING_NAME: &str = "restore.partial";
 
 #[derive(clap::Subcommand)]
 pub enum RestoreCommand {
@@ -173,10 +174,7 @@ impl StagedLog {
                 data_directory.display()
             );
         }
-        let abandoned = data_directory.join(STAGING_NAME);
-        if abandoned.exists() {
-            fs::remove_dir_all(abandoned)?;
-        }
+        remove_staged_restore(data_directory)?;
         let staging = create_staging_directory(data_directory)?;
         let volume = Volume { disk: Arc::new(SystemDisk::open(staging.path())?), cluster_id };
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));

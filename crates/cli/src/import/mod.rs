@@ -30,6 +30,7 @@ use self::scheduler::{Batch, Scheduler};
 use self::writer::BatchWriter;
 use crate::connection::ClientArguments;
 use crate::output::{print_diagnostic, print_fields, print_json};
+use crate::partial_write::PartialWrite;
 use crate::transfer::{TransferArguments, count_worker_threads, create_progress_bar};
 
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,7 +84,8 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         print_diagnostic(&format!(
             "Stopped after {imported_count} memories. Running the import again duplicates nothing."
         ));
-        return result;
+        // Other batches may have been in flight, even if none has finished.
+        return result.context(PartialWrite("the import is incomplete".to_owned()));
     }
     if let Some(assistant) = last_assistant {
         wait_for_preferred_replica(&transfer.client, &session, &assistant).await?;

@@ -12,6 +12,7 @@ from tools.blackbox.tests.planted_faults.memory_faults import refuse_current_eta
 from tools.blackbox.tests.planted_faults.registry import detected_by
 from tools.blackbox.tests.sample_history import (
     FIRST,
+    SECOND,
     create_error,
     create_operation,
 )
@@ -30,6 +31,14 @@ def report_difference_between_equal_replicas(history):
 @detected_by(erasure.check_erased_content)
 def keep_deleted_content(history):
     history.file_scan["files"]["index/1"] = ["marker 2"]
+
+
+@detected_by(erasure.check_erased_content)
+def keep_deleted_content_that_a_lagging_update_copied(history):
+    base = history.commits["batch"][3]
+    history.add_patch("lagging", base, SECOND, changes={"text": "edited"}, session="other")
+    history.include_in_final_state(row_count=4)
+    history.file_scan["files"]["log/2"] = ["marker 2"]
 
 
 @detected_by(erasure.check_erased_content)

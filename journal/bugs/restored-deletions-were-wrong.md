@@ -1,0 +1,14 @@
+# A restore with deletions removed a live memory or returned an erased one
+
+**Found by** an independent tester, which is a model, on real processes.
+
+**Symptom.** After a batch `[delete X, put X]` was repeated in another region, every second restore lacked X. After a heal, `export-deletions` omitted an earlier erase without a warning.
+
+**Cause.** The copy of a delete had the timestamp of its batch and a random incarnation, which decided the tie with the put in the backup. The export considered only whether members were reachable, and not the lag.
+
+**Fix.** A delete whose frame puts the memory again is exported 1 ns earlier, and the copies have a high incarnation.
+The lowest incarnation would have returned a memory that another request had deleted with an equal timestamp. Both backup commands wait until their source holds what its peers held.
+
+**Cost.** The commands contact all members, and wait for the replay after a partition. Files that 0.3.0 exported must be exported again.
+
+**Test.** `tools/regressions/test_restored_deletions.py`.

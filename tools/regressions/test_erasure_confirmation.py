@@ -1,0 +1,121 @@
+"""`compact --wait` confirmed an erasure while dead content was in a file, or could return."""
+
+import asyncio
+import contextlib
+import shutil
+from collections import Counter
+
+import pytest
+
+from tools.regressions.mock_replica import serve_mock_replica
+from tools.regressions.support import ApiClient, run_cli, run_cluster
+
+SECRET = "the door code is 4711"
+
+
+def find_secret(cluster):
+    return [
+        f"{replica.name}/{name}"
+        for replica in cluster.replicas
+        for name in replica.find_files(SECRET.encode())
+    ]
+
+
+async def test_an_update_of_a_lagging_member_is_erased_everywhere(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        (eraser, neighbour, patcher, _), client = cluster.replicas, ApiClient(cluster)
+        await client.put_memory(eraser, "door", SECRET)
+        await cluster.wait_until_replicated()
+        cluster.network.silence_links(cluster.get_boundary_links([eraser, neighbour]))
+        await client.erase_assistant(eraser)
+        command = asyncio.create_task(run_cli(cluster, eraser, "compact", "--wait"))
+        # A command that does not wait for all members has confirmed the eraser's region by now.
+        await asyncio.wait([command], timeout=3)
+        await client.patch_memory(patcher, "door", {"metadata_patch": {"seen": True}})
+        cluster.network.heal_links()
+        result = await command
+        assert result.returncode == 0, result.stderr
+        assert find_secret(cluster) == []
+
+
+async def test_the_files_of_a_killed_restore_are_erased(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        (writer, restored), client = cluster.replicas, ApiClient(cluster)
+        await client.put_memory(writer, "door", SECRET)
+        await cluster.wait_until_replicated()
+        await restored.kill()
+        directory = restored.data_directory
+        shutil.copytree(directory / "log", directory / "restore.partial/log")
+        await cluster.restart_replica(restored)
+        await client.erase_assistant(writer)
+        result = await run_cli(cluster, writer, "compact", "--wait")
+        assert result.returncode == 0, result.stderr
+        assert find_secret(cluster) == []
+
+
+class MockMembers:
+    """Members with scripted statuses. The compaction of r1-2 ends after that of r1-1."""
+
+    def __init__(self, status):
+        self.statuses = {
+            name: status | {"name": name, "origin": f"{name}.{1:016x}", "compaction": None}
+            for name in ("r1-1", "r1-2", "r1-3")
+        }
+        self.peer_template = status["peers"][0]
+        self.names, self.urls = ["r1-1", "r1-2"], {}
+        self.compaction_counts = Counter()
+        self.has_first_finished = False
+        self.after_first_compaction = lambda: None
+
+    def build_response(self, name, path):
+        if path != "/v1/status":
+            self.compaction_counts[name] += path == "/v1/compact"
+            return {"ok": True, "losses": []}
+        peers = [self.peer_template | {"name": each, "url": self.urls[each]} for each in self.names]
+        status = self.statuses[name] | {"peers": [each for each in peers if each["name"] != name]}
+        if self.compaction_counts[name] and not self.has_first_finished:
+            if name != "r1-1":
+                return status | {"compaction": {"done_bytes": 0, "total_bytes": 1}}
+            self.has_first_finished = True
+            self.after_first_compaction()
+        return status
+
+    async def run_compact(self, cluster):
+        async with contextlib.AsyncExitStack() as stack:
+            for name in self.statuses:
+                server = serve_mock_replica(lambda path, name=name: self.build_response(name, path))
+                self.urls[name] = await stack.enter_async_context(server)
+            return await run_cli(cluster, None, "compact", "--wait", f"--url={self.urls['r1-1']}")
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+async def members(cluster):
+    return MockMembers(await cluster.wait_until_ready(cluster.replicas[0]))
+
+
+async def test_a_release_without_merging_updates_is_not_confirmed(cluster, members):
+    del members.statuses["r1-2"]["version"]
+    result = await members.run_compact(cluster)
+    assert result.returncode == 1
+    assert "r1-2: it runs a release before 0.3.0" in result.stderr
+    assert result.stdout.count("not confirmed") == 2
+    assert members.compaction_counts == {"r1-1": 1, "r1-2": 1}
+
+
+async def test_a_member_that_restarts_after_its_compaction_compacts_again(cluster, members):
+    status = members.statuses["r1-1"]
+    members.after_first_compaction = lambda: status.update(origin=f"r1-1.{2:016x}")
+    result = await members.run_compact(cluster)
+    assert (result.returncode, members.compaction_counts["r1-1"]) == (0, 2), result.stderr
+
+
+async def test_a_member_that_is_added_meanwhile_is_compacted(cluster, members):
+    members.after_first_compaction = lambda: members.names.append("r1-3")
+    result = await members.run_compact(cluster)
+    assert (result.returncode, members.compaction_counts["r1-3"]) == (0, 1), result.stderr

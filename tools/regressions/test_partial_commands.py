@@ -1,0 +1,29 @@
+"""Commands that had written with earlier requests exited with status 3, "nothing was written"."""
+
+import json
+
+import pytest
+
+from tools.regressions.mock_replica import serve_mock_replica
+from tools.regressions.support import ASSISTANT, ApiClient, run_cli, run_cluster
+
+REFUSAL = {
+    "error": {"code": "no_peer", "message": "no peer", "outcome": "refused", "retryable": True}
+}
+
+
+@pytest.mark.parametrize(("round_count", "expected_status"), [(0, 3), (1, 1)])
+async def test_a_refused_round_of_a_filter_delete(tmp_path, round_count, expected_status):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica, client, condition = cluster.replicas[0], ApiClient(cluster), {"kind": "note"}
+        await client.put_memory(replica, "note", "tea", condition)
+        response = await client.commit_write(replica, "POST", "delete", {"filter": condition})
+        status = await cluster.wait_until_ready(replica)
+        rounds = iter([response | {"has_more": True}] * round_count)
+        async with serve_mock_replica(
+            lambda path: next(rounds, REFUSAL) if path.endswith("/delete") else status
+        ) as url:
+            arguments = "delete", ASSISTANT, f"--filter={json.dumps(condition)}", f"--url={url}"
+            result = await run_cli(cluster, None, *arguments, "--timeout=60")
+        assert f"failed after {round_count} deletes" in result.stderr
+        assert result.returncode == expected_status
