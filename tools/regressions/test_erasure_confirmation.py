@@ -53,6 +53,19 @@ async def test_the_files_of_a_killed_restore_are_erased(tmp_path):
         assert find_secret(cluster) == []
 
 
+async def test_the_temporary_files_of_failed_jobs_are_erased(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster)
+        await client.put_memory(replica, "door", SECRET)
+        # A job leaves such a file if its removal fails too.
+        for directory in "log", "index":
+            (replica.data_directory / directory / f"{0:016x}-{1:016x}.tmp").write_text(SECRET)
+        await client.erase_assistant(replica)
+        result = await run_cli(cluster, replica, "compact", "--wait")
+        assert result.returncode == 0, result.stderr
+        assert find_secret(cluster) == []
+
+
 class MockMembers:
     """Members with scripted statuses. The compaction of r1-2 ends after that of r1-1."""
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::volume::FILE_HEADER_BYTES;
+use recallstore_model::LogPosition;
+
+use crate::volume::{FILE_HEADER_BYTES, parse_file_name};
 use crate::{CachePolicy, Directory, File, LogRange, StorageError, StorageResult, Volume};
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".tmp";
@@ -11,6 +13,14 @@ const BUFFER_BYTES: usize = 512 << 10;
 const UNCACHED_BUFFER_BYTES: usize = 3 << 20;
 /// Bounds the dirty pages of one file, because a log sync can wait for their write-back.
 const SYNC_INTERVAL_BYTES: u64 = 2 << 20;
+
+impl LogRange {
+    /// Returns the range of a segment or run that is staged under `name`.
+    pub fn from_temporary_name(name: &str) -> Option<Self> {
+        let [start, end] = parse_file_name(name, TEMPORARY_SUFFIX)?.map(LogPosition);
+        Some(Self { start, end })
+    }
+}
 
 /// Dropping it before `publish_file` removes the temporary file.
 pub(crate) struct StagedFile {
@@ -93,7 +103,7 @@ impl StagedFile {
 impl Drop for StagedFile {
     fn drop(&mut self) {
         if let Some(name) = &self.temporary_name {
-            // If this fails, the next start removes the file.
+            // If this fails, the next purge or start removes the file.
             let _ = self.volume.disk.remove_file(self.directory, name);
         }
     }

@@ -175,8 +175,9 @@ impl Replica {
             _ => layout.index_runs.has_run(run),
         };
         for name in names {
-            let run = LogRange::from_file_name(&name);
-            if run.is_some_and(|run| run.overlaps(range) && is_idle(run) && !is_published(run)) {
+            let run = LogRange::from_file_name(&name).filter(|run| !is_published(*run));
+            let run = run.or_else(|| LogRange::from_temporary_name(&name));
+            if run.is_some_and(|run| run.overlaps(range) && is_idle(run)) {
                 tracing::debug!(directory = directory.as_str(), name, "removing an orphaned run");
                 match self.volume.disk.remove_file(directory, &name) {
                     // A merge has removed its input since the listing.

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use recallstore_model::{ErrorCode, LogPosition};
-use recallstore_storage::{Directory, ReadMode, Run, SegmentRewriter, StorageResult};
+use recallstore_storage::{Directory, LogRange, ReadMode, Run, SegmentRewriter, StorageResult};
 
 use super::compactor::{Action, Compactor};
 use super::copy::copy_live_entries;
@@ -179,6 +179,12 @@ impl Replica {
         }
         if !self.remove_orphaned_runs(Directory::Index, covered)? {
             return Ok(false);
+        }
+        // Only this worker rewrites segments, so each staged one belongs to a job that has failed.
+        for name in self.volume.disk.list_files(Directory::Log)? {
+            if LogRange::from_temporary_name(&name).is_some() {
+                self.volume.disk.remove_file(Directory::Log, &name)?;
+            }
         }
         for directory in [Directory::Log, Directory::Index] {
             self.volume.disk.sync_directory(directory)?;
