@@ -77,6 +77,20 @@ async def test_a_submitted_write_does_not_commit_after_its_key_is_revoked(tmp_pa
             assert response.code != "ok" or response.body["sequence"] < later["sequence"]
 
 
+async def test_a_scoped_admin_can_retry_the_revocation_of_an_unreplicated_key(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        creator, neighbour, remote, _ = cluster.replicas
+        admin_key = await ApiClient(cluster).create_api_key(creator, "admin", assistant=ASSISTANT)
+        admin = ApiClient(cluster, api_key=admin_key["key"])
+        await cluster.wait_until_replicated()
+        cluster.network.silence_links(cluster.get_boundary_links([creator, neighbour]))
+        key_id = (await admin.create_api_key(creator, "read", assistant=ASSISTANT))["id"]
+        request = "POST", f"/v1/keys/{key_id}/revoke", {"id": key_id}
+        assert (await admin.send_once(remote, *request)).is_retryable
+        cluster.network.heal_links()
+        await admin.commit_write(remote, *request)
+
+
 async def test_a_rate_limit_refuses_only_a_write_without_a_stored_attempt(tmp_path):
     async with run_cluster(tmp_path, **OPTIONS) as cluster:
         replica = cluster.replicas[0]

@@ -83,8 +83,16 @@ impl Api {
     ) -> ApiResult {
         let is_revocable = match self.replica.find_key(id)?.key {
             Some(key) => caller.scope().contains_scope(&key.record.scope),
+            None if id != self.build_key_id(id.number) => false,
             // The key may have been created beyond a partition.
-            None => *caller.scope() == KeyScope::All && id == self.build_key_id(id.number),
+            None if *caller.scope() == KeyScope::All => true,
+            None => {
+                let message = format!(
+                    "key {id} has not reached this replica, which cannot check its scope; try \
+                     another replica, or use an admin key for all assistants"
+                );
+                return Err(StoreError::new(ErrorCode::BehindToken, message));
+            }
         };
         if !is_revocable {
             return Err(StoreError::new(
