@@ -46,7 +46,7 @@ struct Record {
     /// Zero for the cluster's own entries, such as API keys.
     is_memory: u8,
     is_format_1: u8,
-    revision_bytes: u16,
+    revision_bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -126,7 +126,7 @@ impl Verifier {
                 is_bare: entry.is_bare().into(),
                 is_memory: (entry.assistant().len() <= MAX_ASSISTANT_BYTES).into(),
                 is_format_1: entry.is_format_1().into(),
-                revision_bytes: revisions.len() as u16,
+                revision_bytes: revisions.len(),
             };
             let index = record.vector_id as usize % self.partitions.len();
             ([bytemuck::bytes_of(&record), revisions].iter())
@@ -193,10 +193,7 @@ fn read_partition(partition: BufWriter<File>) -> std::io::Result<Vec<u8>> {
 fn parse_versions(mut bytes: &[u8]) -> Vec<StoredVersion<'_>> {
     let take_version = || {
         let record: &Record = bytemuck::from_bytes(bytes.split_off(..size_of::<Record>())?);
-        Some(StoredVersion {
-            record,
-            revisions: bytes.split_off(..usize::from(record.revision_bytes))?,
-        })
+        Some(StoredVersion { record, revisions: bytes.split_off(..record.revision_bytes)? })
     };
     std::iter::from_fn(take_version).collect()
 }

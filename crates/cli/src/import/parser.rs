@@ -14,7 +14,7 @@ use recallstore_model::{StoreError, hash_parts};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
-use super::reader::Chunk;
+use super::reader::{Chunk, MAX_LINE_BYTES};
 
 /// It can start any line, because files are often concatenated.
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
@@ -30,6 +30,13 @@ pub struct Line {
 
 /// Returns one result for each line that is not blank.
 pub fn parse_chunk(chunk: &Chunk, dimension: usize) -> Vec<Result<Line>> {
+    if chunk.is_oversized {
+        return vec![Err(anyhow!(
+            "line {} has more than {MAX_LINE_BYTES} bytes; each line must be one JSON object and \
+             end with LF or CRLF",
+            chunk.first_line_number
+        ))];
+    }
     let ends = memchr::memchr_iter(b'\n', &chunk.bytes).chain([chunk.bytes.len()]);
     let (mut lines, mut start) = (Vec::new(), 0);
     for (number, end) in (chunk.first_line_number..).zip(ends) {
