@@ -22,6 +22,9 @@ pub struct ServerConfig {
     pub(crate) cluster_id: String,
     /// Set by `restore cluster`, in RFC 3339. Session tokens from before it are ignored.
     pub(crate) restored_at: Option<String>,
+    /// Whether each data directory records `restored_at`. Restores before 0.4.0 did not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_restore_marker: bool,
     pub(crate) restored_watermark: Option<Watermark>,
     pub dimension: usize,
     /// BLAKE3 of the admin key, in hexadecimal.
@@ -146,6 +149,11 @@ impl ServerConfig {
     pub fn parse_cluster_id(&self) -> Result<ClusterId> {
         let id = u64::from_str_radix(&self.cluster_id, 16).map(ClusterId);
         id.with_context(|| format!("cluster_id {:?} is not 16 hexadecimal digits", self.cluster_id))
+    }
+
+    /// Returns the `restored_at` that the data directory must record.
+    pub fn parse_marked_restore(&self) -> Result<Option<DateTime>> {
+        Ok(self.parse_restored_at()?.filter(|_| self.has_restore_marker))
     }
 
     pub fn parse_restored_at(&self) -> Result<Option<DateTime>> {

@@ -62,6 +62,7 @@ pub fn plan_cluster(
     let ((admin_key, admin_key_hash), token_key) = (generate_root_key(), generate_secret());
     let (restored_at, restored_watermark) = restore.unzip();
     let template = ServerConfig {
+        has_restore_marker: restored_at.is_some(),
         restored_watermark,
         ..build_config(cluster_id, restored_at, options.dimension, admin_key_hash, members)
     };
@@ -113,8 +114,11 @@ pub fn init_replica(
         existing.admin_key_hash.clone(),
         members,
     );
-    let template =
-        ServerConfig { restored_watermark: existing.restored_watermark.clone(), ..template };
+    let template = ServerConfig {
+        has_restore_marker: existing.has_restore_marker,
+        restored_watermark: existing.restored_watermark.clone(),
+        ..template
+    };
     template.validate_fields().map_err(|error| error.cause)?;
     let authority = CertificateAuthority::from_private_key(&read_file(&root.join("ca.key"))?)
         .context("ca.key is invalid")?;
@@ -145,6 +149,7 @@ fn build_config(
         name: members[0].name,
         cluster_id: cluster_id.to_string(),
         restored_at: restored_at.map(|time| time.to_string()),
+        has_restore_marker: false,
         restored_watermark: None,
         dimension,
         admin_key_hash,

@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{Incarnation, Origin};
 use recallstore_replica::{Replica, ReplicaConfig, SystemDisk};
+use recallstore_storage::{Disk, Volume};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -20,6 +21,7 @@ use crate::memory_limit::{ReleaseFreeMemory, enforce_memory_limit};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
 use crate::random::generate_random_bytes;
 use crate::resources::Resources;
+use crate::restore_marker::check_restore_marker;
 use crate::staged_restore::remove_staged_restore;
 use crate::throttle::ThrottledDisk;
 use crate::tls::watch_certificates;
@@ -145,12 +147,17 @@ fn open_replica(
         dimension: config.dimension,
         settings: resources.build_settings(config),
     };
+    let open_on_disk = |disk: Arc<dyn Disk>| -> Result<Replica> {
+        let volume = Volume { disk: disk.clone(), cluster_id: replica_config.cluster_id };
+        check_restore_marker(&volume, config.parse_marked_restore()?)?;
+        Ok(Replica::open(replica_config, disk, host)?)
+    };
     let result = match config.tuning.compaction_bytes_per_second {
         Some(rate) => {
             let disk = Arc::new(ThrottledDisk::new(disk, rate));
-            Replica::open(replica_config, disk.clone(), host).inspect(|_| disk.enable_limit())
+            open_on_disk(disk.clone()).inspect(|_| disk.enable_limit())
         }
-        None => Replica::open(replica_config, Arc::new(disk), host),
+        None => open_on_disk(Arc::new(disk)),
     };
     result.with_context(describe_failure)
 }

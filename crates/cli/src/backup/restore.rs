@@ -6,9 +6,12 @@ use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{ClusterId, Entries, Incarnation, LogPosition, Timestamp, VersionVector};
+use recallstore_model::{
+    ClusterId, DateTime, Entries, Incarnation, LogPosition, Timestamp, VersionVector,
+};
 use recallstore_server::{
-    STAGING_NAME, ServerConfig, generate_random_bytes, plan_cluster, remove_staged_restore,
+    STAGING_NAME, ServerConfig, generate_random_bytes, mark_restored_log, plan_cluster,
+    remove_staged_restore,
 };
 use recallstore_storage::{CachePolicy, Directory, Disk, LogWriter, SystemDisk, Volume};
 use tempfile::TempDir;
@@ -83,7 +86,7 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
     // The backup lacks writes that the lost disk confirmed, so it must not count toward a majority.
     log.volume.set_filling_marker(true)?;
-    log.publish_log()?;
+    log.publish_log(config.parse_marked_restore()?)?;
     print_summary(&backup.header.source, &contents, false)?;
     let (name, config_path) = (config.name, quote_path(config_path));
     print_diagnostic(&format!(
@@ -125,7 +128,7 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
         log.append_frames(&encoder.revoke_keys(&source.active_key_ids, cluster_id, now))?;
     }
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
-    log.publish_log()?;
+    log.publish_log(Some(now.into()))?;
     let mut watermark = VersionVector::from(&source.watermark);
     encoder.add_to_watermark(&mut watermark);
     let plan = plan_files(watermark.iter().collect())?;
@@ -192,7 +195,10 @@ impl StagedLog {
             .with_context(|| format!("cannot write to {}", self.data_directory.display()))
     }
 
-    fn publish_log(self) -> Result<()> {
+    fn publish_log(self, restored_at: Option<DateTime>) -> Result<()> {
+        if let Some(restored_at) = restored_at {
+            mark_restored_log(&self.volume, restored_at)?;
+        }
         let name = Directory::Log.as_str();
         // A rename replaces only an empty directory.
         fs::rename(self.staging.path().join(name), self.data_directory.join(name))?;

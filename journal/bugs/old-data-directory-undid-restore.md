@@ -1,0 +1,14 @@
+# An old data directory undid a restore
+
+**Found by** an independent tester, which is a model, on real processes.
+
+**Symptom.** The files of a restored replica were copied over those of its host, which kept the old `data`. The erase that the restore should undo spread again, and a key from after the backup worked despite `--keys revoke`.
+
+**Cause.** `restored_at` was only in `replica.toml` and in the handshake. Data files have only the cluster id, which a restore keeps.
+
+**Fix.** A marker in `log/` records `restored_at`, and `serve` refuses a log without the right one. Until the first start the marker also has the number of restored files, which reveals a restored log that was copied over an old one.
+Judging entries by their timestamps would have refused valid logs on hosts with slow clocks.
+
+**Cost.** `replica.toml` has the new key `has_restore_marker`. Clusters that earlier releases restored have neither, and are not protected.
+
+**Test.** `tools/regressions/test_restored_data_directories.py`.
