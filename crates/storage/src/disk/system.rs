@@ -5,6 +5,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 #[cfg(target_os = "linux")]
 use super::direct::{DirectFile, disable_access_times, read_sectors_at};
@@ -16,6 +17,7 @@ use super::{Directory, Disk, File, ReadMode};
 /// The largest unit of the page cache with 4 KiB pages. A folio is aligned to its size.
 #[cfg(target_os = "linux")]
 const MAX_FOLIO_BYTES: u64 = 2 << 20;
+const READ_RETRY_DELAY: Duration = Duration::from_millis(250);
 
 /// A data directory, locked against other processes while this value exists.
 pub struct SystemDisk {
@@ -134,6 +136,20 @@ impl SystemFile {
     }
 }
 
+/// Repeats `read` while it fails with `ENOMEM`. That error says nothing about the stored bytes, but
+/// the callers treat every failed read as damage.
+fn retry_on_out_of_memory(mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    loop {
+        match read() {
+            Err(error) if error.kind() == io::ErrorKind::OutOfMemory => {
+                tracing::warn!(%error, "repeating a read in {READ_RETRY_DELAY:?}");
+                std::thread::sleep(READ_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
 impl File for SystemFile {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len())
@@ -147,7 +163,9 @@ impl File for SystemFile {
         match mode {
             #[cfg(target_os = "linux")]
             ReadMode::NonBlocking => self.non_blocking.read_exact_at(buffer, offset),
-            _ => count_device_read(self.directory, || self.read_blocking_at(buffer, offset)),
+            _ => count_device_read(self.directory, || {
+                retry_on_out_of_memory(|| self.read_blocking_at(buffer, offset))
+            }),
         }
     }
 
