@@ -1,5 +1,6 @@
 //! Fetches the pages of a replica's pinned log.
 
+use std::cmp::Reverse;
 use std::fmt;
 use std::time::Duration;
 
@@ -74,6 +75,10 @@ async fn repair_log(replica: &ReplicaClient) -> Result<bool> {
     Ok(false)
 }
 
+fn count_entries(status: &StatusResponse) -> u64 {
+    status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum()
+}
+
 #[derive(clap::Args)]
 pub struct SourceArguments {
     /// Accept a replica that lags or is catching up, such as the only survivor of its cluster
@@ -100,6 +105,10 @@ impl Download {
         replicas.sort_by_key(|(_, status)| {
             status.as_ref().map_or(usize::MAX, |status| list_unreached_peers(status).len())
         });
+        if arguments.allow_stale {
+            // Every replica then serves a backup, even one whose disk is empty.
+            replicas.sort_by_key(|(_, status)| Reverse(status.as_ref().map(count_entries)));
+        }
         let mut replicas = replicas.into_iter();
         loop {
             let (replica, status) = replicas.next().expect("a client has at least one URL");
