@@ -40,7 +40,7 @@ def rank_items(
         raise ValueError(
             f"offset + limit is {count}, but must be at most {MAX_FILTER_VALUES} with a query"
         )
-    items: dict[tuple[str, str], tuple[float, Memory]] = {}
+    items: dict[tuple[str, str], tuple[ScoredMemory, Memory]] = {}
     seen_versions: list[str] = []
     k = min(count, MAX_K)
     while missing_count := count - len(items):
@@ -53,16 +53,18 @@ def rank_items(
         seen_versions += best_hits
         primaries = fetch_primaries(client, scope, best_hits)
         for primary in primaries:
-            score = best_hits[primary.metadata["version"]].score
-            items[primary.assistant, primary.id] = score, primary
+            items[primary.assistant, primary.id] = best_hits[primary.metadata["version"]], primary
         if superseded := best_hits.keys() - {primary.metadata["version"] for primary in primaries}:
             try_delete_orphans(client, scope, list(superseded))
         # A version without a primary was replaced, and the next search finds its successor.
         if len(hits) < k and len(primaries) == len(best_hits) < missing_count:
             break
         k = min(2 * k, MAX_K)
-    ranked = sorted(items.values(), key=lambda item: (-item[0], item[1].assistant, item[1].id))
-    return [SearchItem(**parse_item_fields(primary), score=score) for score, primary in ranked]
+    # Ties keep the replica's order, which selected the items, so that all pages slice one order.
+    ranked = sorted(
+        items.values(), key=lambda item: (-item[0].score, item[0].assistant, item[0].id)
+    )
+    return [SearchItem(**parse_item_fields(primary), score=hit.score) for hit, primary in ranked]
 
 
 def fetch_primaries(client: Client, scope: Prefix, hits: dict[str, ScoredMemory]) -> list[Memory]:
