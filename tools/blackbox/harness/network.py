@@ -112,8 +112,9 @@ class Network:
             self._states[link].is_reset = True
             self._states[link].reset_count += 1
 
-    def heal_links(self) -> None:
-        for state in self._states.values():
+    def heal_links(self, links: Iterable[Link] | None = None) -> None:
+        for link in self.links if links is None else links:
+            state = self._states[link]
             state.byte_limit = UNLIMITED_BYTES
             state.is_reset = False
 

@@ -1,0 +1,98 @@
+"""The adapters' data survives a put, an export and an import."""
+
+import asyncio
+import contextlib
+import json
+from datetime import UTC, datetime
+
+import pytest
+from langchain_core.embeddings import DeterministicFakeEmbedding
+
+from recallstore.langchain import RecallVectorStore
+from recallstore.langgraph import RecallStore
+from recallstore.mem0 import RecallMem0Store
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.python_client import open_python_client
+from tools.regressions.support import DIMENSION, run_cli
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+EMBEDDER = DeterministicFakeEmbedding(size=DIMENSION)
+
+
+@pytest.fixture
+def client(module_cluster):
+    return open_python_client(module_cluster, module_cluster.replicas[0])
+
+
+async def import_text(cluster, text):
+    (await run_cli(cluster, cluster.replicas[0], "import", "-", stdin=text)).check_returncode()
+    await cluster.wait_until_replicated()
+
+
+@mark_known_issue("the LangGraph store converts keys and values to JSON")
+@pytest.mark.parametrize(
+    "value",
+    [{1: "a", "1": "b"}, {"time": datetime(2024, 1, 1, tzinfo=UTC)}],
+    ids=["colliding_keys", "datetime"],
+)
+async def test_langgraph_value_is_refused_or_unchanged(client, value):
+    store = RecallStore(client)
+    try:
+        store.put(("values",), "key", value)
+    except (TypeError, ValueError):
+        return
+    with check_promise():
+        assert store.get(("values",), "key").value == value
+
+
+@mark_known_issue("the adapters' batches have no size limit")
+async def test_langchain_stores_valid_texts_with_long_escapes(client):
+    store = RecallVectorStore(EMBEDDER, client=client, assistant="escapes")
+    ids = []
+    with contextlib.suppress(ValueError):
+        ids = store.add_texts(["\x01" * 30_000] * 200)
+    with check_promise():
+        assert len(ids) == 200
+
+
+@mark_known_issue(
+    "a search treats a vector whose item is absent as garbage", is_deterministic=False
+)
+async def test_langgraph_search_keeps_vector_that_is_imported_first(module_cluster, client):
+    store = RecallStore(client, index={"embed": EMBEDDER, "fields": ["title", "topic"]})
+    value = {"title": "note", "topic": "travel"}
+    store.put(("exported",), "key", value)
+    await module_cluster.wait_until_replicated()
+    output = await module_cluster.run_until_success(module_cluster.replicas[0], "export")
+    lines = [line for line in output.splitlines() if "exported" in json.loads(line)["assistant"]]
+    assert len(lines) == 2
+    for line in reversed(lines):
+        await import_text(module_cluster, line.replace("exported", "imported"))
+        store.search(("imported",), query="anything")
+    scores = [store.search(("imported",), query=text)[0].score for text in value.values()]
+    with check_promise():
+        assert scores == pytest.approx([1, 1], abs=1e-3)
+
+
+@mark_known_issue("an export reads the locators from an earlier snapshot", is_deterministic=False)
+async def test_mem0_memory_that_is_added_during_export_is_addressable(module_cluster, client):
+    endpoints, vector = module_cluster.transport.endpoints, [1.0] * DIMENSION
+    source = RecallMem0Store(client, "source")
+    # Each of these assistants fills a page of the export.
+    for user_id in ("ada", "bob"):
+        source.insert([vector] * 75, [{"data": "x" * 60_000, "user_id": user_id}] * 75)
+    process = await asyncio.create_subprocess_exec(
+        *(module_cluster.binary, "export", "--prefix=mem0/source/", "--timeout=120"),
+        env={"RECALLSTORE_URL": endpoints.urls["r1-1"], "RECALLSTORE_API_KEY": endpoints.api_key},
+        stdout=asyncio.subprocess.PIPE,
+    )
+    # The export now blocks on the pipe.
+    output = await process.stdout.read(1)
+    source.insert([vector], [{"data": "tea", "user_id": "zoe"}], ["late"])
+    output += (await process.communicate())[0]
+    lines = [line for line in output.decode().splitlines(keepends=True) if '"late"' in line]
+    await import_text(module_cluster, "".join(lines).replace("mem0/source/", "mem0/target/"))
+    [records] = RecallMem0Store(client, "target").list({"user_id": "zoe"})
+    with check_promise():
+        assert not records or RecallMem0Store(client, "target").get("late")

@@ -1,0 +1,93 @@
+"""One memory that several cut-off regions create by an import, or by attempts of one add."""
+
+import pytest
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import (
+    connect_regions,
+    cut_off_regions,
+    partition_regions,
+    wait_for_later_time,
+)
+from tools.regressions.support import DIMENSION, ApiClient
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+REGION_COUNT = 3
+
+
+async def import_memory(client, replica, **fields):
+    memory = {"id": "drink", "text": replica.name, **fields}
+    await client.send_until_ok(replica, "POST", "import", {"memories": [memory]})
+
+
+@mark_known_issue("updates of concurrent imports merge as if they had one base")
+async def test_import_whose_text_is_gone_is_reported_as_its_loser(module_cluster):
+    client, (first, second, _) = ApiClient(module_cluster, "mixture"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        for replica in (first, second):
+            await wait_for_later_time(module_cluster, replica, first)
+            metadata = {"source": replica.name}
+            await import_memory(client, replica, metadata=metadata, embedding=[1.0] * DIMENSION)
+        update = {"op": "update", "id": "drink", "embedding": [-1.0] * DIMENSION}
+        await client.commit_batch(first, [update])
+        await wait_for_later_time(module_cluster, second, first)
+        await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
+    memory = await client.get_memory(first, "drink")
+    trace = await client.send_until_ok(first, "GET", "memories/drink/trace")
+    origins = [each["lost"]["origin"] for each in trace["conflicts"] if "text" in each["fields"]]
+    loser_names = {origin.partition(".")[0] for origin in origins}
+    with check_promise():
+        assert loser_names == {first.name, second.name} - {memory["text"]}
+
+
+@mark_known_issue(
+    "a merging update decides anew between concurrent imports", is_deterministic=False
+)
+async def test_erasure_keeps_text_of_concurrently_imported_memory(module_cluster):
+    client, writers = ApiClient(module_cluster, "erasure"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        for index, replica in enumerate(writers):
+            await wait_for_later_time(module_cluster, replica, writers[index - 1])
+            await import_memory(client, replica)
+            await client.patch_memory(replica, "drink", {"metadata_patch": {replica.name: True}})
+        await connect_regions(module_cluster, "r1", "r2")
+        cut_off_regions(module_cluster, "r1")
+        await connect_regions(module_cluster, "r2", "r3")
+        # r3 now holds every write of a client.
+        expected = await client.get_memory(writers[2], "drink")
+        await module_cluster.compact_log(writers[0])
+    actual = await client.get_memory(writers[2], "drink")
+    with check_promise():
+        assert (actual["text"], actual["etag"]) == (expected["text"], expected["etag"])
+
+
+async def repeat_add(client, first, second):
+    """Returns the memory as each replica has it after its own attempt."""
+    memories = []
+    for replica in (first, second):
+        await wait_for_later_time(client.cluster, replica, first)
+        request = "POST", "memories", {"text": "tea"}
+        receipt = await client.commit_write(replica, *request, idempotency_key="opaque")
+        memories.append(await client.get_memory(replica, receipt["id"], token=receipt["token"]))
+    return memories
+
+
+@mark_known_issue("each attempt of an add with an opaque key has its own dates")
+async def test_attempts_of_add_with_one_etag_have_equal_dates(module_cluster):
+    client, (first, second, _) = ApiClient(module_cluster, "etag"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        earlier, later = await repeat_add(client, first, second)
+    with check_promise():
+        assert earlier["etag"] != later["etag"] or earlier["created_at"] == later["created_at"]
+
+
+@mark_known_issue("an update keeps the created_at of the attempt that it has read")
+async def test_update_of_repeated_add_keeps_earliest_created_at(module_cluster):
+    client, (first, second, _) = ApiClient(module_cluster, "dates"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        earlier, later = await repeat_add(client, first, second)
+        await client.patch_memory(second, later["id"], {"metadata_patch": {"pinned": True}})
+    memory = await client.get_memory(first, earlier["id"])
+    with check_promise():
+        assert memory["created_at"] == earlier["created_at"]

@@ -1,0 +1,118 @@
+"""Conflict lists, traces and the conflict counter name exactly the writes that lost."""
+
+import pytest
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import connect_regions, partition_regions, wait_for_later_time
+from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+REGION_COUNT = 2
+
+
+async def list_conflicts(client, replica):
+    path = f"/v1/conflicts?assistant={client.assistant}"
+    return (await client.send_until_ok(replica, "GET", path))["conflicts"]
+
+
+async def fetch_conflict_count(cluster, replica):
+    return (await cluster.wait_until_ready(replica))["counters"]["conflict_count"]
+
+
+def get_entry_id(entry):
+    return entry["origin"], entry["sequence"]
+
+
+@mark_known_issue("a write that arrived superseded can be named as a winner")
+async def test_late_put_is_not_reported_as_winner(module_cluster):
+    client, replica = ApiClient(module_cluster, "late"), module_cluster.replicas[0]
+    earlier_key = await client.create_timestamped_key(replica)
+    later_key = await client.create_timestamped_key(replica)
+    await client.erase_assistant(replica)
+    late_put = await client.put_memory(replica, "drink", "coffee", idempotency_key=later_key)
+    assert late_put["superseded"]
+    await client.put_memory(replica, "drink", "tea", idempotency_key=earlier_key)
+    await module_cluster.wait_until_replicated()
+    winners = [get_entry_id(each["winner"]) for each in await list_conflicts(client, replica)]
+    assert winners
+    with check_promise():
+        assert get_entry_id(late_put) not in winners
+
+
+@mark_known_issue("a loss to an erase is reported only while the id has no live version")
+async def test_report_of_erased_write_outlasts_later_put(module_cluster):
+    client, (eraser, writer) = ApiClient(module_cluster, "erased"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        receipt = await client.put_memory(writer, "drink", "tea")
+        await wait_for_later_time(module_cluster, eraser, writer)
+        await client.erase_assistant(eraser)
+    await module_cluster.wait_until("conflict report", lambda: list_conflicts(client, eraser))
+    await client.put_memory(eraser, "drink", "coffee")
+    await module_cluster.wait_until_replicated()
+    losers = [get_entry_id(each["lost"]) for each in await list_conflicts(client, eraser)]
+    with check_promise():
+        assert get_entry_id(receipt) in losers
+
+
+@mark_known_issue("an admin's trace has the stored values of one merged update as current")
+async def test_current_version_in_trace_equals_merged_memory(module_cluster):
+    client, (first, second) = ApiClient(module_cluster, "merged"), module_cluster.replicas[::2]
+    etag = (await client.put_memory(first, "drink", "tea"))["etag"]
+    async with partition_regions(module_cluster):
+        await client.patch_memory(first, "drink", {"text": "coffee"}, if_match=etag)
+        await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
+    current = (await client.send_until_ok(first, "GET", "memories/drink/trace"))["current"]
+    with check_promise():
+        assert (current["text"], current["metadata"]) == ("coffee", {"pinned": True})
+
+
+@mark_known_issue("each attempt of a lost write is counted", is_deterministic=False)
+async def test_retried_write_is_counted_once(tmp_path):
+    async with run_cluster(tmp_path, region_count=3, replicas_per_region=2) as cluster:
+        client, (*losers, winner) = ApiClient(cluster), cluster.replicas[::2]
+
+        async def has_count(minimum):
+            return await fetch_conflict_count(cluster, winner) >= minimum
+
+        # Each attempt is the first to meet the winner in one of the rounds.
+        for count, region in enumerate(("r1", "r2"), 1):
+            async with partition_regions(cluster):
+                key = await client.create_timestamped_key(losers[0])
+                for replica in losers:
+                    await wait_for_later_time(cluster, replica, losers[0])
+                    await client.put_memory(replica, region, "tea", idempotency_key=key)
+                await wait_for_later_time(cluster, winner, losers[1])
+                await client.put_memory(winner, region, "coffee")
+                await connect_regions(cluster, region, "r3")
+                await cluster.wait_until("counted conflict", lambda count=count: has_count(count))
+        await poll_until(lambda: has_count(3), 3)
+        assert len(await list_conflicts(client, winner)) == 2
+        conflict_count = await fetch_conflict_count(cluster, winner)
+        with check_promise():
+            assert conflict_count == 2
+
+
+@mark_known_issue("undecided conflicts are kept only in memory", is_deterministic=False)
+async def test_conflict_that_is_decided_after_restart_is_counted(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, region_count=3, replicas_per_region=2) as cluster:
+        client, (restarted, winner, third) = ApiClient(cluster), cluster.replicas[::2]
+        await purge_replicas(cluster)
+        async with partition_regions(cluster):
+            await client.put_memory(restarted, "drink", "tea")
+            # The conflict stays undecided until this entry of the winner's session arrives.
+            token = (await client.put_memory(third, "seat", "window"))["token"]
+            await wait_for_later_time(cluster, winner, restarted)
+            await client.put_memory(winner, "drink", "coffee", token=token)
+            await connect_regions(cluster, "r1", "r2")
+            await poll_until(lambda: fetch_conflict_count(cluster, restarted), 2)
+            earlier_count = await fetch_conflict_count(cluster, restarted)
+            await restarted.terminate()
+            restarted.start()
+            await cluster.wait_until_ready(restarted)
+
+        async def assert_conflict_is_counted():
+            assert earlier_count + await fetch_conflict_count(cluster, restarted) >= 1
+
+        await cluster.wait_until("conflict report", lambda: list_conflicts(client, restarted))
+        await wait_for_promise(assert_conflict_is_counted)

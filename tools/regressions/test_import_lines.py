@@ -1,0 +1,74 @@
+"""Single lines that an import mishandles on a healthy cluster."""
+
+import json
+import uuid
+from datetime import datetime
+
+import pytest
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import DIMENSION, ApiClient, run_cli
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+CREATED_AT = "2020-01-01T00:00:00Z"
+
+
+@pytest.fixture
+def import_records(module_cluster):
+    """Returns a function that imports into this test's assistant, and returns its memories."""
+    client, replica = ApiClient(module_cluster, uuid.uuid4().hex), module_cluster.replicas[0]
+
+    async def import_records(*records, options=(), must_succeed=True):
+        defaults = {"assistant": client.assistant, "text": "tea"}
+        text = "".join(json.dumps(defaults | record) + "\n" for record in records)
+        result = await run_cli(module_cluster, replica, "import", "-", *options, stdin=text)
+        print(result.stderr)
+        if must_succeed:
+            result.check_returncode()
+        await module_cluster.wait_until_replicated()
+        return (await client.send_until_ok(replica, "POST", "list", {}))["memories"]
+
+    return import_records
+
+
+def get_update_year(memory):
+    return datetime.fromisoformat(memory["updated_at"]).year
+
+
+@mark_known_issue("a derived id depends on the notation of a number")
+async def test_line_with_rewritten_number_is_not_duplicated(import_records):
+    await import_records({"metadata": {"importance": 1.0}})
+    memories = await import_records({"metadata": {"importance": 1}})
+    with check_promise():
+        assert len(memories) == 1
+
+
+@mark_known_issue("lines that differ only in their dates count as equal")
+async def test_last_line_of_an_id_sets_the_dates(import_records):
+    first = {"id": "drink", "created_at": CREATED_AT, "updated_at": CREATED_AT}
+    [memory] = await import_records(first, first | {"updated_at": "2025-01-01T00:00:00Z"})
+    with check_promise():
+        assert get_update_year(memory) == 2025
+
+
+@mark_known_issue("the default of updated_at is the time of the import")
+async def test_updated_at_defaults_to_created_at(import_records):
+    [memory] = await import_records({"created_at": CREATED_AT})
+    with check_promise():
+        assert get_update_year(memory) == 2020
+
+
+@mark_known_issue(
+    "the refusal to drop a client embedding fails the whole batch", is_deterministic=False
+)
+async def test_skip_invalid_imports_other_lines_beside_missing_embedding(import_records):
+    await import_records({"id": "embedded", "embedding": [1.0] * DIMENSION})
+    memories = await import_records(
+        {"id": "valid"},
+        {"id": "embedded", "text": "coffee"},
+        options=("--overwrite", "--skip-invalid"),
+        must_succeed=False,
+    )
+    with check_promise():
+        assert "valid" in [memory["id"] for memory in memories]

@@ -1,0 +1,157 @@
+"""mem0's deletes and updates that meet refusals, partitions or other writers."""
+
+import contextlib
+import uuid
+
+import pytest
+from mem0 import AsyncMemory, Memory
+
+from clients.python.tests.test_mem0 import install_scripted_models
+from recallstore import RecallstoreError
+from recallstore.mem0 import register_provider
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import partition_regions, wait_for_later_time
+from tools.regressions.python_client import open_python_client
+from tools.regressions.support import DIMENSION, ApiClient
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+REGION_COUNT = 2
+SCOPE = {"user_id": "ada"}
+
+
+class ConstantEmbedder:
+    def embed(self, text, memory_action=None):
+        return [1.0] * DIMENSION
+
+    def embed_batch(self, texts, memory_action=None):
+        return [self.embed(text, memory_action) for text in texts]
+
+
+class ActionDependentEmbedder(ConstantEmbedder):
+    def embed(self, text, memory_action=None):
+        return [float(memory_action == "update")] + [1.0] * (DIMENSION - 1)
+
+
+@pytest.fixture
+def open_memory(module_cluster, monkeypatch):
+    """Returns a function that opens this test's collection through one replica."""
+    register_provider()
+    install_scripted_models(monkeypatch)
+    collection_name = uuid.uuid4().hex
+
+    def open_memory(replica, memory_class=Memory, api_key=None):
+        client = open_python_client(module_cluster, replica, api_key)
+        options = {"client": client, "collection_name": collection_name}
+        store = {"provider": "recallstore", "config": options}
+        memory = memory_class.from_config({"vector_store": store, "history_db_path": ":memory:"})
+        memory.embedding_model = ConstantEmbedder()
+        return memory
+
+    return open_memory
+
+
+def add_text(memory, text, **options):
+    return memory.add(text, infer=False, **SCOPE, **options)["results"][0]["id"]
+
+
+@mark_known_issue("mem0 discards the exceptions of its concurrent deletes")
+async def test_async_delete_all_reports_refused_deletes(module_cluster, open_memory):
+    replica = module_cluster.replicas[0]
+    memory = open_memory(replica)
+    memory_id = add_text(memory, "tea")
+    read_key = (await ApiClient(module_cluster).create_api_key(replica, "read"))["key"]
+    await module_cluster.wait_until_replicated()
+    response = None
+    with contextlib.suppress(RecallstoreError):
+        response = await open_memory(replica, AsyncMemory, read_key).delete_all(**SCOPE)
+    assert memory.get(memory_id)
+    with check_promise():
+        assert response is None
+
+
+@mark_known_issue("the adapter's list ignores unreached replicas")
+async def test_delete_all_in_partition_raises_or_removes_earlier_match(module_cluster, open_memory):
+    local, _, remote, _ = module_cluster.replicas
+    memory, response = open_memory(local), None
+    async with partition_regions(module_cluster):
+        memory_id = add_text(open_memory(remote), "tea")
+        await wait_for_later_time(module_cluster, local, remote)
+        await module_cluster.wait_until_unreachable(local, remote)
+        with contextlib.suppress(RecallstoreError):
+            response = memory.delete_all(**SCOPE)
+    with check_promise():
+        assert response is None or memory.get(memory_id) is None
+
+
+async def update_across_partition(cluster, memories, memory_id, earlier_update, later_update):
+    """`memories` use the first and the last replica."""
+    async with partition_regions(cluster):
+        memories[0].update(memory_id, **earlier_update)
+        await wait_for_later_time(cluster, cluster.replicas[-1], cluster.replicas[0])
+        memories[1].update(memory_id, **later_update)
+
+
+@pytest.fixture
+def memories(module_cluster, open_memory):
+    return [open_memory(module_cluster.replicas[index]) for index in (0, -1)]
+
+
+@mark_known_issue("an update omits each value that equals the one it has read")
+async def test_later_update_to_stale_value_wins(module_cluster, memories):
+    memory_id = add_text(memories[0], "tea", metadata={"consent": "no"})
+    updates = [{"metadata": {"consent": value}} for value in ("yes", "no")]
+    await update_across_partition(module_cluster, memories, memory_id, *updates)
+    with check_promise():
+        assert memories[0].get(memory_id)["metadata"]["consent"] == "no"
+
+
+@mark_known_issue("an update with a new vector also writes the unchanged text")
+async def test_metadata_update_keeps_concurrent_text(module_cluster, memories):
+    for memory in memories:
+        memory.embedding_model = ActionDependentEmbedder()
+    memory_id = add_text(memories[0], "tea")
+    updates = {"text": "coffee"}, {"metadata": {"pinned": True}}
+    await update_across_partition(module_cluster, memories, memory_id, *updates)
+    with check_promise():
+        assert memories[0].get(memory_id)["memory"] == "coffee"
+
+
+@mark_known_issue("an update that stores a null replaces all metadata keys")
+async def test_removal_of_expiration_keeps_hash_of_concurrent_text(module_cluster, memories):
+    # The scripted model extracts this fact, which mem0 drops if a memory has its hash.
+    fact = "Likes tea"
+    memory_id = add_text(memories[0], fact, expiration_date="2099-01-01")
+    updates = {"text": "Likes coffee"}, {"expiration_date": None}
+    await update_across_partition(module_cluster, memories, memory_id, *updates)
+    assert memories[0].get(memory_id)["memory"] == "Likes coffee"
+    added = memories[0].add(fact, **SCOPE)["results"]
+    with check_promise():
+        assert fact in [result["memory"] for result in added]
+
+
+@mark_known_issue("an update of an entity writes the list of links that it has read")
+async def test_concurrent_adds_keep_their_entity_links(module_cluster, memories, monkeypatch):
+    monkeypatch.setattr(
+        "mem0.memory.main.extract_entities_batch", lambda texts: [[("PROPER", "Oslo")]] * len(texts)
+    )
+    memory_ids = []
+
+    def add_fact(memory, text):
+        memory.llm.generate_response = lambda **_: f'{{"memory": [{{"text": "{text}"}}]}}'
+        memory_ids.extend(result["id"] for result in memory.add(text, **SCOPE)["results"])
+
+    def update_after_other_add(*arguments, **options):
+        add_fact(memories[1], "Works in Oslo")
+        update_entity(*arguments, **options)
+
+    add_fact(memories[0], "Lives in Oslo")
+    entity_store = memories[0].entity_store
+    update_entity, entity_store.update = entity_store.update, update_after_other_add
+    await module_cluster.wait_until_replicated()
+    add_fact(memories[0], "Studied in Oslo")
+    await module_cluster.wait_until_replicated()
+    [[entity]] = entity_store.list(SCOPE)
+    assert len(memory_ids) == 3
+    with check_promise():
+        assert sorted(entity.payload["linked_memory_ids"]) == sorted(memory_ids)
