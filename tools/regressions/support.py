@@ -16,6 +16,7 @@ from tools.blackbox.tests.scenario import get_binary
 ASSISTANT = "ada"
 DIMENSION = 8
 OPTION_HEADERS = {
+    "not_after": "Recall-Not-After",
     "durability": "Recall-Durability",
     "first_attempt": "Recall-First-Attempt",
     "idempotency_key": "Idempotency-Key",

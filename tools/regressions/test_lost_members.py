@@ -1,32 +1,19 @@
 """Acknowledged writes that only a removed or forgotten member holds."""
 
-from tools.blackbox.harness.cluster import find_free_ports
 from tools.blackbox.harness.faults import partition_links
-from tools.blackbox.harness.network import LOOPBACK
-from tools.blackbox.harness.replica import Replica
 from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.entry_loss import list_losses
 from tools.regressions.known_issues import check_promise, mark_known_issue
-from tools.regressions.support import ApiClient, kill_replicas, poll_until, run_cli, run_cluster
-
-# A step that is still refused after this time counts as safely refused.
-REFUSAL_TIMEOUT_S = 10
-
-
-async def is_acknowledged(cluster, replica, *request):
-    async def has_succeeded():
-        return (await ApiClient(cluster).send_once(replica, *request)).code == "ok"
-
-    return await poll_until(has_succeeded, REFUSAL_TIMEOUT_S)
+from tools.regressions.member_changes import (
+    is_acknowledged,
+    try_remove_member,
+    try_start_new_member,
+)
+from tools.regressions.support import ApiClient, kill_replicas, run_cluster
 
 
 async def try_put_memory(cluster, replica):
     return await is_acknowledged(cluster, replica, "PUT", "memories/drink", {"text": "tea"})
-
-
-async def try_remove_member(cluster, replica, mode):
-    path, body = f"/v1/cluster/members/{replica.name}/remove", {"name": replica.name, "mode": mode}
-    return await is_acknowledged(cluster, cluster.replicas[0], "POST", path, body)
 
 
 @mark_known_issue("the entries of a removed replica that returns are discarded without a report")
@@ -67,21 +54,6 @@ async def test_removal_of_unreachable_members_keeps_acknowledged_write(tmp_path,
             assert not is_written or await ApiClient(cluster).get_memory(member, "drink")
 
         await wait_for_promise(assert_write_is_held)
-
-
-async def try_start_new_member(cluster, name):
-    """Returns None if the addition fails. The other replicas keep their old lists of members."""
-    root, port = cluster.replicas[0].directory.parent, find_free_ports(2)
-    configs = {replica: replica.config_path.read_text() for replica in cluster.replicas}
-    arguments = ("cluster", "add", name, "--region=r1", f"--port={port}", f"--dir={root}")
-    result = await run_cli(cluster, cluster.replicas[0], *arguments)
-    for replica, config in configs.items():
-        replica.config_path.write_text(config)
-    if result.returncode:
-        return None
-    added = Replica(cluster.binary, root / name, "r1", cluster.recorder)
-    await cluster.start_added_replica(added, f"http://{LOOPBACK}:{port}")
-    return added
 
 
 @mark_known_issue("a member is a second copy before all hold its addition", is_deterministic=False)

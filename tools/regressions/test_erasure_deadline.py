@@ -1,0 +1,57 @@
+"""Deleted content leaves the files of a replica that keeps restarting."""
+
+from tools.regressions.known_issues import mark_known_issue
+from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
+
+DEADLINE_S = 12
+TUNING = {"erasure_deadline_seconds": DEADLINE_S}
+UPTIME_S = 2
+SECRET = "card number"
+
+
+async def check_erasure_with_restarts(cluster, wait_for_promise, damage_files=lambda: None):
+    """The restarts continue after the deadline, so that a slow machine only needs more of them."""
+    replica = cluster.replicas[0]
+
+    def is_erased():
+        return not replica.find_files(SECRET.encode())
+
+    async def is_erased_after_restart():
+        await replica.terminate()
+        damage_files()
+        replica.start()
+        await cluster.wait_until_ready(replica)
+        return await poll_until(is_erased, UPTIME_S)
+
+    async def assert_content_is_erased():
+        assert await is_erased_after_restart(), replica.find_files(SECRET.encode())
+
+    await ApiClient(cluster).delete_memory(replica, "card")
+    for _ in range(DEADLINE_S // UPTIME_S):
+        await is_erased_after_restart()
+    await wait_for_promise(assert_content_is_erased)
+
+
+@mark_known_issue("each start repeats the rewrite of the index", is_deterministic=False)
+async def test_erasure_that_takes_longer_than_the_uptime_ends(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(replica, "card", "text", {"secret": SECRET})
+        for _ in range(2):
+            await client.commit_batch(replica, [{"op": "add", "text": "filler"}] * 1000)
+        await purge_replicas(cluster)
+        index_bytes = sum(replica.get_file_sizes("index").values())
+        replica.set_tuning(TUNING | {"compaction_bytes_per_second": index_bytes // (2 * UPTIME_S)})
+        await cluster.restart_replica(replica)
+        await check_erasure_with_restarts(cluster, wait_for_promise)
+
+
+@mark_known_issue("a corrupt ages file resets all ages", is_deterministic=False)
+async def test_corrupt_ages_file_does_not_postpone_erasure(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        replica = cluster.replicas[0]
+        ages_path = replica.data_directory / "log/ages"
+        await ApiClient(cluster).put_memory(replica, "card", SECRET)
+        await check_erasure_with_restarts(
+            cluster, wait_for_promise, lambda: ages_path.write_bytes(b"corrupt")
+        )

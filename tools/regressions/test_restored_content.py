@@ -1,0 +1,91 @@
+"""A restore returns no erased content, and changes no memory."""
+
+import json
+
+from tools.regressions.entry_loss import create_backup
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import partition_regions
+from tools.regressions.support import (
+    ASSISTANT,
+    ApiClient,
+    poll_until,
+    purge_replicas,
+    run_cli,
+    run_cluster,
+)
+
+FIRST_PURGE_TIMEOUT_S = 10
+
+
+def run_restored_cluster(parent_directory, backup_path, **options):
+    (directory := parent_directory / "restored").mkdir()
+    return run_cluster(directory, replicas_per_region=2, backup=backup_path, **options)
+
+
+async def poll_for_first_purge(replica):
+    await poll_until(
+        lambda: any(replica.data_directory.glob("log/*.erased")), FIRST_PURGE_TIMEOUT_S
+    )
+
+
+@mark_known_issue("the first purge of a restored disk removes only aged content")
+async def test_restored_replica_removes_erased_text(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(replica, "card", "card number")
+        backup_path = await create_backup(cluster)
+        await client.erase_assistant(replica)
+        await purge_replicas(cluster)
+        await replica.kill()
+        await replica.delete_data()
+        arguments = "restore", "replica", backup_path, "--config", replica.config_path
+        (await run_cli(cluster, None, *arguments)).check_returncode()
+        replica.start()
+        await cluster.wait_until_replicated()
+        await poll_for_first_purge(replica)
+
+        async def assert_text_is_gone():
+            assert not replica.find_files(b"card number")
+
+        await wait_for_promise(assert_text_is_gone)
+
+
+@mark_known_issue("an exported erase does not name the ids that were created after the backup")
+async def test_repeated_import_after_restore_returns_no_erased_memory(tmp_path):
+    lines_path, deletions_path = tmp_path / "memories.jsonl", tmp_path / "deletions"
+    lines_path.write_text(json.dumps({"assistant": ASSISTANT, "id": "card", "text": "number"}))
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(replica, "drink", "tea")
+        backup_path = await create_backup(cluster)
+        await cluster.run_until_success(replica, "import", lines_path)
+        await client.erase_assistant(replica)
+        await cluster.run_until_success(
+            replica, "backup", "export-deletions", deletions_path, f"--since={backup_path}"
+        )
+    async with run_restored_cluster(tmp_path, backup_path, deletions=deletions_path) as cluster:
+        replica = cluster.replicas[0]
+        result = await run_cli(cluster, replica, "import", lines_path)
+        assert result.returncode == 0 or "erased" in result.stderr, result.stderr
+        await cluster.wait_until_replicated()
+        memory_ids = await ApiClient(cluster).list_ids(replica)
+        with check_promise():
+            assert memory_ids == []
+
+
+@mark_known_issue("the first purge of a new disk writes merging updates", is_deterministic=False)
+async def test_restore_keeps_origin_of_merged_memory(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, writers = ApiClient(cluster), cluster.replicas[::2]
+        await client.put_memory(writers[0], "drink", "tea")
+        await purge_replicas(cluster)
+        async with partition_regions(cluster):
+            for replica in writers:
+                await client.patch_memory(replica, "drink", {"metadata_patch": {replica.name: 1}})
+        expected = await client.get_memory(writers[0], "drink")
+        backup_path = await create_backup(cluster)
+    async with run_restored_cluster(tmp_path, backup_path) as cluster:
+        await poll_for_first_purge(cluster.replicas[0])
+        actual = await ApiClient(cluster).get_memory(cluster.replicas[0], "drink")
+    with check_promise():
+        assert (actual["origin"], actual["sequence"]) == (expected["origin"], expected["sequence"])
