@@ -58,6 +58,12 @@ def substitute_values(request, *, is_stateful, is_valid):
     # The 409 for a repeated key would pass as the refusal of invalid data.
     if 1 <= len(headers.get("Idempotency-Key", "")) < MAX_IDEMPOTENCY_KEY_BYTES:
         headers["Idempotency-Key"] = str(next(IDEMPOTENCY_KEYS))
+    if is_valid and "Recall-Key-Time" in headers:
+        status = send_request("GET", urljoin(request.url, "/v1/status"))
+        headers["Recall-Key-Time"] = status.headers["Recall-Time"]
+        headers["Idempotency-Key"] = str(next(IDEMPOTENCY_KEYS))
+        # The time of a first attempt expires after 500 ms.
+        headers.pop("Recall-First-Attempt", None)
     # A hidden write would undo the deletes whose effect the stateful phase checks.
     if headers.get("If-Match", "*") != "*" and not is_stateful:
         response = send_request("PUT", request.url, json={"text": "", "embedding": None})

@@ -21,6 +21,8 @@ OPTION_HEADERS = {
     "first_attempt": "Recall-First-Attempt",
     "idempotency_key": "Idempotency-Key",
     "if_match": "If-Match",
+    "key_time": "Recall-Key-Time",
+    "read_for_update": "Recall-Read-For-Update",
     "token": "Recall-Token",
 }
 

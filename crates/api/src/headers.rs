@@ -6,6 +6,10 @@ pub const TOKEN: &str = "recall-token";
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// Request: `true` if the timestamped key has never been sent before.
 pub const FIRST_ATTEMPT: &str = "recall-first-attempt";
+/// Request: the time at which all attempts with an opaque key take effect.
+pub const KEY_TIME: &str = "recall-key-time";
+/// Request: `true` if a read must also reflect all that its session has read.
+pub const READ_FOR_UPDATE: &str = "recall-read-for-update";
 /// Request: `replica` or `region`.
 pub const DURABILITY: &str = "recall-durability";
 /// Request and response: identifies the request in the replica's log.

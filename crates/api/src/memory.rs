@@ -73,7 +73,7 @@ pub struct LogEntry<'a> {
     /// In a trace: the concurrent write that has overridden this one, or a field that it wrote.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lost_to: Option<EntryId>,
-    /// Whether an erasure wrote this update, which stores a merged state and changes no field.
+    /// Whether an erasure or a late put wrote this update, which only stores a merged state.
     #[serde(default, skip_serializing_if = "is_false")]
     pub merged: bool,
 }

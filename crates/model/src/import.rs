@@ -21,7 +21,7 @@ pub enum ImportOutcome {
     Created,
     /// The memory exists with the same text, metadata and embedding.
     Unchanged,
-    /// The memory exists with other content.
+    /// The memory exists with other content. With `overwrite`, a later write has superseded the put.
     Different,
     Deleted,
     Erased,

@@ -15,8 +15,8 @@ use crate::{
 };
 
 const SIGNATURE_BYTES: usize = 16;
-/// Reads accumulate only while a member is unreachable. This bounds them to about 700 characters.
-const MAX_READ_ORIGIN_COUNT: usize = 24;
+/// Observations accumulate only while a member is unreachable. These take about 700 characters.
+const MAX_OBSERVATION_COUNT: usize = 24;
 
 /// The cluster-wide secret that signs tokens.
 #[derive(Clone)]
@@ -50,6 +50,8 @@ pub struct Token {
     /// The same for the other entries that its answers depended on. No update waits for those, but
     /// a write that supersedes one is no conflict.
     observations: Vec<ReadPosition>,
+    /// Zero, or a time at which the origins of all reads that were omitted from `reads` had finished.
+    pub omitted_reads_time: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +80,6 @@ impl ReadPosition {
     fn insert_into(self, positions: &mut Vec<Self>) {
         positions.retain(|own| own.incarnation != self.incarnation);
         positions.insert(positions.partition_point(|own| own.timestamp >= self.timestamp), self);
-        positions.truncate(MAX_READ_ORIGIN_COUNT);
     }
 }
 
@@ -190,12 +191,15 @@ impl Token {
     pub fn record_read(&mut self, read: ReadPosition) {
         if !self.includes_read(&read) {
             read.insert_into(&mut self.reads);
+            let entry_id = (read.incarnation, read.sequence);
+            self.observations.retain(|each| !each.is_covered_by(std::iter::once(entry_id)));
         }
     }
 
     pub fn record_observation(&mut self, observation: ReadPosition) {
         if !observation.is_covered_by(self.iter_entry_ids()) {
             observation.insert_into(&mut self.observations);
+            self.observations.truncate(MAX_OBSERVATION_COUNT);
         }
     }
 
@@ -239,6 +243,7 @@ impl Token {
         }
         self.timestamp = self.timestamp.max(other.timestamp);
         self.known_member_count = self.known_member_count.max(other.known_member_count);
+        self.omitted_reads_time = self.omitted_reads_time.max(other.omitted_reads_time);
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
         other.writes.iter().for_each(|write| self.insert_write(*write));
         self.summary.merge_summary(&other.summary);
@@ -253,6 +258,7 @@ impl Token {
         };
         self.timestamp >= other.timestamp
             && self.known_member_count >= other.known_member_count
+            && self.omitted_reads_time >= other.omitted_reads_time
             && other.omitted.iter().all(|omitted| self.includes_omitted_write(omitted))
             && other.writes.iter().all(includes_write)
             && self.summary.includes_summary(&other.summary)
@@ -315,6 +321,10 @@ impl Token {
         let bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
         let mut bytes = self.summary.append_to(bytes, &self.writes);
+        if self.omitted_reads_time != Timestamp(0) {
+            bytes = postcard::to_extend(&self.omitted_reads_time, bytes)
+                .expect("integers always serialize");
+        }
         bytes.extend(key.sign_payload(&bytes));
         URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
@@ -356,15 +366,18 @@ impl Token {
         // The tokens of release 0.2.0 end here.
         let (date_offset_seconds, remainder) =
             postcard::take_from_bytes(remainder).unwrap_or_default();
+        let (summary, remainder) = WriteSummary::decode(remainder, &writes);
         Some(Self {
             timestamp,
             date_offset_seconds,
             known_member_count,
-            summary: WriteSummary::decode(remainder, &writes),
+            summary,
             writes: writes.into(),
             omitted,
             reads,
             observations,
+            // The tokens of release 0.3.0 end before this.
+            omitted_reads_time: postcard::from_bytes(remainder).unwrap_or_default(),
         })
     }
 }

@@ -42,6 +42,10 @@ pub struct ClusterView {
     token_origin_count: usize,
     /// Every member has reported the earlier entries that it holds. Zero while one is unreachable.
     reported_before: Timestamp,
+    /// Whether all reachable members hold the same entries of every finished origin.
+    are_finished_origins_settled: bool,
+    /// The time at which this view was published.
+    version_time: Timestamp,
     pub clocks: PeerClocks,
     /// See `Token::date_offset_seconds`.
     date_offset_seconds: i64,
@@ -74,6 +78,26 @@ impl ClusterView {
         token.date_offset_seconds = self.date_offset_seconds;
         token.prune_omitted_writes(&self.held_by_all);
         token.retain_reads(|read| self.is_replicating(read));
+        if self.holds_omitted_reads(token) {
+            token.omitted_reads_time = Timestamp(0);
+        }
+    }
+
+    /// Removes the reads of finished origins that `watermark` has, and records that in `token`.
+    pub fn omit_finished_reads(&self, token: &mut Token, watermark: &VersionVector) {
+        let is_required = |read: &ReadPosition| {
+            self.is_active(read.incarnation) || !watermark.contains(read.incarnation, read.sequence)
+        };
+        if !token.reads().iter().all(is_required) {
+            token.retain_reads(is_required);
+            token.omitted_reads_time = token.omitted_reads_time.max(self.version_time);
+        }
+    }
+
+    /// Whether every member is known to hold all that `omit_finished_reads` removed from `token`.
+    pub fn holds_omitted_reads(&self, token: &Token) -> bool {
+        token.omitted_reads_time == Timestamp(0)
+            || token.omitted_reads_time < self.reported_before && self.are_finished_origins_settled
     }
 
     /// False if every member holds the entry, or none does: a read can return an unacknowledged
@@ -266,6 +290,9 @@ impl Replicator {
             held_by_all: self.pruning.held_by_all.clone(),
             token_origin_count: self.settings.token_origin_count,
             reported_before,
+            are_finished_origins_settled: (self.active_origins.iter())
+                .all(|origin| !self.finished.contains(&origin.incarnation)),
+            version_time,
             clocks,
             date_offset_seconds: compute_offset_seconds(version_time, date),
             is_clock_behind: self.synchronizer.is_behind(),

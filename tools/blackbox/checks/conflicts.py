@@ -75,6 +75,13 @@ class ConflictModel:
             return False
         if self._list_met_deletes(loser) or self._list_met_deletes(winner):
             return False
+        kept_updates = self._history.list_kept_updates(loser)
+        if any(field in list_overridden_fields(each, loser) for each in kept_updates):
+            return False
+        if winner.op == "delete" and precedes_update(winner, loser):
+            has_erase = self._history.list_versions(loser.assistant, "")
+            if not has_erase and self._causality.has_held(winner, loser):
+                return True
         # `winner` can also have seen the value in an update that stores it.
         return not any(
             each is winner or self._causality.can_have_seen(winner, each)
@@ -108,6 +115,9 @@ class ConflictModel:
     def _verify_report(self, loser: Entry, winner: Entry, fields: frozenset[str]) -> str | None:
         pairs = itertools.product(self._list_operations(winner), self._list_operations(loser))
         possible = {field for pair in pairs for field in list_overridden_fields(*pair)}
+        kept_updates = list_updates_kept_by(self._history, loser)
+        if winner.op == "update" and winner.version[0] < loser.timestamp < winner.timestamp:
+            possible.update(*map(list_written_fields, kept_updates))
         if any(field.startswith(KEY_PREFIX) for field in possible):
             possible.add(UNNAMED_KEY)
         if are_tombstones(loser, winner) or not fields or not fields <= possible:
@@ -118,11 +128,12 @@ class ConflictModel:
             for delete in self._list_met_deletes(entry)
         ):
             return "although one of them met a later delete"
-        return "which had seen it" if self._causality.has_seen(winner, loser) else None
+        is_seen = self._causality.has_seen(winner, loser) and not precedes_update(winner, loser)
+        return "which had seen it" if is_seen else None
 
     def _list_intermediates(self, loser: Entry, winner: Entry, field: str) -> list[Entry]:
         """Returns the writes of `field` that certainly follow `loser` before `winner` does."""
-        if can_be_late(loser):
+        if can_be_late(loser) or loser.kept_updates:
             return []
         lost, won = max(list_positions(loser, field)), min(list_positions(winner, field))
         return [
@@ -141,6 +152,20 @@ class ConflictModel:
 
 def are_tombstones(*entries: Entry) -> bool:
     return all(entry.op in TOMBSTONES for entry in entries)
+
+
+def precedes_update(entry: Entry, update: Entry) -> bool:
+    """Whether `entry` was requested before `update`, and so cannot have replaced it knowingly."""
+    return update.op == "update" and any(
+        entry.write_timestamp < each.write_timestamp for each in update.kept_updates or [update]
+    )
+
+
+def list_updates_kept_by(history: TenantHistory, entry: Entry) -> list[Entry]:
+    """Returns the later updates that a put, or an update in its batch, can have kept."""
+    merges = (e for e in history.list_generation(entry) if e.entry_id[0] == entry.entry_id[0])
+    is_put = entry.version[0] == entry.timestamp
+    return [update for merge in merges for update in merge.kept_updates] if is_put else []
 
 
 def iterate_successors(
@@ -257,6 +282,7 @@ def verify_superseded_flag(
     if entry.op == "delete":
         winners, held = select_undeleted(winners, held), select_undeleted(held, winners)
     if entry.entry_id in attempt.superseded_receipts:
+        winners += list_updates_kept_by(history, entry)
         return None if winners else f"has superseded for {entry}, but met no later write"
     for winner in held:
         if list_overridden_fields(winner, entry, is_certain=True):

@@ -27,7 +27,9 @@ def find_dead_markers(history: TenantHistory, watermark: Sequences) -> dict[str,
     versions = list_versions_at(history, watermark)
     live = {marker for version in versions for marker in list_markers(version.state.body)}
     owners = defaultdict(list)
-    for entry in (each for each in history.entries.values() if not each.is_merged):
+    for entry in (
+        each for each in history.entries.values() if each.kept_updates or not each.is_merged
+    ):
         for marker in {marker for state in entry.states for marker in list_markers(state.body)}:
             # An update of a lagging replica copies a dead value, which does not revive it.
             is_copied = entry.change and marker not in list_markers(entry.change.operation)

@@ -72,6 +72,8 @@ class Entry:
     """What the entry stores. There are several if the history does not show what an update read."""
     base: "Entry | None" = None
     """The entry of the memory whose ETag an update sent in `If-Match`."""
+    kept_updates: list["Entry"] = field(default_factory=list)
+    """For the merging update of a late put: copies, in its generation, of what it can have kept."""
 
     @property
     def write_key(self) -> str | None:

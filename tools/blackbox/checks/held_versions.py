@@ -12,6 +12,7 @@ from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.inference import get_expected_body, get_held_watermark
 from tools.blackbox.checks.model import build_models, get_recorded_watermark, list_entries_at
 from tools.blackbox.checks.ordering import find_erase_survivors, verify_supersession
+from tools.blackbox.checks.positions import list_written_fields
 from tools.blackbox.recording import Outcome
 
 
@@ -47,6 +48,8 @@ def check_held_versions(history: TenantHistory) -> Iterator[str]:
     index = VersionIndex(history)
     for attempt, held in iterate_commits(history):
         first, assistant = attempt.commit[0], attempt.fields["assistant"]
+        if attempt.is_retry and attempt.is_identified:
+            yield from verify_kept_updates(history, attempt, held)
         if attempt.is_retry or ("timestamp" in attempt.fields and not attempt.is_identified):
             continue
         if first.op == "erase":
@@ -62,6 +65,36 @@ def check_held_versions(history: TenantHistory) -> Iterator[str]:
             previous, erase = (index.find_winner(assistant, each, held) for each in (entry.id, ""))
             if problem := verify_supersession(entry, previous, erase):
                 yield f"{attempt}: {problem}, which its process held"
+
+
+def verify_kept_updates(history: TenantHistory, attempt: Attempt, held: Sequences) -> Iterator[str]:
+    """A put keeps the text and metadata that a live memory got after the time of its key."""
+    replacements = {each.id: each for each in attempt.commit if each.op != "update"}
+    for put in (each for each in replacements.values() if each.op == "put"):
+        versions, erases = (history.list_versions(put.assistant, each) for each in (put.id, ""))
+        starts = [
+            each.version[0]
+            for each in versions + erases
+            if each.op != "update" and each.attempt is not attempt
+        ]
+        states = [
+            state
+            for each in history.list_generation(put)
+            if each.kept_updates
+            for state in each.states
+        ]
+        latest = max(
+            (each.timestamp for state in states for each in state.get_changes()), default=0
+        )
+        for update in versions:
+            if (
+                max(starts, default=0) <= update.version[0] < put.timestamp
+                and update.op == "update"
+                and update.write_timestamp > max(put.timestamp, latest)
+                and list_written_fields(update) - {"embedding"}
+                and history.origins.is_covered(update.entry_id, held)
+            ):
+                yield f"{attempt}: {put} undoes the later {update}, which its process held"
 
 
 def get_arrival_watermark(history: TenantHistory, entry: Entry) -> Sequences:

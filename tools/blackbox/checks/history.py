@@ -1,6 +1,7 @@
 """Loads the history of the cluster and of one tenant."""
 
 import bisect
+import dataclasses
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -129,6 +130,8 @@ class TenantHistory:
         self._versions: dict[str, dict[str, list[Entry]]] = defaultdict(dict)
         for entry in sorted(self.entries.values(), key=lambda entry: entry.version):
             self._versions[entry.assistant].setdefault(entry.id, []).append(entry)
+        for entry in self.entries.values():
+            entry.kept_updates = self._find_kept_updates(entry) if entry.is_merged else []
         self.unexplained_updates = list(self._infer_states())
 
     def list_ids(self, assistant: str) -> list[str]:
@@ -145,6 +148,10 @@ class TenantHistory:
             for search in (bisect.bisect_left, bisect.bisect_right)
         )
         return versions[start:end]
+
+    def list_kept_updates(self, entry: Entry) -> list[Entry]:
+        """Returns the updates of earlier generations that the generation of `entry` can contain."""
+        return [update for each in self.list_generation(entry) for update in each.kept_updates]
 
     def get_commit_times(self, entry: Entry) -> range:
         """Returns the version times at which the replica of `entry` can have committed it."""
@@ -184,6 +191,23 @@ class TenantHistory:
             else:
                 written = self.origins.encode_watermark(dict(request.receipts))
                 held[process] = np.maximum(held[process], written)
+
+    def _find_kept_updates(self, merge: Entry) -> list[Entry]:
+        """The merging updates of late puts directly follow the other entries of their commit."""
+        (origin, sequence), generation = merge.entry_id, merge.version[0]
+        earlier = (self.entries.get((origin, each)) for each in reversed(range(sequence)))
+        last = next(each for each in earlier if not (each and each.is_merged))
+        if not last or not any(
+            each.op == "put" and each.attempt is last.attempt
+            for each in self.list_generation(merge)
+        ):
+            return []
+        return [
+            dataclasses.replace(each, version=(generation, *each.version[1:]))
+            for each in self.list_versions(merge.assistant, merge.id)
+            if each.op == "update"
+            and each.version[0] < generation < each.write_timestamp < merge.timestamp
+        ]
 
     def _infer_states(self) -> Iterator[Entry]:
         generations = defaultdict(list)

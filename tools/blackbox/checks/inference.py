@@ -64,6 +64,7 @@ class UpdateSources:
             if is_later or entry.earliest_time > update.latest_time:
                 continue
             self._entries[entry.change] = entry
+            self._entries |= {each.change: each for each in entry.kept_updates if each.change}
             is_held = entry is update or origins.is_covered(entry.entry_id, watermark)
             if is_held:
                 self._held.add(entry.change)

@@ -1,5 +1,7 @@
 """Which fields an entry writes, and how the writes of one field order."""
 
+import itertools
+
 from tools.blackbox.checks.events import Entry
 
 WHOLE_FIELDS = frozenset(("text", "embedding", "metadata", "created_at"))
@@ -36,6 +38,9 @@ def list_overridden_fields(winner: Entry, loser: Entry, is_certain: bool = False
     """Unless `is_certain`, includes ties and the fields whose order the history does not show."""
     if loser.op == "erase" or winner is loser:
         return set()
+    if winner.kept_updates or loser.kept_updates:
+        pairs = itertools.product(winner.kept_updates or [winner], loser.kept_updates or [loser])
+        return {name for pair in pairs if not is_certain for name in list_overridden_fields(*pair)}
     if (winner.write_key, winner.write_timestamp) == (loser.write_key, loser.write_timestamp):
         return set()
     combine = all if is_certain else any

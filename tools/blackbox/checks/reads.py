@@ -240,7 +240,7 @@ def can_be_named(history: TenantHistory, read: Read, entry_id: EntryId, change: 
         return True
     return any(change in state.get_changes() for state in entry.states) and any(
         not history.origins.is_covered((each.entry_id[0], 1), read.watermark)
-        for each in history.list_generation(entry)
+        for each in history.list_generation(entry) + history.list_kept_updates(entry)
         if each.change == change
     )
 
@@ -316,7 +316,8 @@ def check_memory_contents(history: TenantHistory) -> Iterator[str]:
         elif (memory.assistant, memory.id) != (entry.assistant, entry.id):
             yield f"{memory} names the {entry}"
         elif entry.op == "update":
-            changes = filter(None, (each.change for each in history.list_generation(entry)))
+            writers = history.list_generation(entry) + history.list_kept_updates(entry)
+            changes = filter(None, (each.change for each in writers))
             if all(memory.text != change.operation.get("text") for change in changes):
                 yield f"{memory} has a text that no client wrote in its generation"
         elif not any(Version(entry, state).matches_memory(memory) for state in entry.states):

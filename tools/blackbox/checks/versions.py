@@ -60,9 +60,8 @@ def list_update_times(history: TenantHistory, version: Version) -> list[range]:
     latest = max(entry.write_timestamp, *(change.timestamp for change in changes))
     # A late update can also have read one that supplies no other field.
     timestamps = range(latest, max(latest, entry.timestamp) + 1)
-    entries = (
-        each for each in history.list_generation(entry) if each.write_timestamp in timestamps
-    )
+    writers = history.list_generation(entry) + history.list_kept_updates(entry)
+    entries = (each for each in writers if each.write_timestamp in timestamps)
     return list_default_times(history, entries)
 
 

@@ -14,7 +14,7 @@ from tools.blackbox.recording import STEP_LIMIT_NS, Json, Outcome, get_replica_n
 # The workload sends only valid requests, so any other error is the product's.
 EXPECTED_ERRORS = {
     404: {"not_found"},
-    409: {"invalid_timestamp"},
+    409: {"invalid_timestamp", "idempotency_conflict"},
     410: {"session_write_lost"},
     412: {"precondition_failed"},
     422: {"embedding_mismatch"},
@@ -163,7 +163,8 @@ def check_version_fields(history: TenantHistory) -> Iterator[str]:
         elif entry.op != "update":
             is_valid = generation == revision == entry.timestamp
         elif entry.is_merged:
-            is_valid = revision == entry.timestamp and len(history.list_generation(entry)) > 2
+            source_count = len(history.list_generation(entry)) - 1 + len(entry.kept_updates)
+            is_valid = revision == entry.timestamp and source_count > 1
         elif entry.base:
             is_valid = (generation, revision) == (entry.base.version[0], entry.timestamp)
         else:
@@ -190,12 +191,23 @@ def check_generated_ids(history: TenantHistory) -> Iterator[str]:
         commits = [attempt.commit for attempt in attempts if attempt.commit]
         history.counts["total", "writes_with_several_commits"] += len(commits) > 1
         ids = {tuple(entry.id for entry in commit if entry.op == "add") for commit in commits}
-        # After the retention, an opaque key of a deleted memory names a new write.
-        has_expired = "timestamp" not in attempts[0].fields and any(
-            history.cluster.is_past_retention(commit[0], attempts[-1].end) for commit in commits
-        )
-        if len(ids) > 1 and not has_expired:
+        if len(ids) > 1:
             yield f"the attempts of {attempts[0]} added different memories: {ids}"
+    for attempt in history.attempts:
+        error = attempt.fields["response"].get("error", {})
+        if error.get("code") == "idempotency_conflict" and not is_expired_add(history, attempt):
+            yield f"{attempt} repeats no expired add of a removed memory, but got {error}"
+
+
+def is_expired_add(history: TenantHistory, attempt: Attempt) -> bool:
+    return attempt.has_opaque_key and any(
+        removal.op in ("delete", "erase") and removal.earliest_time < attempt.end
+        for add in history.entries.values()
+        if (add.op, add.write_key) == ("add", attempt.fields["key"])
+        and history.cluster.is_past_retention(add, attempt.end)
+        for memory_id in (add.id, "")
+        for removal in history.list_versions(add.assistant, memory_id)
+    )
 
 
 def check_attempt_versions(history: TenantHistory) -> Iterator[str]:

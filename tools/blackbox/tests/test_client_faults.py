@@ -3,6 +3,7 @@
 import signal
 
 from tools.blackbox.harness.faults import partition_links
+from tools.blackbox.recording import parse_token_timestamp
 from tools.blackbox.tests.scenario import (
     ASSISTANT,
     create_delete,
@@ -47,6 +48,22 @@ async def test_late_attempts_do_not_undo_later_writes(tmp_path):
             page = await cluster.post_until_accepted(late_replica, path)
             actual[name] = [memory["text"] for memory in page["memories"]]
         assert actual == {name: texts for name, (_, _, texts) in cases.items()}
+
+
+async def test_late_put_keeps_a_later_update_and_late_delete_reports_it(tmp_path):
+    writes = {"a": create_put("a", "late"), "b": create_delete("b")}
+    async with run_scenario(tmp_path, region_count=1, replicas_per_region=2) as cluster:
+        replica = cluster.replicas[0]
+        for memory_id, write in writes.items():
+            session = create_session(cluster)
+            await write_until(cluster, replica, create_put(memory_id, "first"))
+            memory = await get_until(cluster, replica, memory_id, session=session)
+            write.timestamp = parse_token_timestamp(session.token) + 1
+            await write_until(cluster, replica, create_patch(memory, text="later", embedding=2))
+            await write_until(cluster, replica, write)
+            trace = await get_until(cluster, replica, memory_id, kind="trace")
+            assert len(trace["conflicts"]) == 1
+        assert (await get_until(cluster, replica, "a"))["text"] == "later"
 
 
 async def test_concurrent_updates_merge_and_their_conflicts_are_reported(tmp_path):

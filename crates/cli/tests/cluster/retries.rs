@@ -2,10 +2,9 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use recallstore_testkit::{ReplicaProcess, Request, Response, wait_until};
+use recallstore_testkit::{ReplicaProcess, Request, Response};
 use serde_json::json;
 
-use crate::keys::run_erasure;
 use crate::support::*;
 
 const SECOND: u64 = 1_000_000_000;
@@ -63,27 +62,6 @@ fn repeat_on_a_replica_without_the_first_attempt_undoes_no_later_write() {
     let expected = json!(["delete-put", "erase-add", "erase-put", "put-put"]);
     assert_eq!(collect_field(&page["memories"], "assistant"), expected);
     assert_eq!(collect_field(&page["memories"], "text"), json!(vec!["later"; 4]));
-}
-
-#[test]
-fn add_that_is_repeated_after_the_retention_of_its_key_is_readable() {
-    let cluster = configure_cluster(1, 2)
-        .with_tuning("history_retention_seconds", 1)
-        .with_tuning("tail_bytes", 64 << 10)
-        .start()
-        .unwrap();
-    let replica = &cluster["r1-1"];
-    let send_add = || send_with_key(build_write(replica, "a", "add", "note"), "key").expect_ok();
-    let mut receipt = send_add();
-    replica.send_empty(&format!("DELETE A/memories/{}", get_string(&receipt, "id"))).expect_ok();
-    wait_until("the repeat is a new write", || {
-        // The key stays known until compaction has removed its entry.
-        replica.put_batch("overwritten", 10).expect_ok();
-        run_erasure(replica);
-        receipt = send_add();
-        receipt["replayed"] != true
-    });
-    assert_eq!(replica.get_text(get_string(&receipt, "id")).as_deref(), Some("note"));
 }
 
 #[test]

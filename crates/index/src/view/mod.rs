@@ -47,6 +47,8 @@ pub struct AssistantView {
     newest: (Timestamp, Version),
     /// The entries of the tombstones that a repack has dropped.
     dropped_entries: Dependencies,
+    /// The last delete or erase of each origin.
+    removals: Dependencies,
     is_last_part: bool,
     /// Dangling unless the view is cached.
     owner: Weak<CachedAssistant>,
@@ -93,6 +95,7 @@ impl AssistantView {
             content_end,
             newest,
             dropped_entries,
+            removals: Dependencies::default(),
             is_last_part: true,
             owner,
         }
@@ -139,6 +142,11 @@ impl AssistantView {
     /// Returns the latest timestamp of any write, delete or erase, with its version.
     pub fn get_newest_version(&self) -> (Timestamp, Version) {
         self.newest
+    }
+
+    /// Yields the last delete or erase of each origin.
+    pub fn iter_removal_ids(&self) -> impl Iterator<Item = (Incarnation, Sequence)> {
+        self.removals.iter()
     }
 
     pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = Record<'_>> {
@@ -211,6 +219,9 @@ impl AssistantView {
     fn add_segment(&mut self, mut added: Segment) {
         for slot in added.chunks.iter().flat_map(|chunk| chunk.chunk.data().slots) {
             self.content_end = self.content_end.max(slot.position + 1);
+            if slot.has_content == 0 && slot.is_bare == 0 {
+                self.removals.extend([slot.version.entry_id()]);
+            }
             if slot.timestamp() > self.newest.0 {
                 self.newest = (slot.timestamp(), slot.version);
             }

@@ -184,12 +184,17 @@ impl<'a> Entry<'a> {
     }
 
     /// Whether this write's replica already held a later write of one of its fields.
-    #[inline]
     pub fn is_superseded(self) -> bool {
+        self.iter_lost_fields().any(|field| field != FieldId::UPDATED_AT)
+    }
+
+    /// Whether this write lost to, or overrode, a later write that its replica held.
+    #[inline]
+    pub fn is_late_write(self) -> bool {
         !self.find_section(SectionKind::LostFields).is_empty()
     }
 
-    /// Whether a purge wrote this update, which stores a merged state and writes no field.
+    /// Whether a purge or a late put wrote this update, which only stores a merged state.
     pub fn is_merging_update(self) -> bool {
         self.operation() == OperationKind::Update
             && self.writer().is_none()

@@ -133,10 +133,15 @@ impl<'a> FieldHistory<'a> {
     fn new(history: &'a History<'a>, field: FieldId) -> Self {
         let mut result =
             Self { history, field, attempts: BTreeMap::new(), overriders: BTreeMap::new() };
-        for write in history.writes.iter().filter(|write| write.writes_field(field)) {
-            result.attempts.entry(write.id).or_default().push(write);
+        // An update of the embedding can raise the position of an imported text.
+        let overridden = if field == FieldId::TEXT { FieldId::EMBEDDING } else { field };
+        for write in history.writes.iter().filter(|write| write.writes_field(overridden)) {
+            if write.writes_field(field) {
+                result.attempts.entry(write.id).or_default().push(write);
+            }
             let position = write.get_position(field);
-            if !write.is_late(field) && write.find_replaced_position(field) < Some(position) {
+            let is_applied = !write.is_late(field) || write.keeps_field(field);
+            if is_applied && write.find_replaced_position(field) < Some(position) {
                 result.overriders.entry(position).or_default().push(write);
             }
         }
@@ -203,7 +208,10 @@ impl<'a> FieldHistory<'a> {
                 || self.history.iter_seen_entries(winner).any(has_value)
         };
         let winner = winners.last().copied().filter(can_conflict)?;
-        (!winners.iter().any(may_have_seen)).then_some(winner)
+        // No request was made in the knowledge of a later one, whatever its replica held.
+        let is_undone = winner.get_position(self.field).get_timestamp() < position.get_timestamp()
+            && !winners.iter().any(|winner| winner.keeps_field(self.field));
+        (is_undone || !winners.iter().any(may_have_seen)).then_some(winner)
     }
 
     /// Whether `winner` lists one of `attempts` as seen, or an entry that has not arrived.
@@ -214,10 +222,11 @@ impl<'a> FieldHistory<'a> {
 
     /// Returns the write that the replica of the `late` attempt already held.
     fn find_superseder(&self, late: &WriteSummary) -> Option<&'a WriteSummary> {
+        let is_kept = late.keeps_field(self.field);
         let is_other = |write: &&WriteSummary| {
             write.id != late.id
                 && !write.has_seen_entry(late.version)
-                && (late.version.is_update() || write.version > late.version)
+                && (late.version.is_update() || is_kept || write.version > late.version)
         };
         let held = late.find_replaced_position(self.field).and_then(|held| {
             let seen = self.history.iter_seen_entries(late).filter(is_other);
@@ -228,7 +237,8 @@ impl<'a> FieldHistory<'a> {
                 Some(held)
             }
         });
-        let writer = held.filter(|held| *held >= late.get_position(self.field)).and_then(|held| {
+        let held = held.filter(|held| is_kept || *held >= late.get_position(self.field));
+        let writer = held.and_then(|held| {
             let writers =
                 self.overriders.get(&held).into_iter().flatten().copied().filter(is_other);
             // Another attempt can have been made after `late`, and does not show that it held it.

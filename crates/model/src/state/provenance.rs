@@ -11,6 +11,7 @@ use crate::{Entry, Incarnation, Sequence, Timestamp};
 pub struct Provenance {
     pub replaced: ReplacedState,
     /// The fields in which the write arrived superseded, sorted. `ROOT` stands for all of them.
+    /// `UPDATED_AT` is no loss: it marks a write that can have overridden a later, held update.
     pub lost_fields: Vec<FieldId>,
     /// Marks the revisions that an update wrote itself. A merging update has none.
     pub writer: Option<WriterId>,
@@ -56,6 +57,11 @@ impl Position {
         // A later embedding does not move its text.
         let latest = if field == FieldId::TEXT { container } else { latest };
         Self { generation, rank: (normalize(container), normalize(latest)) }
+    }
+
+    /// Returns the time of the request that wrote the value.
+    pub fn get_timestamp(self) -> Timestamp {
+        self.rank.1.timestamp.max(self.generation)
     }
 
     /// Whether this only bounds the position of a value that was unreadable.

@@ -82,6 +82,11 @@ pub struct Revision {
 }
 
 impl Revision {
+    /// The revision of an imported text for which an update has written an embedding. No import
+    /// replaces that text, and every update of the text does.
+    pub const ABOVE_IMPORTS: Self =
+        Self { timestamp: Timestamp(u32::MAX as u64), writer: WriterId(0) };
+
     pub fn get_greatest_at(timestamp: Timestamp) -> Self {
         Self { timestamp, writer: WriterId(u64::MAX) }
     }
@@ -138,6 +143,11 @@ impl<'a> FieldRevisions<'a> {
         self.iter().filter(|(field, _)| predicate(*field)).collect()
     }
 
+    /// Selects the revisions after `timestamp`. An embedding counts only with its text.
+    pub fn select_later_than(&self, timestamp: Timestamp) -> FieldRevisions<'static> {
+        self.select_fields(|field| self.get_rank(field).0.timestamp > timestamp)
+    }
+
     /// Takes each field from the table that has its greatest revision, or from the first such one.
     pub fn merge_tables<'b>(
         tables: impl Iterator<Item = &'b Self> + Clone,
@@ -171,6 +181,15 @@ impl<'a> FieldRevisions<'a> {
             !is_written(*field) && !field.get_container().is_some_and(is_written)
         });
         *self = kept.chain(fields.iter().map(|field| (*field, revision))).collect();
+    }
+
+    /// Raises an imported text to `Revision::ABOVE_IMPORTS`, and keeps the revision of its embedding.
+    pub fn protect_imported_text(&mut self) {
+        let source = self.get_revision(self.find_listed_field(FieldId::TEXT));
+        if source != Revision::default() && source.is_from_import() {
+            let others = self.iter().filter(|(field, _)| *field != FieldId::TEXT);
+            *self = others.chain([(FieldId::TEXT, Revision::ABOVE_IMPORTS)]).collect();
+        }
     }
 
     pub(super) fn get_rank(&self, field: FieldId) -> Rank {

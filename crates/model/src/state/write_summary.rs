@@ -11,6 +11,8 @@ pub(super) enum WriteId {
     Add(Revision),
     /// An update, put or delete that has an idempotency key.
     Keyed(WriterId),
+    /// The merging update of a late put, which writes the fields of later updates again.
+    KeptFields(WriterId),
     KeylessUpdate(Revision),
     /// The origin and the timestamp of a frame without an idempotency key.
     KeylessFrame(Incarnation, Timestamp),
@@ -37,7 +39,9 @@ impl From<Entry<'_>> for WriteSummary {
         let (version, revisions) = (entry.version(), entry.field_revisions());
         let (replaced, writer) = (entry.replaced_state(), entry.writer());
         let request = entry.request().map(|request| WriterId::new(&request.to_seed(), 0));
+        let has_kept_fields = request.is_some() && entry.is_merging_update();
         let is_own = |revision: Revision| match replaced {
+            Some(_) if has_kept_fields => revision.timestamp > version.generation,
             Some(_) => writer == Some(revision.writer),
             None => {
                 revision.timestamp == entry.timestamp()
@@ -51,6 +55,7 @@ impl From<Entry<'_>> for WriteSummary {
             _ if entry.operation() == OperationKind::Add => {
                 WriteId::Add(revisions.get_revision(FieldId::ROOT))
             }
+            (Some(request), _) if has_kept_fields => WriteId::KeptFields(request),
             (Some(request), _) if version.is_update() => WriteId::Keyed(writer.unwrap_or(request)),
             (Some(request), _) => WriteId::Keyed(request.to_whole_request()),
             (None, Some((_, revision))) => WriteId::KeylessUpdate(*revision),
@@ -123,6 +128,11 @@ impl WriteSummary {
     pub(super) fn can_be_continued(&self) -> bool {
         !self.is_late(FieldId::ROOT)
             && self.find_replaced_generation() <= Some(self.version.generation)
+    }
+
+    /// Whether this is a late put that started its generation, but kept a later value of `field`.
+    pub(super) fn keeps_field(&self, field: FieldId) -> bool {
+        !self.version.is_update() && self.is_late(field) && !self.is_late(FieldId::ROOT)
     }
 
     /// Whether this attempt arrived superseded in `field`.

@@ -74,14 +74,14 @@ impl WriteSummary {
     }
 
     /// The tokens of releases before 0.3.0 have no summary, so any earlier entry of the origins of
-    /// their `writes` can be the session's.
-    pub fn decode(bytes: &[u8], writes: &[(Incarnation, Sequence)]) -> Self {
-        let decoded = postcard::from_bytes::<(Vec<EncodedRange>, _, _, _)>(bytes);
-        let (encoded, assistants, has_omitted_origins, reported_loss_count) = decoded
+    /// their `writes` can be the session's. It also returns the bytes after the summary.
+    pub fn decode<'a>(bytes: &'a [u8], writes: &[(Incarnation, Sequence)]) -> (Self, &'a [u8]) {
+        let decoded = postcard::take_from_bytes::<(Vec<EncodedRange>, _, _, _)>(bytes);
+        let ((encoded, assistants, has_omitted_origins, reported_loss_count), remainder) = decoded
             .unwrap_or_else(|_| {
                 let ranges = writes.iter().enumerate().map(|(index, write)| (index, 0, write.1.0));
                 let assistants = BloomFilter(if writes.is_empty() { 0 } else { u64::MAX });
-                (ranges.collect(), assistants, false, 0)
+                ((ranges.collect(), assistants, false, 0), &[][..])
             });
         let mut ranges = WriteRanges::default();
         for (index, distance, length) in encoded {
@@ -90,7 +90,7 @@ impl WriteSummary {
             let first = Sequence(last.0.saturating_sub(length));
             ranges.insert_range(WriteRange { origin, first, last });
         }
-        Self { ranges, assistants, has_omitted_origins, reported_loss_count }
+        (Self { ranges, assistants, has_omitted_origins, reported_loss_count }, remainder)
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use itertools::Itertools;
 use recallstore_model::Version;
-use recallstore_storage::{LogRange, ReadMode, RowKey, StorageResult};
+use recallstore_storage::{LogRange, ReadMode, Row, RowKey, StorageResult};
 
 use super::index::NewCandidates;
 use super::{HistoryReader, MemoryHistory};
@@ -43,7 +43,11 @@ impl ConflictCounter {
         for candidate @ Candidate { key, least_version, range } in retries.into_iter().chain(new) {
             let mut rows = snapshot.rows().list_rows(key, ReadMode::Blocking)?;
             // One more row has the state that a late update found.
-            rows.truncate(rows.partition_point(|row| row.version >= least_version) + 1);
+            let is_older = |row: &Row| {
+                row.version < least_version
+                    && row.version.revision_time() <= least_version.revision_time()
+            };
+            rows.truncate(rows.iter().take_while(|row| !is_older(row)).count() + 1);
             let history = MemoryHistory { erases: reader.find_erases(&rows)?, rows };
             let findings = reader.find_conflicts(&history)?;
             if findings.is_incomplete && self.waiting.len() < MAX_WAITING_COUNT {

@@ -101,7 +101,9 @@ impl<'a> HistoryReader<'a> {
         }
         let stored = history.rows.iter().filter(|row| snapshot.has_entry(row));
         for (greater, lesser) in stored.clone().tuple_windows() {
-            if !self.has_seen(greater, lesser)? {
+            if greater.timestamp() < lesser.version.revision_time()
+                || !self.has_seen(greater, lesser)?
+            {
                 return Ok(true);
             }
         }
@@ -114,7 +116,8 @@ impl<'a> HistoryReader<'a> {
         let mut pairs = stored.filter(|row| row.has_content()).cartesian_product(&self.erases);
         Ok(pairs.any(|(row, (_, erase))| {
             let creation = if row.version.generation.0 == 0 { creation } else { row.creation };
-            is_erased(creation, erase.get_timestamp()) && !erase.has_seen_entry(row.version)
+            is_erased(creation, erase.get_timestamp())
+                && (!erase.has_seen_entry(row.version) || row.timestamp() > erase.get_timestamp())
         }))
     }
 

@@ -73,6 +73,8 @@ impl Replica {
             let (mut byte_count, mut assistant_count) = (0, 0);
             self.visit_views(attempt, scope, start, ReadMode::Blocking, |assistant, view| {
                 byte_count += pinned.push_view(view)?;
+                let (timestamp, _) = view.get_newest_version();
+                view.iter_entry_ids().for_each(|entry_id| attempt.record_read(entry_id, timestamp));
                 assistant_count += usize::from(view.is_last_part());
                 let is_full = view.is_last_part()
                     && (byte_count >= TARGET_PAGE_BYTES || assistant_count == MAX_ASSISTANT_COUNT);

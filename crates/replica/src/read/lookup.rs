@@ -32,7 +32,7 @@ impl Replica {
             }
             memory.read_entry(attempt.snapshot, mode)
         })?;
-        response.context.record_entries(&response.value);
+        self.record_entries(&mut response.context, &response.value);
         Ok(response)
     }
 
@@ -94,7 +94,9 @@ impl Replica {
                     conflicts,
                 }))
             })?;
-        response.context.record_entries(response.value.iter().map(|trace| &trace.current));
+        let traces = response.value.iter();
+        let entries = traces.flat_map(|trace| trace.memory.iter().chain([&trace.current]));
+        self.record_entries(&mut response.context, entries);
         Ok(response)
     }
 

@@ -5,13 +5,14 @@ mod lookup;
 pub(crate) mod request;
 mod scan;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 
 use recallstore_model::{
     ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Timestamp, Token,
     Version,
 };
-use recallstore_storage::{Damage, Directory, ReadMode, Row, StorageError, StorageResult};
+use recallstore_storage::{Damage, Directory, ReadMode, StorageError, StorageResult};
 pub(crate) use scan::MatchedMemory;
 
 use crate::error::Failure;
@@ -21,6 +22,8 @@ use crate::stored_memory::StoredMemory;
 use crate::{ReadContext, ReadResponse, Replica, RequestResult};
 
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// Reads accumulate only while a member is unreachable. These take about 1,400 characters of a token.
+const MAX_TOKEN_READ_COUNT: usize = 48;
 
 /// One attempt at a read.
 #[derive(Clone, Copy)]
@@ -32,11 +35,22 @@ pub(crate) struct ReadAttempt<'a> {
     newest: &'a Cell<(Timestamp, Version)>,
     /// Bounds the timestamps of the entries that the answer depends on without reading them.
     unread_time: &'a Cell<Timestamp>,
-    /// The delete or erase because of which the requested memory is absent.
-    tombstone: &'a Cell<Option<Row>>,
+    /// What the session's next update must wait for, besides the entries in the answer.
+    reads: &'a RefCell<BTreeMap<Incarnation, ReadPosition>>,
 }
 
 impl ReadAttempt<'_> {
+    /// `timestamp` must be at least that of the entry.
+    fn record_read(self, (incarnation, sequence): (Incarnation, Sequence), timestamp: Timestamp) {
+        let read = ReadPosition { incarnation, sequence, timestamp };
+        let mut reads = self.reads.borrow_mut();
+        if reads.get(&incarnation).is_none_or(|other| other.sequence < sequence)
+            && self.snapshot.cluster.is_replicating(&read)
+        {
+            reads.insert(incarnation, read);
+        }
+    }
+
     fn observe_version(self, timestamp: Timestamp, version: Version) {
         self.newest.update(|newest| newest.max((timestamp, version)));
     }
@@ -55,14 +69,23 @@ impl ReadAttempt<'_> {
         for row in memory.heads.winner().into_iter().chain(&memory.erase) {
             self.observe_version(row.timestamp(), row.version);
         }
-        if !memory.is_live() {
-            self.tombstone.set(memory.find_hiding_erase().or(memory.heads.winner()).copied());
+        // On a replica without the delete or erase, the session's update would succeed and then lose.
+        if !memory.is_live()
+            && let Some(row) = memory.find_hiding_erase().or(memory.heads.winner())
+        {
+            self.record_read(row.version.entry_id(), row.timestamp());
         }
         Ok(memory)
     }
 }
 
 impl Replica {
+    /// Fails until this replica holds all that an update with `token` waits for.
+    pub fn check_read_for_update(&self, token: &Token) -> RequestResult<()> {
+        let snapshot = self.load_ready_snapshot()?;
+        Ok(check_token_for_update(&snapshot, token)?)
+    }
+
     /// Runs `read` on a snapshot that covers `token`. It starts again on a newer snapshot if a
     /// cached view is newer, or after dropping a damaged index run.
     pub(crate) fn execute_read<T>(
@@ -77,23 +100,20 @@ impl Replica {
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             let snapshot = self.load_ready_snapshot()?;
             check_token(&snapshot, token)?;
-            let (newest, unread_time, tombstone) = Default::default();
+            let (newest, unread_time, reads) = Default::default();
             match read(ReadAttempt {
                 snapshot: &snapshot,
                 is_last,
                 newest: &newest,
                 unread_time: &unread_time,
-                tombstone: &tombstone,
+                reads: &reads,
             }) {
                 Ok(value) => {
                     let (mut context, (timestamp, version)) =
                         (build_context(&snapshot, token), newest.get());
                     context.record_observation(ReadPosition::new(version, timestamp));
                     context.token.timestamp = context.token.timestamp.max(unread_time.get());
-                    // On a replica without it, the session's update would succeed and then lose.
-                    if let Some(row) = tombstone.get() {
-                        context.record_version(row.version, row.timestamp());
-                    }
+                    self.record_reads(&mut context, reads.take().into_values());
                     return Ok(ReadResponse { value, context });
                 }
                 Err(Failure::StaleSnapshot) if !is_last => {
@@ -105,6 +125,39 @@ impl Replica {
                     }),
                 )) if !is_last => self.report_storage_error(&error),
                 Err(failure) => return Err(self.convert_failure(failure)),
+            }
+        }
+    }
+
+    /// Adds the entries that a read returns to its token.
+    fn record_entries<'a>(
+        &self,
+        context: &mut ReadContext,
+        entries: impl IntoIterator<Item = &'a OwnedEntry>,
+    ) {
+        let reads = entries.into_iter().map(OwnedEntry::as_entry).flat_map(|entry| {
+            (entry.iter_source_versions())
+                .map(move |each| ReadPosition::new(each, entry.timestamp()))
+        });
+        self.record_reads(context, reads);
+    }
+
+    /// An update builds on the held state, so a later timestamp does not make it supersede `reads`.
+    fn record_reads(&self, context: &mut ReadContext, reads: impl Iterator<Item = ReadPosition>) {
+        for read in reads {
+            if context.cluster.is_replicating(&read) {
+                context.token.record_read(read);
+            }
+            context.record_observation(read);
+        }
+        let token = &mut context.token;
+        if token.reads().len() > MAX_TOKEN_READ_COUNT {
+            let snapshot = self.snapshot.load();
+            // After a restart, only this shows what an unreachable member has held.
+            let held_by_all = &snapshot.aged.held_by_all;
+            token.retain_reads(|read| !held_by_all.contains(read.incarnation, read.sequence));
+            if token.reads().len() > MAX_TOKEN_READ_COUNT {
+                snapshot.cluster.omit_finished_reads(token, &snapshot.watermark);
             }
         }
     }
@@ -120,9 +173,16 @@ pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), Stor
     missing.map_or(Ok(()), |(origin, sequence)| Err(build_behind_error(snapshot, origin, sequence)))
 }
 
-/// An update also waits for what its session read, since it must inherit that generation.
+/// An update also waits for what its session read, since it must build on that state.
 pub(crate) fn check_token_for_update(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
     check_token(snapshot, token)?;
+    if !snapshot.cluster.holds_omitted_reads(token) {
+        let message = format!(
+            "Recall-Token has read from over {MAX_TOKEN_READ_COUNT} origins that some member may \
+             lack, so it needs all members to be in contact and caught up"
+        );
+        return Err(StoreError::new(ErrorCode::BehindToken, message));
+    }
     let missing = token.reads().iter().find(|read| {
         !snapshot.watermark.contains(read.incarnation, read.sequence)
             && snapshot.cluster.is_replicating(read)
@@ -149,25 +209,6 @@ pub(crate) fn build_context(snapshot: &Snapshot, token: &Token) -> ReadContext {
 }
 
 impl ReadContext {
-    /// Adds the entries that the read returns to its token.
-    fn record_entries<'a>(&mut self, entries: impl IntoIterator<Item = &'a OwnedEntry>) {
-        for entry in entries.into_iter().map(OwnedEntry::as_entry) {
-            entry
-                .iter_source_versions()
-                .for_each(|version| self.record_version(version, entry.timestamp()));
-        }
-    }
-
-    fn record_version(&mut self, version: Version, timestamp: Timestamp) {
-        let read = ReadPosition::new(version, timestamp);
-        // An update inherits its generation, so a later timestamp alone does not make it supersede
-        // `version`, unless that has the generation of adds, which is the lowest.
-        if version.generation > Timestamp(0) && self.cluster.is_replicating(&read) {
-            self.token.record_read(read);
-        }
-        self.record_observation(read);
-    }
-
     /// Makes the session's next put, delete or erase supersede the entry, on any replica.
     fn record_observation(&mut self, observation: ReadPosition) {
         self.token.timestamp = self.token.timestamp.max(observation.timestamp);

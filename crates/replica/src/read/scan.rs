@@ -13,8 +13,8 @@ use recallstore_model::limits::{
     check_assistant, check_embedding, check_range,
 };
 use recallstore_model::{
-    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, LogPosition, StoreError, Timestamp, Token,
-    Version,
+    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, LogPosition, Origin, StoreError, Timestamp,
+    Token, Version,
 };
 use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 use recallstore_vector::{Query, embed_text};
@@ -81,7 +81,10 @@ impl Replica {
             }
             Ok(results)
         })?;
-        response.context.record_entries(response.value.hits.iter().map(|hit| &hit.entry));
+        self.record_entries(
+            &mut response.context,
+            response.value.hits.iter().map(|hit| &hit.entry),
+        );
         Ok(response)
     }
 
@@ -95,7 +98,7 @@ impl Replica {
         check_range("limit", request.limit, 1, MAX_LIST_LIMIT)?;
         let mut response =
             self.execute_read(token, |attempt| self.read_page(attempt, request, mode))?;
-        response.context.record_entries(&response.value.entries);
+        self.record_entries(&mut response.context, &response.value.entries);
         Ok(response)
     }
 
@@ -205,6 +208,8 @@ impl Replica {
             }
             let (timestamp, version) = view.get_newest_version();
             attempt.observe_version(timestamp, version);
+            // Any of them can be the reason why the answer lacks a memory.
+            view.iter_removal_ids().for_each(|entry_id| attempt.record_read(entry_id, timestamp));
             Ok(visit(assistant, view)?)
         };
         let mut visited_count = 0;
@@ -246,7 +251,11 @@ impl Replica {
             Scope::Prefix(prefix) => {
                 require_blocking(mode)?;
                 // The scan skips assistants without memories, and must follow their erases too.
-                attempt.observe_time(self.read_version_clock());
+                let time = self.read_version_clock();
+                attempt.observe_time(time);
+                for &Origin { incarnation, .. } in &snapshot.cluster.active_origins {
+                    attempt.record_read((incarnation, snapshot.watermark.get(incarnation)), time);
+                }
                 for name in iter_assistants(snapshot, prefix, start)? {
                     if visit_assistant(&name)?.is_break() {
                         break;

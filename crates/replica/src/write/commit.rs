@@ -13,7 +13,7 @@ use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{LogWriter, Row, StorageError, StorageResult};
 
 use super::pending::PendingWrite;
-use super::plan::PlanOutcome;
+use super::plan::{PlanOutcome, iter_stored_reads};
 use super::prepare::Plan;
 use super::queue::{DerivedSpan, ForeignSpans, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
@@ -381,7 +381,11 @@ fn resolve_without_commit(
     snapshot: &Snapshot,
 ) -> PendingWrite {
     let (frame, outcome) = match write.plan {
-        Plan::Replay(frame) => (frame, PlanOutcome { is_replay: true, ..PlanOutcome::default() }),
+        Plan::Replay(frame) => {
+            let mut outcome = PlanOutcome { is_replay: true, ..PlanOutcome::default() };
+            outcome.relied_on.extend(iter_stored_reads(&frame));
+            (frame, outcome)
+        }
         Plan::Commit(draft) => (Entries::default(), draft.outcome),
     };
     PendingWrite::new(

@@ -49,6 +49,7 @@ impl PendingWrite {
         let erase = frame.iter().next().filter(|entry| entry.operation() == OperationKind::Erase);
         // In format 2, deletes can follow an erase as a part of it.
         let operations = frame.iter().take(if erase.is_some() { 1 } else { usize::MAX });
+        let operations = operations.filter(|entry| !entry.is_merging_update());
         let receipts = operations.filter(|entry| entry.id() != NO_MATCH_ID).map(|entry| Receipt {
             id: entry.id().to_owned(),
             origin: entry.origin(),

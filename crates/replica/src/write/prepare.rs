@@ -12,7 +12,9 @@ use recallstore_model::{
 };
 use recallstore_storage::ReadMode;
 
-use super::plan::{FilterMatches, FrameDraft, PlanContext, Planner, find_attempt};
+use super::plan::{
+    FilterMatches, FrameDraft, PlanContext, Planner, find_attempt, iter_stored_reads,
+};
 use super::timing::WriteTiming;
 use super::validate::{compute_fingerprint, validate_request};
 use crate::error::Failure;
@@ -165,10 +167,11 @@ impl Replica {
             request_seed: &self.build_request_seed(identity),
             mode,
         };
-        let attempt = find_attempt(context, timing.key_timestamp().is_some());
+        let attempt = find_attempt(context, timing.has_timestamped_key());
         let token = &request.options.token;
         if let Some(frame) = attempt.map_err(|failure| self.convert_lookup_failure(failure))? {
             if let WriteAction::DeleteMatching(_) = request.action {
+                check_stored_reads(snapshot, &frame)?;
                 let context = build_context(snapshot, token);
                 scans.matches = Some(FilterMatches::from_stored_attempt(&frame, context).into());
             }
@@ -213,18 +216,27 @@ impl Replica {
     }
 }
 
-/// Refuses an update whose session has seen more than this replica holds. Other writes supersede
-/// all of that by their timestamp alone.
+/// The repeat of a delete by filter counts this replica as one copy of what its `frame` relied on.
+fn check_stored_reads(snapshot: &Snapshot, frame: &Entries) -> Result<(), StoreError> {
+    let missing_entry = iter_stored_reads(frame)
+        .find(|(origin, sequence)| !snapshot.watermark.contains(*origin, *sequence));
+    let Some((origin, sequence)) = missing_entry else { return Ok(()) };
+    let message = format!(
+        "an attempt with this Idempotency-Key relied on sequence {sequence} of incarnation \
+         {origin}, which this replica lacks; retry it with the same key"
+    );
+    Err(StoreError { missing_entry, ..StoreError::new(ErrorCode::ReplicationTimeout, message) })
+}
+
+/// Refuses a write that depends on the held state if its session has seen more than this replica
+/// holds. Other writes supersede all of that by their timestamp alone.
 fn check_session(snapshot: &Snapshot, request: &WriteRequest) -> Result<(), StoreError> {
     let is_update = |operation: &Operation| matches!(operation, Operation::Update { .. });
     match &request.action {
         WriteAction::Batch(operations) if operations.iter().any(is_update) => {
             check_token_for_update(snapshot, &request.options.token)
         }
-        // An import that replaces a memory is stored as an update.
-        WriteAction::Import(memories)
-            if memories.iter().any(|(_, memory)| memory.replaces.is_some()) =>
-        {
+        WriteAction::Import(_) | WriteAction::DeleteMatching(_) => {
             check_token_for_update(snapshot, &request.options.token)
         }
         _ => Ok(()),

@@ -1,7 +1,9 @@
 //! A client's write, and its answer. `Replica::prepare_write` checks every limit.
 
 use recallstore_model::filter::Filter;
-use recallstore_model::{DateTime, EntityTag, ImportOutcome, Origin, Sequence, StoreError, Token};
+use recallstore_model::{
+    DateTime, EntityTag, ImportOutcome, Origin, Sequence, StoreError, Timestamp, Token,
+};
 use recallstore_replication::Durability;
 
 use crate::ReadContext;
@@ -17,6 +19,8 @@ pub struct WriteRequest {
 pub struct WriteOptions {
     pub token: Token,
     pub idempotency_key: Option<Vec<u8>>,
+    /// `Recall-Key-Time`: gives an opaque key the time that a timestamped key contains.
+    pub key_time: Option<Timestamp>,
     /// `Recall-First-Attempt`: no other attempt has the timestamped key, so a refusal of its time
     /// is safe, and lets the client choose a later one.
     pub is_first_attempt: bool,

@@ -16,15 +16,17 @@ const MIN_KEY_LIFETIME: Duration = Duration::from_hours(1);
 
 #[derive(Clone, Copy)]
 pub(super) struct WriteTiming {
-    /// The time in the idempotency key, or `None` if the commit chooses one.
+    /// The time in the idempotency key or in `Recall-Key-Time`, or `None` if the commit chooses one.
     key_timestamp: Option<Timestamp>,
     is_first_attempt: bool,
+    has_timestamped_key: bool,
     /// The age of the key is measured here, so that queueing does not count.
     arrival_time: Timestamp,
     /// The latest timestamp among the held versions that the write replaces.
     held_timestamp: Timestamp,
     /// The latest timestamp that is known to precede the request, whichever attempt this is.
     preceding_timestamp: Timestamp,
+    is_time_taken: bool,
 }
 
 impl WriteTiming {
@@ -33,17 +35,25 @@ impl WriteTiming {
         options: &WriteOptions,
         arrival_time: Timestamp,
     ) -> Result<Self, StoreError> {
+        let time_in_key = TimestampedKey::parse(key.unwrap_or_default())?;
         Ok(Self {
-            key_timestamp: TimestampedKey::parse(key.unwrap_or_default())?,
+            key_timestamp: time_in_key.or(key.and(options.key_time)),
             is_first_attempt: options.is_first_attempt,
+            has_timestamped_key: time_in_key.is_some(),
             arrival_time,
             held_timestamp: Timestamp(0),
             preceding_timestamp: options.token.timestamp,
+            is_time_taken: false,
         })
     }
 
     pub fn key_timestamp(&self) -> Option<Timestamp> {
         self.key_timestamp
+    }
+
+    /// Whether every repeat has the same time. That of an opaque key can have another one, or none.
+    pub fn has_timestamped_key(&self) -> bool {
+        self.has_timestamped_key
     }
 
     /// Whether no other attempt of this request can have been committed before this one was sent.
@@ -67,6 +77,14 @@ impl WriteTiming {
         self.preceding_timestamp = self.preceding_timestamp.max(timestamp);
     }
 
+    /// Records the time of another request's held version that this write cannot be ordered with.
+    pub fn exclude_timestamp(&mut self, timestamp: Timestamp) {
+        if self.key_timestamp == Some(timestamp) {
+            self.is_time_taken = true;
+            self.record_held_version(timestamp);
+        }
+    }
+
     /// Refuses an unacceptable key, and suggests a time that is at least `clock_time`.
     pub fn check_key(&self, retention: Duration, clock_time: Timestamp) -> Result<(), StoreError> {
         let Some(timestamp) = self.key_timestamp else { return Ok(()) };
@@ -81,14 +99,21 @@ impl WriteTiming {
             format!("is not later than {preceding}, the time of Recall-Token or of If-Match")
         } else if timestamp <= held && self.is_first_attempt {
             format!("is not later than {held}, the time of a stored version")
+        } else if self.is_time_taken {
+            "equals the time of a version that another request has stored".to_owned()
         } else {
             return Ok(());
         };
         tracing::debug!("refusing the timestamp of a key");
         let suggested = choose_request_timestamp(clock_time, held.max(preceding));
+        let (header, replacement) = if self.has_timestamped_key {
+            ("Idempotency-Key", "a new key whose time is")
+        } else {
+            ("Recall-Key-Time", "the time")
+        };
         let message = format!(
-            "the time {timestamp} in Idempotency-Key {cause}; unless an earlier attempt with this \
-             key has an unknown outcome, send the request with a new key whose time is {suggested}"
+            "the time {timestamp} in {header} {cause}; unless an earlier attempt with this key has \
+             an unknown outcome, send the request with {replacement} {suggested}"
         );
         Err(StoreError::invalid_timestamp(message, suggested))
     }

@@ -11,7 +11,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
-use recallstore_api::headers::{FIRST_ATTEMPT, IDEMPOTENCY_KEY};
+use recallstore_api::headers::{FIRST_ATTEMPT, IDEMPOTENCY_KEY, KEY_TIME};
 use recallstore_model::{ErrorCode, StoreError};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
@@ -155,7 +155,8 @@ async fn serve_connection(
 /// A repeated write must not get a refusal, since this replica may hold its earlier attempt.
 pub(super) fn may_repeat_write(headers: &HeaderMap) -> bool {
     headers.contains_key(IDEMPOTENCY_KEY)
-        && headers.get(FIRST_ATTEMPT).is_none_or(|value| value != "true")
+        && (headers.contains_key(KEY_TIME)
+            || headers.get(FIRST_ATTEMPT).is_none_or(|value| value != "true"))
 }
 
 /// Returns once the connection has been inactive for `idle_timeout`, counted from this call at the

@@ -3,7 +3,7 @@
 use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use recallstore_api::headers as names;
-use recallstore_model::{EntityTag, TimestampedKey, Token};
+use recallstore_model::{EntityTag, Timestamp, TimestampedKey, Token};
 use recallstore_replica::{Durability, Precondition, WriteOptions};
 
 use super::route::{build_value_error, parse_flag};
@@ -45,13 +45,35 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
             return Err(build_value_error("Recall-Durability", value, "replica or region"));
         }
     };
+    let idempotency_key = headers.get(names::IDEMPOTENCY_KEY).map(parse_idempotency_key);
+    let parse_time = |value| parse_key_time(value, idempotency_key.as_deref());
     Ok(WriteOptions {
         token: parse_token(headers, api)?,
-        idempotency_key: headers.get(names::IDEMPOTENCY_KEY).map(parse_idempotency_key),
-        is_first_attempt: (headers.get(names::FIRST_ATTEMPT))
-            .map_or(Ok(false), |value| parse_flag("Recall-First-Attempt", &decode_value(value)))?,
+        key_time: headers.get(names::KEY_TIME).map(parse_time).transpose()?,
+        idempotency_key,
+        is_first_attempt: parse_flag_header(
+            "Recall-First-Attempt",
+            headers.get(names::FIRST_ATTEMPT),
+        )?,
         durability,
     })
+}
+
+pub(super) fn parse_read_for_update(headers: &HeaderMap) -> ApiResult<bool> {
+    parse_flag_header("Recall-Read-For-Update", headers.get(names::READ_FOR_UPDATE))
+}
+
+fn parse_flag_header(name: &str, value: Option<&HeaderValue>) -> ApiResult<bool> {
+    value.map_or(Ok(false), |value| parse_flag(name, &decode_value(value)))
+}
+
+fn parse_key_time(value: &HeaderValue, key: Option<&[u8]>) -> ApiResult<Timestamp> {
+    let text = decode_value(value);
+    let build_error = |expected| build_value_error("Recall-Key-Time", &text, expected);
+    if key.map(TimestampedKey::parse) != Some(Ok(None)) {
+        return Err(build_error("absent except with an opaque Idempotency-Key"));
+    }
+    text.parse().map(Timestamp).map_err(|_| build_error("a time in decimal nanoseconds"))
 }
 
 /// The header's draft standard requires quotes, which are no part of a timestamped key. An opaque key

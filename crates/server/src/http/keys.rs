@@ -107,7 +107,9 @@ impl Api {
     /// Mixes the caller's key into the idempotency key. Callers then cannot collide, and nobody
     /// can derive a created key from a replica's files.
     pub(super) fn parse_key_write_options(&self, headers: &HeaderMap) -> ApiResult<WriteOptions> {
-        let mut options = headers::parse_write_options(headers, self)?;
+        // A change of keys takes effect at its commit, whatever time the request has.
+        let mut options =
+            WriteOptions { key_time: None, ..headers::parse_write_options(headers, self)? };
         if let Some(key) = &mut options.idempotency_key {
             check_range(
                 "Idempotency-Key length in bytes",

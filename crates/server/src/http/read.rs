@@ -38,7 +38,8 @@ impl Api {
     ) -> ApiResult {
         check_queue_delay(body.executor.tenant())?;
         let token = headers::parse_token(headers, self)?;
-        let mut reader = Reader { api: self, caller, token, parameters, body };
+        let is_for_update = headers::parse_read_for_update(headers)?;
+        let mut reader = Reader { api: self, caller, token, is_for_update, parameters, body };
         match route {
             ReadRoute::Search { assistant } => reader.search_memories(assistant).await,
             ReadRoute::List { assistant } => reader.list_memories(assistant).await,
@@ -56,6 +57,7 @@ struct Reader<'a> {
     api: &'static Api,
     caller: Caller,
     token: Token,
+    is_for_update: bool,
     parameters: Parameters,
     body: &'a mut RequestBody,
 }
@@ -68,8 +70,12 @@ impl Reader<'_> {
         read: impl Fn(&Token, ReadMode) -> RequestResult<ReadResponse<T>> + Send + 'static,
         estimate_response: impl Fn(&T) -> usize + Send + 'static,
     ) -> ApiResult<(T, usize, ReadFields)> {
-        let token = self.token.clone();
+        let (api, token, is_for_update) = (self.api, self.token.clone(), self.is_for_update);
         let read_and_estimate = move |mode| {
+            // The watermark never falls, so the snapshot of `read` passes this check too.
+            if is_for_update {
+                api.replica.check_read_for_update(&token)?;
+            }
             let response = read(&token, mode)?;
             let byte_count = estimate_response(&response.value);
             charge_response(byte_count)?;

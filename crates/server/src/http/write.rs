@@ -62,9 +62,15 @@ impl Api {
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.
         let mut response = body.executor.commit_write(write).await?;
-        if is_import {
-            // With `overwrite`, the write was a batch of puts, which has no outcomes.
-            response.import_outcomes.resize(operation_count, ImportOutcome::Replaced);
+        // With `overwrite`, the write was a batch of puts, which has no outcomes.
+        if is_import && response.import_outcomes.is_empty() {
+            response.import_outcomes.extend(response.receipts.iter().map(|receipt| {
+                if receipt.is_superseded {
+                    ImportOutcome::Different
+                } else {
+                    ImportOutcome::Replaced
+                }
+            }));
         }
         Ok(self.render_write(response, is_batch, parameters.full_watermark))
     }

@@ -129,7 +129,7 @@ impl Row {
         self.flags & (FLAG_CLIENT_EMBEDDING | FLAG_BARE) != 0
     }
 
-    /// Whether the entry's write arrived superseded.
+    /// Whether the entry's write arrived superseded, or overrode a later update.
     pub fn is_superseded(&self) -> bool {
         self.flags & FLAG_SUPERSEDED != 0
     }
@@ -219,7 +219,7 @@ impl RowBatch {
                 (entry.is_bare(), FLAG_BARE),
                 (entry.ends_frame(), FLAG_ENDS_FRAME),
                 (is_format_1, FLAG_FORMAT_1),
-                (entry.is_superseded(), FLAG_SUPERSEDED),
+                (entry.is_late_write(), FLAG_SUPERSEDED),
                 (entry.embedding_kind() == EmbeddingKind::Client, FLAG_CLIENT_EMBEDDING),
             ];
             let flags: u32 = flags.iter().map(|(is_set, flag)| u32::from(*is_set) * flag).sum();

@@ -5,6 +5,7 @@
 use recallstore_model::{Entry, OperationKind, Sequence, Timestamp};
 
 use super::commit::{Change, Commit};
+use super::e1_retention::is_held_by_all;
 use crate::Simulation;
 use crate::faults::list_recoverable_frames;
 use crate::model::{EntryId, Record, holds_entry};
@@ -35,6 +36,15 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
                     "C2",
                     supersedes_record(record, seen) || !must_follow_session(commit, seen),
                     "{record:?} loses to {seen:?}, which its session saw"
+                );
+                // A token omits what every member has held, which a replica with an old disk lacks.
+                require!(
+                    "C2",
+                    !record.is_update()
+                        || holds_entry(commit.held, seen.entry.as_entry())
+                        || is_held_by_all(commit.simulation, commit.node, seen.get_id())
+                        || !must_follow_session(commit, seen),
+                    "{record:?} did not wait for {seen:?}, which its session saw"
                 );
             }
         }

@@ -14,7 +14,7 @@ use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::clients::{Answer, WriteInput};
 use crate::model::fields::{
-    Fields, KEY_FIELDS, METADATA, TEXT, TEXT_ALONE, UPDATED_AT, get_key_name,
+    ABOVE_IMPORTS, Fields, KEY_FIELDS, METADATA, TEXT, TEXT_ALONE, UPDATED_AT, get_key_name,
 };
 use crate::model::{EntryId, Memory, Record};
 
@@ -120,8 +120,9 @@ pub fn check_field_writers(
         let source = memory.field_sources[if field == TEXT_ALONE { TEXT } else { field }];
         let root = provenances.find_provenance(source).and_then(|source| source.root);
         let is_writer = |record: &&Record| {
-            record.generation == source.generation
-                && record.fields.get_rank(field) == source.fields.get_rank(field)
+            // A late put keeps the later updates of earlier generations.
+            (record.generation == source.generation || record.order.timestamp > source.generation)
+                && has_same_value(record, source, field)
                 // The entry of a repair writes all that it restores.
                 && provenances.find_provenance(record).is_none_or(|provenance| {
                     record.has_written(field) && (record.is_update() || provenance.root == root)
@@ -135,6 +136,14 @@ pub fn check_field_writers(
         });
         require!("C4", is_right, "{origin}#{sequence} did not write {name:?} of {memory:?}");
     }
+}
+
+fn has_same_value(writer: &Record, source: &Record, field: usize) -> bool {
+    let [written, current] = [writer, source].map(|record| record.fields.get_rank(field));
+    // An update of the embedding has raised the rank of an imported text.
+    let is_raised = field == TEXT_ALONE && current.0 == ABOVE_IMPORTS && written < current;
+    written == current
+        || is_raised && writer.fields.get_text_values().text == source.fields.get_text_values().text
 }
 
 /// A merging update stores a merged memory as it is, with its ETag.

@@ -18,7 +18,8 @@ use crate::model::{Record, get_entry_id};
 
 /// An entry is marked as superseded exactly if its replica held a later write of one of its fields.
 pub fn check_superseded_flag(record: &Record, provenances: &Provenances) {
-    let late = &provenances.find_provenance(record).expect("a client wrote it").late_fields;
+    let provenance = provenances.find_provenance(record).expect("a client wrote it");
+    let late = [&provenance.late_fields[..], &provenance.kept_fields].concat();
     let is_marked = record.entry.as_entry().is_superseded();
     require!("C5", is_marked != late.is_empty(), "{record:?} arrived superseded in {late:?}");
 }
@@ -43,7 +44,16 @@ struct Attempt<'a> {
 
 impl Attempt<'_> {
     fn is_late(self, field: usize) -> bool {
-        self.provenance.late_fields.contains(&field)
+        self.provenance.late_fields.contains(&field) || self.provenance.kept_fields.contains(&field)
+    }
+
+    /// Whether this write overrode `field` of `other`, although its request is the earlier one.
+    fn undoes_field(self, other: &Record, field: usize) -> bool {
+        let [own_time, other_time] = [self.record, other].map(|record| {
+            let (generation, (_, latest)) = record.get_position(field);
+            generation.max(latest.timestamp)
+        });
+        own_time < other_time && !self.provenance.kept_fields.contains(&field)
     }
 
     /// A delete that met a later delete has no written fields.
@@ -120,12 +130,14 @@ impl<'a> History<'a> {
 
     /// Returns the attempts of the next write of `field`, or else of the first hiding erase.
     fn list_next_writes(&self, lost: &Record, field: usize) -> Vec<Attempt<'a>> {
-        let later = self.iter_writers(field).filter(|each| {
-            let position = each.record.get_position(field);
-            position > lost.get_position(field)
-                && !each.is_late(field)
-                && each.provenance.held_positions.get(&field) < Some(&position)
-        });
+        // An update of the embedding can raise the position of an imported text.
+        let later =
+            self.iter_writers(if field == TEXT_ALONE { TEXT } else { field }).filter(|each| {
+                let position = each.record.get_position(field);
+                position > lost.get_position(field)
+                    && !each.provenance.late_fields.contains(&field)
+                    && each.provenance.held_positions.get(&field) < Some(&position)
+            });
         let Some(next) = later.clone().map(|each| each.record.get_position(field)).min() else {
             return self.list_hiding_erases(lost);
         };
@@ -208,9 +220,9 @@ impl<'a> History<'a> {
         let writers = self.iter_writers(field).filter(|each| {
             Some(&each.record.get_position(field)) == held
                 && each.provenance.held_positions.get(&field) < held
-                && !each.is_late(field)
+                && !each.provenance.late_fields.contains(&field)
                 && !each.may_have_seen(late.record)
-                && (late.record.is_update() || each.record.get_rank() > late.record.get_rank())
+                && (!late.is_late_replacement() || each.record.get_rank() > late.record.get_rank())
         });
         let erases = self.list_hiding_erases(late.record);
         let erases = erases.into_iter().filter(|erase| late.may_have_seen(erase.record));
@@ -281,7 +293,13 @@ impl<'a> History<'a> {
                     .filter(has_value)
                     .any(|other| winner.may_have_seen(other.record))
         });
-        winners.last().filter(|_| is_certain).map(|winner| winner.record)
+        let is_undone = winners.iter().all(|winner| winner.undoes_field(lost.record, field))
+            && winners.last().is_some_and(|winner| {
+                winner.record.get_operation() == OperationKind::Erase
+                    || winner.provenance.held_positions.get(&field) == Some(&position)
+                        && self.list_hiding_erases(lost.record).is_empty()
+            });
+        winners.last().filter(|_| is_certain || is_undone).map(|winner| winner.record)
     }
 
     /// Returns the entry of `attempts` that must be reported for `field` on `node`, and its winner.
@@ -333,12 +351,14 @@ impl<'a> History<'a> {
                 && each.provenance.past.certain.contains(lost.get_id().0, lost.get_id().1)
         };
         let provenance = provenances.find_provenance(winner);
-        let is_seen =
-            provenance.is_some_and(|provenance| has_seen(&Attempt { record: winner, provenance }));
+        let fields = convert_fields(conflict);
+        let is_seen = provenance.is_some_and(|provenance| {
+            let winner = Attempt { record: winner, provenance };
+            has_seen(&winner) && !fields.iter().all(|field| winner.undoes_field(lost, *field))
+        });
         require!("C5", !is_seen, "{conflict:?} are not concurrent");
         tracing::debug!("check: a reported conflict");
         let lost = Attempt { record: lost, provenance: provenances.find_provenance(lost)? };
-        let fields = convert_fields(conflict);
         require!("C5", !fields.is_empty(), "{conflict:?} names no field");
         for field in &fields {
             let is_right = lost.provenance.written_fields.contains(field)
@@ -349,7 +369,10 @@ impl<'a> History<'a> {
                         && (!lost.is_late(*field) || provenance.is_none() && winner.get_operation() == OperationKind::Erase));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
             let mut attempts = self.list_next_writes(lost.record, *field);
-            attempts.retain(|each| Some(each.provenance.write) == provenance.map(|own| own.write));
+            attempts.retain(|each| {
+                Some(each.provenance.write) == provenance.map(|own| own.write)
+                    && !each.undoes_field(lost.record, *field)
+            });
             let is_seen = !lost.is_late(*field)
                 && attempts.iter().any(|each| has_seen(each) && !self.is_removed(each.record));
             require!("C5", !is_seen, "another attempt of the winner saw the loser of {conflict:?}");

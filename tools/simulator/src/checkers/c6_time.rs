@@ -4,13 +4,15 @@
 use std::time::Duration;
 
 use recallstore_model::{
-    DateTime, ErrorCode, MAX_CLOCK_ERROR, OperationKind, StoreError, Timestamp, TimestampedKey,
+    DateTime, ErrorCode, MAX_CLOCK_ERROR, OperationKind, RequestKey, StoreError, Timestamp,
+    TimestampedKey,
 };
 use recallstore_replica::{Operation, Precondition, WriteAction, WriteRequest};
 
 use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::model::fields::{CREATED_AT, UPDATED_AT};
+use crate::model::{Record, holds_entry};
 
 /// A timestamped key is accepted, and any key is remembered, for at least this long.
 const MIN_KEY_LIFETIME: Duration = Duration::from_secs(3600);
@@ -44,10 +46,10 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
     contents.for_each(|change| check_default_dates(commit, change));
 }
 
-/// In particular, no held version and no delay in the replica causes the refusal of a retry.
+/// In particular, no later held version and no delay in the replica causes the refusal of a retry.
 pub fn check_refusal(
     simulation: &Simulation,
-    WriteRequest { action, options, .. }: &WriteRequest,
+    WriteRequest { assistant, action, options }: &WriteRequest,
     window: &ExecutionWindow<'_>,
     error: &StoreError,
 ) {
@@ -68,10 +70,17 @@ pub fn check_refusal(
         }
         _ => false,
     };
+    let is_time_taken = |record: &Record| {
+        let entry = record.entry.as_entry();
+        (entry.assistant(), record.creation) == (assistant.as_str(), timestamp)
+            && entry.request().map(|request| request.key) != Some(RequestKey::new(assistant, key))
+            && window.watermarks.iter().any(|watermark| holds_entry(watermark, entry))
+    };
     let has_cause = !is_in_bounds
         || timestamp <= options.token.timestamp
         || options.is_first_attempt && timestamp <= window.max_time
-        || matches!(action, WriteAction::Batch(batch) if batch.iter().any(names_later_state));
+        || matches!(action, WriteAction::Batch(batch) if batch.iter().any(names_later_state))
+        || simulation.model.iter_records().any(is_time_taken);
     require!("T2", has_cause, "at the time {}, an attempt got: {error}", window.max_time);
 }
 

@@ -92,7 +92,9 @@ impl<'a> Commit<'a> {
     pub fn derive_changes(&self) -> Vec<Change> {
         let (model, dimension) = (&self.simulation.model, self.simulation.parameters.dimension);
         let mut derived = Vec::<Change>::new();
-        for (index, entry) in self.frame.iter().enumerate() {
+        for (index, entry) in
+            self.frame.iter().take_while(|entry| !entry.is_merging_update()).enumerate()
+        {
             let changes = w3_atomic_batches::find_changes(&self.write.input, index, entry);
             let previous = (derived.iter().map(|change| &change.record))
                 .rfind(|record| record.entry.as_entry().id() == entry.id());

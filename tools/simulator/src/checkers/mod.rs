@@ -194,7 +194,7 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         simulation.observations.member_changes.push((change, last.to_owned_entry()));
         simulation.observations.written.advance_to(last.origin(), last.sequence());
         simulation.model.insert_record(Record::from_header(last));
-    } else if last.is_merging_update() {
+    } else if frame.iter().all(Entry::is_merging_update) {
         c4_merged_updates::observe_merge_frame(simulation, node, frame);
     } else {
         observe_client_frame(simulation, node, frame);
@@ -226,14 +226,17 @@ fn observe_client_frame(simulation: &mut Simulation, node: usize, frame: &Entrie
     }
     c2_supersession::check_commit(&commit, &changes);
     c6_time::check_commit(&commit, &changes);
-    let provenances =
+    let kept_updates = t2_one_write::check_kept_updates(&commit, &changes);
+    let mut provenances =
         simulation.observations.provenances.derive_for_commit(&commit, index, &changes);
+    kept_updates.iter().for_each(|kept| provenances.insert_kept_updates(index, kept, &changes));
     let Simulation { model, observations, .. } = simulation;
     observations.provenances.insert_all(provenances);
-    for change in changes {
-        c5_conflict_reports::check_superseded_flag(&change.record, &observations.provenances);
-        observations.entity_tags.check_written_tag(&change.record);
-        model.insert_record(change.record);
+    let records = changes.into_iter().map(|change| change.record);
+    for record in records.chain(kept_updates.into_iter().map(|kept| kept.record)) {
+        c5_conflict_reports::check_superseded_flag(&record, &observations.provenances);
+        observations.entity_tags.check_written_tag(&record);
+        model.insert_record(record);
     }
     let last = get_last_entry(frame);
     observations.written.advance_to(last.origin(), last.sequence());
@@ -282,6 +285,7 @@ pub fn observe_write_result(simulation: &Simulation, node: usize, index: Attempt
         Err(error) => {
             w2_refusals::check_frames(write);
             t1_idempotency::check_failure(simulation, node, write, attempt, error);
+            t3_repeated_adds::check_refusal(simulation, node, write, &window, error);
             c6_time::check_refusal(simulation, &attempt.request, &window, error);
             c4_merged_updates::check_failed_precondition(simulation, &write.input, &window, error);
             return check_refusal_cause(simulation, node, error);

@@ -9,6 +9,7 @@ use recallstore_model::{Dependencies, OperationKind, VersionVector};
 use recallstore_replica::WriteAction;
 
 use super::commit::{Change, Commit};
+use super::t2_one_write::KeptUpdates;
 use crate::WriteIndex;
 use crate::model::fields::{REPORTED_FIELDS, UpdateOrder, is_named};
 use crate::model::{EntryId, Position, Record};
@@ -28,6 +29,8 @@ pub enum WriteId {
     Update(usize, usize),
     ImportedUpdate(UpdateOrder),
     Merge,
+    /// The request of the late put.
+    KeptUpdates(usize),
 }
 
 #[derive(Clone)]
@@ -38,6 +41,8 @@ pub struct Provenance {
     pub written_fields: Vec<usize>,
     /// Those in which it arrived superseded.
     pub late_fields: Vec<usize>,
+    /// Those in which a late put started its generation, but kept a later value.
+    pub kept_fields: Vec<usize>,
     /// What its replica held for each field.
     pub held_positions: BTreeMap<usize, Position>,
     pub past: Rc<Past>,
@@ -85,10 +90,38 @@ impl Provenances {
             root: self.find_provenance(base).and_then(|base| base.root),
             written_fields: Vec::new(),
             late_fields: Vec::new(),
+            kept_fields: Vec::new(),
             held_positions: BTreeMap::new(),
             past: Rc::default(),
         };
         self.0.insert(merge.get_id(), provenance);
+    }
+
+    /// Call on the result of `derive_for_commit` for `changes`.
+    pub fn insert_kept_updates(
+        &mut self,
+        write: WriteIndex,
+        kept: &KeptUpdates,
+        changes: &[Change],
+    ) {
+        let (id, records) =
+            (kept.record.entry.as_entry().id(), changes.iter().map(|each| &each.record));
+        for put in records.filter(|each| each.entry.as_entry().id() == id && !each.is_update()) {
+            let provenance = self.0.get_mut(&put.get_id()).expect("each change has a provenance");
+            provenance.kept_fields.clone_from(&kept.fields);
+            let merge = Provenance {
+                write: WriteId::KeptUpdates(write.0),
+                root: provenance.root,
+                written_fields: kept.fields.clone(),
+                late_fields: Vec::new(),
+                kept_fields: Vec::new(),
+                held_positions: REPORTED_FIELDS
+                    .map(|field| (field, put.get_position(field)))
+                    .into(),
+                past: provenance.past.clone(),
+            };
+            self.0.insert(kept.record.get_id(), merge);
+        }
     }
 
     pub fn derive_for_commit(
@@ -146,6 +179,7 @@ impl Provenances {
                 write: id,
                 root: if record.is_update() { held_root } else { Some(id) },
                 late_fields,
+                kept_fields: Vec::new(),
                 written_fields,
                 held_positions: held.iter().flat_map(get_positions).collect(),
                 past: past.clone(),

@@ -52,7 +52,7 @@ pub fn check_receipts(write: &Write, response: &WriteResponse) {
         let actual = (receipts.iter())
             .map(|receipt| (receipt.origin, receipt.sequence, &*receipt.id, receipt.entity_tag));
         let expected = (frame.iter())
-            .filter(|entry| entry.id() != NO_MATCH_ID)
+            .filter(|entry| entry.id() != NO_MATCH_ID && !entry.is_merging_update())
             .map(|entry| (entry.origin(), entry.sequence(), entry.id(), entry.entity_tag()));
         actual.eq(expected)
             && response.erased_count == frame.iter().find_map(|entry| entry.erased_count())

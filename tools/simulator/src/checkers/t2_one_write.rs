@@ -2,9 +2,52 @@
 //!
 //! The model gives the fields of an update the time of its key, and W3 compares its entry with that.
 
+use std::collections::BTreeMap;
+
 use recallstore_model::{OperationKind, Timestamp};
 
 use super::commit::{Change, Commit};
+use crate::model::Record;
+use crate::model::fields::{Fields, REPORTED_FIELDS};
+
+/// The merging update in which a late put keeps the `fields` of later updates.
+pub struct KeptUpdates {
+    pub record: Record,
+    pub fields: Vec<usize>,
+}
+
+/// A put keeps each held field that was written after its time, and its frame has nothing else.
+pub fn check_kept_updates(commit: &Commit<'_>, changes: &[Change]) -> Vec<KeptUpdates> {
+    let (model, assistant) = (&commit.simulation.model, &commit.write.input.assistant);
+    let mut last_records = BTreeMap::<&str, &Record>::new();
+    last_records
+        .extend(changes.iter().map(|each| (each.record.entry.as_entry().id(), &each.record)));
+    let (mut entries, mut kept) = (commit.frame.iter().skip(changes.len()), Vec::new());
+    for (id, put) in last_records.into_iter().filter(|(_, last)| last.get_operation().has_content())
+    {
+        let held = model.find_live(assistant, id, commit.held).map(|memory| memory.to_record());
+        let Some(held) = held.filter(|held| held.generation < put.generation) else { continue };
+        let is_later = |field: usize| held.fields.get_rank(field).0.timestamp > put.generation;
+        let fields = Vec::from_iter(REPORTED_FIELDS.into_iter().filter(|field| is_later(*field)));
+        if fields.is_empty() {
+            continue;
+        }
+        tracing::debug!("check: a late put keeps later updates");
+        let Some(entry) = entries.next().filter(|entry| entry.id() == id) else {
+            panic!("violation T2: {put:?} undoes the fields {fields:?} of {held:?}");
+        };
+        let sources =
+            std::array::from_fn(|field| if is_later(field) { &held.fields } else { &put.fields });
+        let record = Record { fields: Fields::from_sources(sources), ..put.merge_with(entry) };
+        let is_expected = record.fields.matches_entry(entry)
+            && entry.is_merging_update()
+            && (entry.version().generation, entry.creation()) == (put.generation, put.creation);
+        require!("T2", is_expected, "expected {record:?}, got {:?}", entry.to_content());
+        kept.push(KeptUpdates { record, fields });
+    }
+    require!("W3", entries.next().is_none(), "{:?} has an unexpected entry", commit.frame);
+    kept
+}
 
 pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
     let (Commit { write, .. }, entry) = (commit, change.record.entry.as_entry());

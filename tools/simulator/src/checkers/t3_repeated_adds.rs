@@ -2,37 +2,47 @@
 //!
 //! The model dates that memory by its earliest attempt, so S1 verifies that no repeat undoes an erase.
 
-use recallstore_model::{Entries, OperationKind, VersionVector};
+use recallstore_model::{Entries, Entry, ErrorCode, OperationKind, StoreError};
 use recallstore_replica::{Operation, WriteAction, WriteResponse};
 
 use super::ages::is_aged;
-use super::commit::{Change, Commit};
-use crate::clients::Attempt;
+use super::commit::{Change, Commit, ExecutionWindow};
+use crate::Simulation;
+use crate::clients::{Attempt, Write};
 use crate::model::Model;
 
-/// An add gets another id only if its opaque key has expired and the earlier ids' memories are gone.
-pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
-    let (Commit { simulation, node, write, window, .. }, entry) =
-        (commit, change.record.entry.as_entry());
-    let (WriteAction::Batch(_), OperationKind::Add) = (&write.input.action, entry.operation())
-    else {
-        return;
-    };
-    let model = &simulation.model;
-    let adds =
-        write.frames.iter().map(Entries::iter).filter_map(|mut frame| frame.nth(batch_index));
-    for earlier in adds.take_while(|earlier| earlier.id() != entry.id()) {
-        let has_expired = |watermark: &&VersionVector| {
-            model.find_live(entry.assistant(), earlier.id(), watermark).is_none()
-                && (model.iter_versions(entry.assistant(), earlier.id(), watermark))
-                    .any(|record| is_aged(simulation, *node, record.get_id()))
-        };
-        require!(
-            "T3",
-            write.key_timestamp.is_none() && window.watermarks.iter().any(has_expired),
-            "the attempts {earlier:?} and {entry:?} have different ids"
-        );
+pub fn check_change(Commit { write, .. }: &Commit<'_>, batch_index: usize, change: &Change) {
+    let entry = change.record.entry.as_entry();
+    if let (WriteAction::Batch(_), OperationKind::Add) = (&write.input.action, entry.operation()) {
+        let first = write.frames[0].iter().nth(batch_index);
+        let is_same_id = first.is_some_and(|first| first.id() == entry.id());
+        require!("T3", is_same_id, "the attempts {first:?} and {entry:?} have different ids");
     }
+}
+
+/// A key is refused only if it is opaque and has expired, and a memory that it added is gone.
+pub fn check_refusal(
+    simulation: &Simulation,
+    node: usize,
+    write: &Write,
+    window: &ExecutionWindow<'_>,
+    error: &StoreError,
+) {
+    if error.code != ErrorCode::IdempotencyConflict {
+        return;
+    }
+    let model = &simulation.model;
+    let has_expired = |add: Entry<'_>| {
+        window.watermarks.iter().any(|watermark| {
+            model.find_live(add.assistant(), add.id(), watermark).is_none()
+                && (model.iter_versions(add.assistant(), add.id(), watermark))
+                    .any(|record| is_aged(simulation, node, record.get_id()))
+        })
+    };
+    let entries = write.frames.iter().flat_map(Entries::iter);
+    let has_cause = write.key_timestamp.is_none()
+        && entries.filter(|entry| entry.operation() == OperationKind::Add).any(has_expired);
+    require!("T3", has_cause, "the repeat of {:?} got: {error}", write.frames);
 }
 
 /// Any held entry of an add's id can hide the add, so the response must then report a replay.

@@ -35,8 +35,10 @@ pub fn find_changes(input: &WriteInput, index: usize, entry: Entry<'_>) -> Memor
             (kind, Some(id), memory.clone().into())
         }
         WriteAction::Batch(operations) => {
-            let is_last = index + 1 == operations.len();
-            require!("W3", entry.ends_frame() == is_last, "{entry:?} divides {input:?}");
+            // T2 checks the entries that follow the last operation.
+            let is_valid =
+                index + 1 == operations.len() || index < operations.len() && !entry.ends_frame();
+            require!("W3", is_valid, "{entry:?} divides {input:?}");
             match &operations[index] {
                 Operation::Add { memory } => (OperationKind::Add, None, memory.clone().into()),
                 Operation::Put { id, memory } => {

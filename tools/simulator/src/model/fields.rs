@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use recallstore_model::{DateTime, EmbeddingKind, Entry, Timestamp, WriterId};
+use recallstore_model::{DateTime, EmbeddingKind, Entry, Revision, Timestamp, WriterId};
 use recallstore_replica::{EmbeddingInput, MemoryChanges};
 
 /// The only metadata keys that clients patch, in ascending order. Their values are integers.
@@ -30,6 +30,12 @@ pub struct UpdateOrder {
     /// The contract leaves the order of equal timestamps open, so this is the product's.
     pub tie_breaker: WriterId,
 }
+
+/// The order of an imported text for which an update has written an embedding.
+pub const ABOVE_IMPORTS: UpdateOrder = UpdateOrder {
+    timestamp: Revision::ABOVE_IMPORTS.timestamp,
+    tie_breaker: Revision::ABOVE_IMPORTS.writer,
+};
 
 /// The update that a value depends on, and the one that wrote it. They differ only for an embedding
 /// that was written later than its text.
@@ -106,6 +112,11 @@ impl Fields {
                 (*rank, *source) = (new_rank, values.clone());
             }
         }
+    }
+
+    /// Ranks the text, which must come from an import, above every import.
+    pub fn protect_imported_text(&mut self) {
+        self.0[TEXT].0.0 = ABOVE_IMPORTS;
     }
 
     pub fn get_rank(&self, field: usize) -> FieldRank {

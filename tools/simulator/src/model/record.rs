@@ -2,10 +2,10 @@
 
 use std::cmp::Reverse;
 
-use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Timestamp, WriterId};
+use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Revision, Timestamp, WriterId};
 use recallstore_replica::MemoryChanges;
 
-use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values};
+use super::fields::{ABOVE_IMPORTS, FieldRank, Fields, TEXT, UPDATED_AT, UpdateOrder, Values};
 use super::{EntryId, get_entry_id};
 
 /// Orders the values of one field across generations.
@@ -66,6 +66,15 @@ impl Record {
         if follows_own_put || timestamp > self.generation {
             let values = Values::new(changes, Some(fields.get_text_values()), entry, dimension);
             fields.apply_update(changes, values, order);
+            let root = self.entry.as_entry().field_revisions().get_revision(FieldId::ROOT);
+            let is_imported = root != Revision::default() && root.is_from_import();
+            if is_imported
+                && fields.get_rank(TEXT).0 < ABOVE_IMPORTS
+                && changes.text.is_none()
+                && changes.embedding.is_some()
+            {
+                fields.protect_imported_text();
+            }
         }
         Self {
             entry: entry.to_owned_entry(),

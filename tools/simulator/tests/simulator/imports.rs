@@ -2,10 +2,11 @@
 
 use recallstore_model::ErrorCode::{NotFound, ReplicationTimeout};
 use recallstore_model::ImportOutcome::{Created, Deleted, Different, Erased, Replaced, Unchanged};
+use recallstore_replica::{EmbeddingInput, MemoryChanges};
 use recallstore_simulator::Simulation;
 
 use crate::compaction::delete_memory;
-use crate::{UNTIL_HEALED, build_text_update, execute_operation, send_attempt};
+use crate::{UNTIL_HEALED, build_text_update, build_update, execute_operation, send_attempt};
 
 #[test]
 fn a_repeated_import_undoes_nothing_even_in_a_cut_off_region() {
@@ -66,4 +67,21 @@ fn an_import_that_replaces_an_earlier_one_still_loses_to_an_update() {
     import_text(&mut cluster, 2, "water", imported_tag, Replaced);
     cluster.check_recovery();
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+}
+
+#[test]
+fn an_import_that_replaces_an_earlier_one_loses_to_an_update_of_the_embedding() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let import = cluster.begin_import("drink", "tea");
+    let tag = send_attempt(&mut cluster, import, 0).unwrap().receipts[0].entity_tag;
+    let expected_text = cluster.get_text(0, "drink");
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let replacement = cluster.begin_replacing_import("drink", "water", Some(tag));
+    assert_eq!(send_attempt(&mut cluster, replacement, 2).unwrap().import_outcomes, [Replaced]);
+    let changes =
+        MemoryChanges { embedding: Some(EmbeddingInput::None), ..MemoryChanges::default() };
+    execute_operation(&mut cluster, 0, build_update("drink", changes));
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink"), expected_text);
 }

@@ -1,6 +1,8 @@
 //! T1 to T3: repeats are answered from the log, and late attempts undo nothing.
 
-use recallstore_model::ErrorCode::{InvalidTimestamp, NotFound, ReplicationTimeout};
+use recallstore_model::ErrorCode::{
+    IdempotencyConflict, InvalidTimestamp, NotFound, ReplicationTimeout,
+};
 use recallstore_replica::{Directory, MemoryInput, Operation};
 use recallstore_simulator::{RetryStyle, Simulation, WriteIndex, get_count};
 
@@ -97,19 +99,32 @@ fn a_repeated_add_with_any_key_undoes_no_erase() {
 }
 
 #[test]
-fn an_add_that_is_repeated_after_its_deletion_and_the_retention_is_readable() {
+fn an_add_that_is_repeated_after_its_deletion_and_the_retention_is_refused() {
     let mut cluster = start_without_history(&[2]);
     let add = begin_add(&mut cluster, RetryStyle::OpaqueKey);
-    for _ in 0..3 {
-        let response = send_attempt(&mut cluster, add, 0).unwrap();
-        let id = &response.receipts[0].id;
-        assert!(!response.is_replay);
-        assert_eq!(cluster.get_text(0, id).unwrap(), "tea");
-        delete_memory(&mut cluster, 0, id);
-        cluster.run_for(SECOND);
-        cluster.compact_nodes([0]);
-    }
-    assert_eq!(get_count("compaction: removed an entry"), 3);
+    let id = send_attempt(&mut cluster, add, 0).unwrap().receipts.remove(0).id;
+    delete_memory(&mut cluster, 0, &id);
+    cluster.run_for(SECOND);
+    cluster.compact_nodes([0]);
+    assert_eq!(get_count("compaction: removed an entry"), 1);
+    assert_eq!(send_attempt(&mut cluster, add, 0).err(), Some(IdempotencyConflict));
+}
+
+#[test]
+fn a_late_put_keeps_a_later_update_whichever_attempt_arrives_first() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "water").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let put = Operation::Put { id: "drink".to_owned(), memory: build_memory("tea") };
+    let batch = cluster.begin_batch(vec![put, build_patch("drink", r#"{"level":1,"tag":1}"#)]);
+    send_attempt(&mut cluster, batch, 0).unwrap();
+    execute_operation(&mut cluster, 2, build_patch("drink", r#"{"tag":null}"#));
+
+    assert!(send_attempt(&mut cluster, batch, 2).unwrap().receipts[0].is_superseded);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
+    assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"level":1}"#);
 }
 
 /// The stall check ran before the lookup of the key, so a stored write was reported as refused.

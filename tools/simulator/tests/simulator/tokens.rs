@@ -259,3 +259,28 @@ fn an_update_waits_for_a_read_version_whose_holders_are_stopped() {
     cluster.run_for(20 * SECOND);
     assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Err(BehindToken));
 }
+
+/// A token kept only the reads of its 24 most recent origins.
+#[test]
+fn an_update_waits_for_reads_from_more_origins_than_a_token_lists() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "water").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let session = cluster.create_session();
+    for index in 0..52 {
+        let id = if index == 0 { "drink" } else { "food" };
+        cluster.put_memory(0, id, "tea").unwrap();
+        cluster.get_text_in_session(session, 1, id).unwrap();
+        cluster.crash_process(0, Crash::Kill);
+        cluster.start_process(0);
+        cluster.run_for(3 * SECOND);
+    }
+    assert!(cluster.get_token(session).reads().len() <= 48);
+    assert_eq!(update_text_in_session(&mut cluster, session, 2, "drink", "milk"), Err(BehindToken));
+
+    cluster.check_recovery();
+    cluster.run_for(11 * SECOND);
+    update_text_in_session(&mut cluster, session, 2, "drink", "milk").unwrap();
+    assert_eq!(cluster.get_token(session).omitted_reads_time.0, 0);
+}

@@ -10,8 +10,9 @@ use recallstore_model::{
     OperationKind, OwnedEntry, Provenance, ReplacedState, Revision, StoreError, Timestamp,
     WriterId, hash_parts, merge_entries,
 };
-use recallstore_storage::{Row, StorageResult};
+use recallstore_storage::Row;
 
+use super::late_put::list_kept_fields;
 use super::operation::{apply_update, build_fields, check_embedding_kind, list_written_fields};
 use super::provenance::describe_update;
 use super::{PlanContext, Planner};
@@ -101,6 +102,7 @@ impl<'a> Planner<'a> {
         let mut records = BTreeMap::from_iter(
             targets.iter().filter_map(|(id, target)| Some((*id, (target.to_record()?, None)))),
         );
+        let later_records = self.collect_later_records(operations.clone(), &targets);
         for (index, operation) in operations.clone().enumerate() {
             let repeated_add;
             let (id, stored) = match operation.id {
@@ -128,19 +130,38 @@ impl<'a> Planner<'a> {
                     .unwrap_or(FrameBuilder::COMMIT_TIMESTAMP),
                 writer: WriterId::new(self.context.request_seed, index),
             };
+            // The client embedding of a later write is no reason to refuse a put.
+            let is_late_put = operation.kind == OperationKind::Put
+                && stored.is_some_and(|memory| self.has_later_update(memory));
+            let previous = previous.filter(|record| !is_late_put || record.entity_tag.is_none());
             let mut record = (self.apply_operation(operation, revision, previous))
                 .map_err(|error| add_operation_index(error, index, operations.len()))?;
             if operation.kind != OperationKind::Update {
                 record.provenance = self.describe_replacement(revision, operation.kind, stored)?;
+                if let Some(later) = later_records.get(&*id) {
+                    record.provenance.lost_fields.extend(list_kept_fields(later));
+                    record.provenance.lost_fields.sort_unstable();
+                }
             }
             self.push_record(operation.kind, &id, stored, &record);
-            let subject = "the size in bytes of the memories that the batch stores";
-            check_range(subject, self.draft.builder.byte_count(), 0, MAX_BATCH_STORED_BYTES)?;
+            self.check_frame_size()?;
             if let Some(id) = operation.id.filter(|_| operation.kind.has_content()) {
                 records.insert(id, (record, Some(index)));
             }
         }
+        for (index, (id, later)) in (operations.len()..).zip(later_records) {
+            let Some((put, Some(put_index))) = records.remove(id) else {
+                unreachable!("the last operation on {id:?} has content")
+            };
+            self.push_kept_fields((id, &targets[id]), later, put, index - put_index)?;
+            self.check_frame_size()?;
+        }
         Ok(())
+    }
+
+    fn check_frame_size(&self) -> Result<(), StoreError> {
+        let subject = "the size in bytes of the memories that the batch stores";
+        check_range(subject, self.draft.builder.byte_count(), 0, MAX_BATCH_STORED_BYTES)
     }
 
     /// Looks up each named id, and reads its content only where an operation depends on it.
@@ -167,7 +188,8 @@ impl<'a> Planner<'a> {
             let may_lose_embedding = is_built_in
                 && memory.heads.iter().any(Row::may_have_client_embedding)
                 && !self.draft.timing.is_later_write(memory.get_timestamp());
-            if (is_update || may_lose_embedding) && sources.is_empty() {
+            let is_late_put = operation.kind == OperationKind::Put && self.has_later_update(memory);
+            if (is_update || is_late_put || may_lose_embedding) && sources.is_empty() {
                 *sources = memory.read_sources(self.context.snapshot, self.context.mode)?;
             }
         }
@@ -177,34 +199,36 @@ impl<'a> Planner<'a> {
     /// Returns the id of the add at `batch_index`, which all attempts of the request share, and the
     /// memory if another attempt has created it.
     ///
-    /// Once an opaque key has expired and its memory is gone, the request is a new write. It gets
-    /// the next id of a fixed series, because the old id's tombstone would hide it.
+    /// Once an opaque key has expired and its memory is gone, the request is refused. It can be a
+    /// repeat, which must not undo the deletion, or a new write, which the tombstone would hide.
     fn choose_add_id(
         &mut self,
         batch_index: usize,
-    ) -> StorageResult<(String, Option<StoredMemory<'a>>)> {
+    ) -> Result<(String, Option<StoredMemory<'a>>), Failure> {
         let PlanContext { snapshot, identity, mode, .. } = self.context;
-        let mut id = generate_id(self.context.request_seed, batch_index);
+        let id = generate_id(self.context.request_seed, batch_index);
         if identity.is_none() {
             return Ok((id, None));
         }
-        loop {
-            let memory = self.find_memory(&id)?;
-            self.draft.read_keys.push(memory.key);
-            if memory.heads.is_empty() {
-                return Ok((id, None));
-            }
-            let is_expired = |row: &Row| snapshot.aged.contains(row.version);
-            if self.draft.timing.key_timestamp().is_some()
-                || memory.is_live()
-                || snapshot.rows().select_rows(memory.key, is_expired, 1, mode)?.is_empty()
-            {
-                self.draft.outcome.is_replay = true;
-                return Ok((id, Some(memory)));
-            }
-            tracing::debug!("giving a new id to an add whose key has expired");
-            id = generate_id(id.as_bytes(), batch_index);
+        let memory = self.find_memory(&id)?;
+        self.draft.read_keys.push(memory.key);
+        if memory.heads.is_empty() {
+            return Ok((id, None));
         }
+        let is_expired = |row: &Row| snapshot.aged.contains(row.version);
+        if self.draft.timing.has_timestamped_key()
+            || memory.is_live()
+            || snapshot.rows().select_rows(memory.key, is_expired, 1, mode)?.is_empty()
+        {
+            self.draft.outcome.is_replay = true;
+            return Ok((id, Some(memory)));
+        }
+        tracing::debug!("refusing an add whose key has expired");
+        let message = format!(
+            "Idempotency-Key was already used to add memory {id:?}, which has been removed since; \
+             to add it again, use a new key"
+        );
+        Err(StoreError::new(ErrorCode::IdempotencyConflict, message).into())
     }
 
     /// Returns the record that the operation stores. Only an update builds on `previous`.

@@ -12,6 +12,7 @@ impl Planner<'_> {
         for memory in view.iter_live() {
             erased_count += u64::from(!self.draft.timing.is_later_write(memory.creation()));
             self.draft.timing.record_held_version(memory.creation());
+            self.draft.timing.exclude_timestamp(memory.creation());
         }
         seen.extend(view.iter_entry_ids());
         seen.extend(self.iter_session_parents());

@@ -4,13 +4,17 @@ use recallstore_index::{AssistantView, ListOrder};
 use recallstore_model::filter::Filter;
 use recallstore_model::limits::{MAX_BODY_BYTES, MAX_DELETE_MATCHES, NO_MATCH_ID};
 use recallstore_model::{
-    Entries, EntryHistory, LogPosition, OperationKind, Provenance, ReplacedState,
+    Entries, Entry, EntryHistory, Incarnation, LogPosition, OperationKind, Provenance,
+    ReplacedState, Sequence,
 };
 use recallstore_storage::{RowKey, StorageResult, reduce_memory_charge};
 
 use super::Planner;
 use crate::read::MatchedMemory;
 use crate::{ListRequest, ReadContext, Replica, RequestResult, Scope, WriteRequest};
+
+/// A parent that names no entry.
+const READS_SEPARATOR: (Incarnation, Sequence) = (Incarnation(0), Sequence(0));
 
 /// The memories that a delete by filter found. They are kept if the write is planned again.
 pub(in crate::write) struct FilterMatches {
@@ -48,6 +52,14 @@ impl FilterMatches {
     }
 }
 
+/// Yields the entries on which the delete by filter that wrote `frame` relied.
+pub(in crate::write) fn iter_stored_reads(
+    frame: &Entries,
+) -> impl Iterator<Item = (Incarnation, Sequence)> {
+    let deletes = frame.iter().take(1).filter(|entry| entry.operation() == OperationKind::Delete);
+    deletes.flat_map(Entry::iter_parents).skip_while(|parent| *parent != READS_SEPARATOR).skip(1)
+}
+
 impl Planner<'_> {
     pub fn plan_filter_delete(
         &mut self,
@@ -56,8 +68,10 @@ impl Planner<'_> {
     ) -> StorageResult<()> {
         // Any version or tombstone of the assistant can be the reason why an id did not match.
         self.draft.outcome.relied_on.extend(view.iter_entry_ids());
+        let mut stored_reads = self.list_stored_reads();
         for (memory, provenance) in &mut matches.memories {
             let key = RowKey::for_memory(self.assistant, &memory.id);
+            self.draft.timing.exclude_timestamp(memory.creation);
             if self.draft.timing.is_later_write(memory.timestamp) {
                 // A memory that existed before the request may have matched before its update too.
                 matches.has_more |= !self.draft.timing.is_later_write(memory.creation);
@@ -73,6 +87,7 @@ impl Planner<'_> {
                 }
                 let mut parents = self.list_parents(memory.versions.iter().copied());
                 parents.extend(self.iter_session_parents());
+                parents.append(&mut stored_reads);
                 let history = EntryHistory {
                     parents: &parents,
                     provenance: provenance.as_ref(),
@@ -86,10 +101,11 @@ impl Planner<'_> {
         // Without a stored attempt, a repeat would evaluate the filter again. An opaque key has no
         // time that keeps such a repeat from deleting what was put since.
         let has_opaque_key =
-            self.context.identity.is_some() && self.draft.timing.key_timestamp().is_none();
+            self.context.identity.is_some() && !self.draft.timing.has_timestamped_key();
         if has_opaque_key && self.draft.builder.byte_count() == 0 {
             tracing::debug!("storing the attempt of a delete by filter that has no match");
-            self.push_tombstone(OperationKind::Delete, NO_MATCH_ID, &EntryHistory::default());
+            let history = EntryHistory { parents: &stored_reads, ..EntryHistory::default() };
+            self.push_tombstone(OperationKind::Delete, NO_MATCH_ID, &history);
             let previous = self.find_memory(NO_MATCH_ID)?;
             self.draft.timing.record_held_version(previous.get_timestamp());
             self.draft.ordered_keys.push(previous.key);
@@ -97,6 +113,14 @@ impl Planner<'_> {
         self.draft.builder.set_has_more_matches(matches.has_more);
         self.draft.read_keys.push(self.erase_key);
         Ok(())
+    }
+
+    /// Returns the last parents of the frame's first entry, from which a repeat takes `relied_on`.
+    fn list_stored_reads(&self) -> Vec<(Incarnation, Sequence)> {
+        let held_by_all = &self.context.snapshot.cluster.held_by_all;
+        let reads = (self.draft.outcome.relied_on.iter())
+            .filter(|(origin, sequence)| !held_by_all.contains(*origin, *sequence));
+        std::iter::once(READS_SEPARATOR).chain(reads).collect()
     }
 
     fn describe_match(&self, memory: &MatchedMemory) -> StorageResult<Provenance> {

@@ -5,12 +5,13 @@ mod batch;
 mod erase;
 mod filter_delete;
 mod import;
+mod late_put;
 mod merge;
 mod operation;
 mod provenance;
 
 pub(super) use attempt::find_attempt;
-pub(super) use filter_delete::FilterMatches;
+pub(super) use filter_delete::{FilterMatches, iter_stored_reads};
 use recallstore_model::{
     Content, Dependencies, EmbeddingKind, EntryDraft, EntryHistory, FrameBuilder, ImportOutcome,
     Incarnation, OperationKind, RequestIdentity, Sequence, Version,
@@ -108,6 +109,15 @@ impl<'a> Planner<'a> {
         let key = RowKey::for_memory(self.assistant, id);
         let heads = self.context.snapshot.rows().find_heads(key, self.context.mode)?;
         Ok(StoredMemory { assistant: self.assistant, key, heads, erase: self.erase })
+    }
+
+    /// Whether `memory` is live, and has an update after the key's time in a generation before it.
+    fn has_later_update(&self, memory: &StoredMemory<'_>) -> bool {
+        let is_later = |timestamp| self.draft.timing.is_later_write(timestamp);
+        memory.is_live()
+            && memory.heads.winner().is_some_and(|row| {
+                is_later(row.version.revision_time()) && !is_later(row.version.generation)
+            })
     }
 
     /// Dates the frame after the assistant's erase, which would otherwise hide what it creates.

@@ -64,7 +64,13 @@ pub(super) fn apply_update<'a>(
         tracing::debug!("keeping fields that are later than a repeated update");
         fields = Fields::merge_states(&[later_state, fields]);
     }
-    check_metadata_growth(&base_metadata, &fields.metadata)?;
+    if written.contains(&FieldId::EMBEDDING) {
+        fields.revisions.protect_imported_text();
+    }
+    // The metadata of an import can be the result of a merge, and was validated as such.
+    if !revision.is_from_import() {
+        check_metadata_growth(&base_metadata, &fields.metadata)?;
+    }
     let subject = "the number of keys that were patched since `metadata` was last replaced";
     check_range(subject, fields.revisions.count_metadata_keys(), 0, max_key_count)?;
     Ok(fields)

@@ -73,7 +73,7 @@ impl Planner<'_> {
 
     /// Describes an add, a put or delete over `stored`, or an update in the batch of its put.
     pub(super) fn describe_replacement(
-        &self,
+        &mut self,
         revision: Revision,
         operation: OperationKind,
         stored: Option<&StoredMemory<'_>>,
@@ -109,7 +109,19 @@ impl Planner<'_> {
         let is_below_winner = stored.and_then(|memory| memory.heads.winner()).is_some_and(is_below);
         let is_hidden = has_content
             && self.erase.is_some_and(|erase| is_erased(revision.timestamp, erase.timestamp()));
-        let lost_fields = Vec::from_iter((is_below_winner || is_hidden).then_some(FieldId::ROOT));
+        let mut lost_fields =
+            Vec::from_iter((is_below_winner || is_hidden).then_some(FieldId::ROOT));
+        if let Some(memory) = stored.filter(|_| operation != OperationKind::Add) {
+            lost_fields.extend(self.has_later_update(memory).then_some(FieldId::UPDATED_AT));
+            // Two requests would share a generation, so an update of one could undo the other.
+            if let Some(winner) = memory.heads.winner()
+                && (has_content || winner.has_content())
+                && !is_own_generation
+                && self.context.snapshot.has_entry(winner)
+            {
+                self.draft.timing.exclude_timestamp(winner.version.generation);
+            }
+        }
         Ok(Provenance { lost_fields, ..replaced.into() })
     }
 }
@@ -138,10 +150,25 @@ pub(super) fn describe_update(
     };
     let listed = after.iter().map(|(field, _)| field);
     let mut lost_fields = Vec::from_iter(listed.chain(written.iter().copied()).filter(is_lost));
+    let embedding = before.get_revision(FieldId::EMBEDDING);
+    let replaces_later_embedding = embedding.timestamp > revision.timestamp
+        && after.get_revision(FieldId::EMBEDDING) != embedding;
+    lost_fields.extend(replaces_later_embedding.then_some(FieldId::UPDATED_AT));
     lost_fields.sort_unstable();
     lost_fields.dedup();
     let mut field_writers = base.field_writers;
-    field_writers.retain(|each| before.get_revision(each.field) == after.get_revision(each.field));
+    let text_source = before.find_listed_field(FieldId::TEXT);
+    let text_writer = field_writers.iter().copied().find(|each| { each.field } == text_source);
+    let is_kept = |field| before.get_revision(field) == after.get_revision(field);
+    field_writers.retain(|each| is_kept(each.field));
+    // An update of the embedding has raised the revision of a text that it did not write.
+    if let Some(mut writer) =
+        text_writer.filter(|_| !is_kept(FieldId::TEXT) && !is_named(FieldId::TEXT))
+    {
+        writer.field = FieldId::TEXT;
+        field_writers.push(writer);
+        field_writers.sort_by_key(|each| each.field);
+    }
     let replaced = ReplacedState { revisions, ..base.replaced };
     Provenance { replaced, lost_fields, writer: Some(revision.writer), field_writers }
 }

@@ -6,7 +6,8 @@ use serde_json::{Value, json};
 
 use crate::http::route::{KeyRoute, Route, WriteRoute};
 
-const WRITE_HEADERS: [&str; 3] = ["Idempotency-Key", "Recall-First-Attempt", "Recall-Durability"];
+const WRITE_HEADERS: [&str; 4] =
+    ["Idempotency-Key", "Recall-Key-Time", "Recall-First-Attempt", "Recall-Durability"];
 
 pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     let mut parameters = Vec::new();
@@ -37,6 +38,9 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     }
     if accepts_token(route) {
         add_parameter("header", "Recall-Token", false);
+    }
+    if let Route::Read(_) = route {
+        add_parameter("header", "Recall-Read-For-Update", false);
     }
     if is_write(route) {
         for name in WRITE_HEADERS {
@@ -112,7 +116,18 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             "Where the second copy must be: on any other replica, or in another region.",
             json!({"type": "string", "enum": ["replica", "region"], "default": "replica"}),
         ),
-        "Recall-First-Attempt" => ("Whether the timestamped key has never been sent before.", flag),
+        "Recall-Key-Time" => (
+            "Only with an opaque `Idempotency-Key`: the time, from `Recall-Time`, at which this \
+             attempt takes effect. If all attempts have the same, a late one undoes no later write.",
+            describe_integer(u64::MAX),
+        ),
+        "Recall-First-Attempt" => {
+            ("Whether the key has never been sent with this time before.", flag)
+        }
+        "Recall-Read-For-Update" => (
+            "Whether the read waits, as an update does, for all that its session has read too.",
+            flag,
+        ),
         "If-Match" => (
             "The `etag` of the version to update, or `*` for any version. A PATCH of more than \
              `metadata_patch` needs an `etag`.",

@@ -1,0 +1,15 @@
+# Two keys with one time shared a generation
+
+**Found by** independent testers, which are models, on real processes.
+
+**Symptom.** A put and a delete had keys from one `Recall-Time`. The delete got 200, but an update in its batch or on another replica revived the memory. An erase or a delete by filter with that time had no effect.
+
+**Cause.** A generation is only a timestamp, so an update of the put had a greater version than the delete.
+
+**Fix.** A replica refuses such a key with `invalid_timestamp`, and suggests a later time (`WriteTiming::exclude_timestamp`).
+
+**Open.** Two replicas can each accept one of the keys. A hash of the request in the generation would prevent that, but a repeat after the upgrade would then undo the updates of its first attempt.
+
+**Cost.** A retry is refused if its time equals another request's to the nanosecond.
+
+**Tests.** `test_key_with_the_time_of_another_request_is_refused` in `tools/regressions/test_late_writes.py`.

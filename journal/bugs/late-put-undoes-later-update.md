@@ -1,0 +1,17 @@
+# A late put or delete silently undid a later update
+
+**Found by** independent testers, which are models, on real processes.
+
+**Symptom.** A put with a timestamped key arrived after an update that had a later time. It got 200 without `superseded`, the update was gone, and no conflict was listed.
+
+**Cause.** A put starts a generation, and the greatest generation wins as a whole. The conflict rules took all that a replica held as knowingly replaced, even if it was later than the request. Both checkers had the same rules.
+
+**Fix.** The put's frame ends with a merging update that stores the later fields in the new generation (`plan/late_put.rs`). The merge order is unchanged, so replicas of 0.3.0 derive the same state. A write that overrides a value with a later timestamp is now always reported. It lists `UPDATED_AT` among its lost fields, which lets the index of conflicts find it by its row.
+
+**Rejected.** A refusal leaves a first attempt that wins later. A put that is stored as an update of the old generation loses to an earlier delete or erase that its replica lacks. A late delete that changes nothing would be acknowledged and leave its text searchable.
+
+**Open.** An attempt on a replica that lacks the update still wins, with a report, unless another attempt meets the update. Fixing that needs a merge across generations, which changes stored answers and can need purged content.
+
+**Cost.** Such a put reads the memory and stores a second entry. A replica of 0.3.0 that replays such a batch returns one more receipt for each merging update.
+
+**Tests.** `tools/regressions/test_late_writes.py`. The simulator checks every put in `t2_one_write.rs`, and the black-box check in `held_versions.py`.

@@ -1,0 +1,15 @@
+# Writes did not wait for all that their session had read
+
+**Found by** independent testers, which are models, on real processes.
+
+**Symptom.** After a change of replica, an update, import or delete by filter got 200 and had no effect, or got 412 for a current ETag.
+
+**Cause.** A token did not record added or imported memories, exported versions, the other sources of a traced memory, or the removals behind a list. It silently dropped all but 24 origins. Deletes by filter and most imports did not check its reads.
+
+**Fix.** Reads record all of these, and those writes wait for them. A view keeps the last delete or erase of each origin. Beyond 48 origins, a token omits the finished ones and stores the time of that; its updates then wait until all members agree on every finished origin. `Recall-Read-For-Update` applies the same wait to a read.
+
+**Open.** A put without an embedding is refused only where the memory's client embedding is held. A token has a bounded size, so two sessions that wrote embeddings for different ids can have equal knowledge in it. A cut-off replica must then either refuse a valid put, which breaks W4, or accept the other.
+
+**Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
+
+**Tests.** `tools/regressions/test_session_reads.py`, and `an_update_waits_for_reads_from_more_origins_than_a_token_lists` in the simulator, whose `c2_supersession.rs` now requires that the replica of an update held what its session saw.

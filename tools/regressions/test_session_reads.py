@@ -1,0 +1,96 @@
+"""A request that decides a write from the held state waits for all that its session has read."""
+
+import json
+
+from tools.blackbox.tests.scenario import isolate_region
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import DIMENSION, ApiClient, run_cluster
+
+PATCH = ("PATCH", "memories/m", {"metadata_patch": {"pinned": True}})
+
+
+async def import_memory(client, replica, text):
+    body = {"memories": [{"id": "m", "text": text, "metadata": {"kind": "note"}}]}
+    return await client.commit_write(replica, "POST", "import", body)
+
+
+async def send_until_ready(client, replica, *request, **options):
+    """Returns the code of the first response that is final or `behind_token`."""
+    response = None
+
+    async def is_decided():
+        nonlocal response
+        response = await client.send_once(replica, *request, **options)
+        return response.code == "behind_token" or not response.is_retryable
+
+    await client.cluster.wait_until(f"a decision on {request}", is_decided)
+    return response.code
+
+
+async def test_requests_wait_for_an_imported_memory_that_their_session_read(tmp_path):
+    requests = [
+        PATCH,
+        ("POST", "delete", {"filter": {"kind": "note"}}),
+        ("POST", "import", {"memories": [{"id": "m", "text": "second"}]}),
+        ("GET", "memories/m", None),
+    ]
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        with isolate_region(cluster, "r2"):
+            await import_memory(client, local, "first")
+            token = (await client.get_memory(local, "m"))["token"]
+            options = {"token": token, "read_for_update": "true"}
+            codes = [await send_until_ready(client, remote, *each, **options) for each in requests]
+            assert codes == ["behind_token"] * len(requests)
+
+            assert await client.get_memory(remote, "m", token=token) is None
+            await client.put_memory(remote, "other", "a put never waits", token=token)
+            await client.delete_memory(remote, "other", token=token)
+        await client.commit_write(remote, *PATCH, token=token)
+
+
+async def test_update_waits_for_an_exported_memory(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        with isolate_region(cluster, "r2"):
+            await client.put_memory(local, "m", "first")
+            export = await client.send_until_ok(
+                local, "POST", "/v1/export", {"assistants": [client.assistant]}
+            )
+            token = json.loads(export["invalid_json"].splitlines()[0])["token"]
+            assert await send_until_ready(client, remote, *PATCH, token=token) == "behind_token"
+
+
+async def test_update_waits_for_the_removal_that_a_list_showed(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        local, _, remote, _ = cluster.replicas
+        deleted, erased = clients = [ApiClient(cluster, name) for name in ("deleted", "erased")]
+        for client in clients:
+            await client.put_memory(local, "m", "first")
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            await deleted.delete_memory(local, "m")
+            await erased.erase_assistant(local)
+            for client in clients:
+                for path, body in [
+                    ("list", {}),
+                    ("search", {"text": "first"}),
+                    ("/v1/list", {"assistant_prefix": client.assistant}),
+                ]:
+                    token = (await client.send_until_ok(local, "POST", path, body))["token"]
+                    code = await send_until_ready(client, remote, *PATCH, token=token)
+                    assert code == "behind_token", (client.assistant, path)
+
+
+@mark_known_issue("Only a replica that holds a client embedding refuses a put that lacks one.")
+async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        with isolate_region(cluster, "r2"):
+            body = {"text": "first", "embedding": [1.0] * DIMENSION}
+            token = (await client.commit_write(local, "PUT", "memories/m", body))["token"]
+            code = await send_until_ready(
+                client, remote, "PUT", "memories/m", {"text": "second"}, token=token
+            )
+        with check_promise():
+            assert code in ("behind_token", "embedding_mismatch")
