@@ -194,9 +194,11 @@ impl Importer {
                         None => Some(Ok(())),
                     };
                 }
-                else => return input_result.expect("an idle scheduler has capacity"),
+                else => break,
             }
         }
+        writer.write_deferred_lines().await?;
+        input_result.expect("an idle scheduler has capacity")
     }
 
     fn queue_chunk(&mut self, (byte_count, lines): ParsedChunk) -> Result<()> {

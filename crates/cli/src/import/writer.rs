@@ -10,7 +10,7 @@ use recallstore_vector::embed_text;
 use tokio::sync::Mutex;
 
 use super::TEMPORARY_FILE_ERROR;
-use super::history::{History, SkippedLine, VersionHash};
+use super::history::{DeferredLine, History, LineVersion, SkippedLine, VersionHash};
 
 /// Concurrent replacements of one batch. Each needs a socket.
 const MAX_REPLACEMENT_COUNT: usize = 8;
@@ -41,26 +41,39 @@ impl BatchWriter {
     ) -> Result<()> {
         let request = ImportRequest { memories, overwrite: self.overwrite };
         let outcomes = self.send_request(assistant, &request).await?;
-        if self.overwrite {
-            return Ok(());
-        }
         let mut different_lines = BTreeMap::<String, DifferentLine>::new();
         let mut history = self.history.lock().await;
         for ((&number, memory), outcome) in line_numbers.iter().zip(request.memories).zip(outcomes)
         {
-            let previous = history.record_line(assistant, &memory.id, hash_line(&memory));
-            let replaceable = previous.context(TEMPORARY_FILE_ERROR)?;
-            match outcome {
-                ImportOutcome::Created | ImportOutcome::Unchanged | ImportOutcome::Replaced => {
+            let version = LineVersion {
+                hash: hash_line(&memory),
+                is_found: outcome == ImportOutcome::Unchanged,
+            };
+            let previous = history.record_line(assistant, &memory.id, version);
+            match (outcome, previous.context(TEMPORARY_FILE_ERROR)?.filter(|_| !self.overwrite)) {
+                (
+                    ImportOutcome::Created | ImportOutcome::Unchanged | ImportOutcome::Replaced,
+                    _,
+                ) => {
                     different_lines.remove(&memory.id);
                 }
-                ImportOutcome::Different => {
+                (ImportOutcome::Different, Some(LineVersion { hash, is_found: true })) => {
+                    let line = DeferredLine {
+                        number,
+                        assistant: assistant.to_owned(),
+                        memory,
+                        replaceable: hash,
+                    };
+                    history.defer_line(&line).context(TEMPORARY_FILE_ERROR)?;
+                }
+                (ImportOutcome::Different, previous) => {
+                    let replaceable = previous.map(|version| version.hash);
                     let superseded = different_lines.remove(&memory.id);
                     let replaceable = superseded.map_or(replaceable, |line| line.replaceable);
                     different_lines
                         .insert(memory.id.clone(), DifferentLine { number, memory, replaceable });
                 }
-                ImportOutcome::Deleted | ImportOutcome::Erased => {
+                (ImportOutcome::Deleted | ImportOutcome::Erased, _) => {
                     let line = SkippedLine {
                         number,
                         assistant: assistant.to_owned(),
@@ -78,6 +91,28 @@ impl BatchWriter {
                 self.replace_or_skip(assistant, line)
             })
             .await
+    }
+
+    /// Call once all batches have finished.
+    pub async fn write_deferred_lines(&self) -> Result<()> {
+        let lines =
+            self.history.lock().await.take_deferred_lines().context(TEMPORARY_FILE_ERROR)?;
+        let lines = stream::iter(lines.map(|line| line.context(TEMPORARY_FILE_ERROR)));
+        lines
+            .try_for_each_concurrent(MAX_REPLACEMENT_COUNT, |line| self.write_deferred_line(line))
+            .await
+    }
+
+    async fn write_deferred_line(&self, line: DeferredLine) -> Result<()> {
+        if !self.history.lock().await.is_last_line(&line).context(TEMPORARY_FILE_ERROR)? {
+            return Ok(());
+        }
+        let DeferredLine { number, assistant, memory, replaceable } = line;
+        let line = DifferentLine { number, memory, replaceable: Some(replaceable) };
+        let result = self.replace_or_skip(&assistant, line).await;
+        result.with_context(|| {
+            format!("line {number}: cannot write a memory of assistant {assistant:?}")
+        })
     }
 
     async fn send_request(

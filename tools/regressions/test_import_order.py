@@ -1,0 +1,70 @@
+"""An import undoes no later write, and reports what it did."""
+
+import json
+
+from tools.blackbox.tests.scenario import isolate_region
+from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cli, run_cluster
+
+
+async def import_texts(cluster, texts):
+    """Imports one id several times, each in a batch of its own."""
+    padding = [{"id": f"padding-{index}", "text": "x" * 60_000} for index in range(3)]
+    memories = [each for text in texts for each in [{"id": "m", "text": text}, *padding]]
+    lines = "".join(json.dumps({"assistant": ASSISTANT, **each}) + "\n" for each in memories)
+    result = await run_cli(cluster, cluster.replicas[0], "import", "-", stdin=lines)
+    assert result.returncode == 0, result.stderr
+    await cluster.wait_until_replicated()
+    memory = await ApiClient(cluster).get_memory(cluster.replicas[0], "m")
+    return memory["text"], memory["etag"]
+
+
+async def test_repeated_import_writes_no_outdated_line(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        text, etag = await import_texts(cluster, ["Oslo", "Paris", "Oslo"])
+        assert text == "Oslo"
+        assert await import_texts(cluster, ["Oslo", "Paris", "Oslo"]) == (text, etag)
+        text, _ = await import_texts(cluster, ["Oslo", "Paris", "Oslo", "Bern", "Rome"])
+        assert text == "Rome"
+
+
+async def test_superseded_overwrite_is_reported_as_different(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        key = await client.create_timestamped_key(replica)
+        await client.put_memory(replica, "m", "later")
+        body = {"memories": [{"id": id_, "text": "late"} for id_ in "mn"], "overwrite": True}
+        response = await client.commit_write(replica, "POST", "import", body, idempotency_key=key)
+        assert response["outcomes"] == ["different", "replaced"]
+
+
+async def test_replacing_import_accepts_metadata_of_the_size_of_a_merge(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        line = {"id": "m", "text": "first"}
+        await client.commit_write(replica, "POST", "import", {"memories": [line]})
+        etag = (await client.get_memory(replica, "m"))["etag"]
+        line |= {"metadata": {"a": "x" * 40_000, "b": "x" * 40_000}, "replaces": etag}
+        response = await client.commit_write(replica, "POST", "import", {"memories": [line]})
+        assert response["outcomes"] == ["replaced"]
+
+
+async def test_replacing_import_loses_to_an_update_of_the_embedding(tmp_path):
+    embedding = [1.0] * DIMENSION
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.commit_write(
+            local, "POST", "import", {"memories": [{"id": "m", "text": "first"}]}
+        )
+        await cluster.wait_until_replicated()
+        first = await client.get_memory(local, "m")
+        with isolate_region(cluster, "r2"):
+            line = {"id": "m", "text": "second", "replaces": first["etag"]}
+            await client.commit_write(remote, "POST", "import", {"memories": [line]})
+            await client.patch_memory(local, "m", {"embedding": embedding}, if_match=first["etag"])
+        await cluster.wait_until_replicated()
+
+        memory = await client.get_memory(remote, "m?include_embedding=true")
+        assert (memory["text"], memory["embedding"]) == ("first", embedding)
+        trace = await client.send_until_ok(remote, "GET", "memories/m/trace")
+        assert trace["fields"]["text"] == {name: first[name] for name in ("origin", "sequence")}
+        assert [each["fields"] for each in trace["conflicts"]] == [["text", "embedding"]]
