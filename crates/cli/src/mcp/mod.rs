@@ -4,6 +4,8 @@
 mod json;
 mod transport;
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use recallstore_client::api::{
     BatchOperation, BatchOperationKind, BatchRequest, ListOrder, ListRequest, Memory, MemoryBody,
@@ -11,10 +13,14 @@ use recallstore_client::api::{
 };
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
+use rmcp::handler::server::tool::ToolCallContext;
 use rmcp::handler::server::wrapper::Parameters;
+use rmcp::model::{CallToolRequestParams, CallToolResponse};
 use rmcp::schemars::{self, JsonSchema};
-use rmcp::{ServerHandler, ServiceExt, tool, tool_handler, tool_router};
+use rmcp::service::RequestContext;
+use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool, tool_handler, tool_router};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Mutex;
 
 use self::json::{Json, JsonObject};
 use crate::connection::ClientArguments;
@@ -34,10 +40,16 @@ pub struct McpArguments {
 
 pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result<()> {
     check_assistant(&assistant)?;
-    let server = MemoryServer { assistant, session: client.create_session()? };
-    let (request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
+    let (session, call_lock) = (client.create_session()?, Arc::new(Mutex::new(())));
+    let server = MemoryServer { assistant, session, call_lock: Arc::clone(&call_lock) };
+    let (mut request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
     let (response_writer, response_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
-    tokio::spawn(transport::forward_requests(request_writer));
+    tokio::spawn(async move {
+        let result = transport::forward_requests(&mut request_writer).await;
+        // `rmcp` cancels the queued calls a few seconds after `request_writer` is dropped.
+        drop(call_lock.lock().await);
+        result
+    });
     let serve = async {
         let service = server.serve((request_reader, response_writer)).await;
         service.context("no MCP client connected on standard input")?.waiting().await?;
@@ -99,11 +111,20 @@ struct ListInput {
     cursor: Option<String>,
 }
 
-#[derive(Serialize, Deserialize, JsonSchema)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct MemoryId {
     /// The id of the memory.
     id: String,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct WriteOutput {
+    /// The id of the memory.
+    id: String,
+    /// Why the write may have had no effect.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
 }
 
 #[derive(Serialize, JsonSchema)]
@@ -140,6 +161,9 @@ struct ListOutput {
 struct MemoryServer {
     assistant: String,
     session: Session,
+    /// Runs the calls in the order of their arrival. The lock is fair, and the runtime's only thread
+    /// starts their tasks in that order.
+    call_lock: Arc<Mutex<()>>,
 }
 
 #[tool_router]
@@ -149,8 +173,8 @@ impl MemoryServer {
     async fn add_memory(
         &self,
         Parameters(input): Parameters<AddInput>,
-    ) -> Result<Json<MemoryId>, ToolError> {
-        let Self { assistant, session } = self;
+    ) -> Result<Json<WriteOutput>, ToolError> {
+        let Self { assistant, session, .. } = self;
         let metadata = input.metadata.map(JsonObject::into_raw);
         let memory = MemoryBody { text: input.text, metadata, ..MemoryBody::default() };
         convert_receipt(match input.id {
@@ -164,7 +188,7 @@ impl MemoryServer {
     async fn update_memory(
         &self,
         Parameters(input): Parameters<UpdateInput>,
-    ) -> Result<Json<MemoryId>, ToolError> {
+    ) -> Result<Json<WriteOutput>, ToolError> {
         let operation = BatchOperation {
             op: BatchOperationKind::Update,
             id: Some(input.id),
@@ -227,8 +251,8 @@ impl MemoryServer {
     async fn delete_memory(
         &self,
         Parameters(input): Parameters<MemoryId>,
-    ) -> Result<Json<MemoryId>, ToolError> {
-        let Self { assistant, session } = self;
+    ) -> Result<Json<WriteOutput>, ToolError> {
+        let Self { assistant, session, .. } = self;
         convert_receipt(session.delete_memory(assistant, &input.id, WriteOptions::default()).await)
     }
 }
@@ -237,11 +261,33 @@ impl MemoryServer {
     name = "recallstore",
     instructions = "Long-term memory. Search it before answering a question that may depend on earlier conversations, and add the facts that are worth keeping."
 )]
-impl ServerHandler for MemoryServer {}
+impl ServerHandler for MemoryServer {
+    async fn call_tool(
+        &self,
+        request: CallToolRequestParams,
+        context: RequestContext<RoleServer>,
+    ) -> Result<CallToolResponse, ErrorData> {
+        let cancellation = context.ct.clone();
+        let call = async {
+            let _guard = self.call_lock.lock().await;
+            Self::tool_router().call(ToolCallContext::new(self, request, context)).await
+        };
+        // A retry of a cancelled write would get a new timestamp, and undo later calls.
+        tokio::select! {
+            biased;
+            () = cancellation.cancelled() => {
+                Err(ErrorData::internal_error("the call was cancelled", None))
+            }
+            result = call => result,
+        }
+    }
+}
 
-fn convert_receipt(result: Result<Receipt<'_>, Error>) -> Result<Json<MemoryId>, ToolError> {
+fn convert_receipt(result: Result<Receipt<'_>, Error>) -> Result<Json<WriteOutput>, ToolError> {
     let receipt = result.map_err(|error| error.to_string())?;
-    Ok(Json(MemoryId { id: receipt.id.unwrap_or_default().into_owned() }))
+    let warning = "a concurrent write has superseded this one, wholly or in one field";
+    let warnings = Vec::from_iter(receipt.superseded.then(|| warning.to_owned()));
+    Ok(Json(WriteOutput { id: receipt.id.unwrap_or_default().into_owned(), warnings }))
 }
 
 fn convert_memories(memories: Vec<Memory<'_>>) -> Vec<MemoryOutput> {

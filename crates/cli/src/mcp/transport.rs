@@ -20,12 +20,14 @@ type Edit = fn(&mut Members) -> Option<()>;
 
 /// Copies standard input to `server` until either closes.
 pub async fn forward_requests(server: impl AsyncWrite + Unpin) -> io::Result<()> {
-    forward_lines(tokio::io::stdin(), server, &["params", "arguments"], normalize_arguments).await
+    // A longer line is forwarded in parts, and `rmcp` refuses it.
+    let (max_line_bytes, path) = (DEFAULT_MAX_LINE_LENGTH as u64, ["params", "arguments"]);
+    forward_lines(tokio::io::stdin(), server, max_line_bytes, &path, normalize_arguments).await
 }
 
 /// Copies `server` to standard output until either closes.
 pub async fn forward_responses(server: impl AsyncRead + Unpin) -> io::Result<()> {
-    forward_lines(server, tokio::io::stdout(), &["result"], fill_structured_content).await
+    forward_lines(server, tokio::io::stdout(), u64::MAX, &["result"], fill_structured_content).await
 }
 
 fn normalize_arguments(arguments: &mut Members) -> Option<()> {
@@ -51,13 +53,13 @@ fn fill_structured_content(result: &mut Members) -> Option<()> {
 async fn forward_lines(
     input: impl AsyncRead + Unpin,
     mut output: impl AsyncWrite + Unpin,
+    max_line_bytes: u64,
     path: &[&str],
     edit: Edit,
 ) -> io::Result<()> {
     let mut input = BufReader::new(input);
     loop {
-        // A longer line is forwarded in parts, and `rmcp` refuses it.
-        let mut bounded_input = (&mut input).take(DEFAULT_MAX_LINE_LENGTH as u64);
+        let mut bounded_input = (&mut input).take(max_line_bytes);
         let mut line = Vec::new();
         if bounded_input.read_until(b'\n', &mut line).await? == 0 {
             return Ok(());
