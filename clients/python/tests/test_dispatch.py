@@ -37,14 +37,20 @@ class Simulation:
         self.time_sample = None
         self.status_result = "ok"
         self.status_request_count = 0
+        self.response_delay_s = 0
         self.attempts = []
         settings = load_settings(urls, "key", None, region, None)
         dispatcher = Dispatcher(settings, timeout, lambda: self.time)
         self.session = Session(dispatcher, SessionToken(), "replica")
 
     def run_write(self, results, assistant="a", **options):
+        return self.run_steps(self.session.delete_memory(assistant, "m", **options), results)
+
+    def run_update(self, results, id="m"):
+        return self.run_steps(self.session.put_memory("a", id, "text", if_match="*"), results)
+
+    def run_steps(self, steps, results):
         results, completion = iter(results), None
-        steps = self.session.delete_memory(assistant, "m", **options)
         self.attempts = []
         while True:
             try:
@@ -89,6 +95,7 @@ class Simulation:
         if name == "session_write_lost":
             status, body["token"] = 410, "reduced"
         headers = [(b"recall-time", b"%d" % self.time_sample[0])]
+        self.time += self.response_delay_s
         return Response(status, headers, json.dumps(body).encode())
 
     def list_urls(self):
@@ -156,11 +163,81 @@ def test_unknown_outcome_has_the_idempotency_key_also_after_pickling():
 
 
 def test_key_of_the_caller_is_never_replaced():
-    simulation = Simulation()
+    simulation, key = Simulation(), "recallstore-v2.1.k"
     with pytest.raises(RefusedError, match="message of invalid_timestamp"):
-        simulation.run_write(["no_peer", "invalid_timestamp"], idempotency_key="k")
-    assert [attempt["Idempotency-Key"] for attempt in simulation.attempts] == ["k", "k"]
+        simulation.run_write(["no_peer", "invalid_timestamp"], idempotency_key=key)
+    assert [attempt["Idempotency-Key"] for attempt in simulation.attempts] == [key, key]
     assert not any("Recall-First-Attempt" in attempt for attempt in simulation.attempts)
+
+
+def test_opaque_key_keeps_its_time_while_an_attempt_is_in_doubt():
+    simulation = Simulation()
+    simulation.run_write(["invalid_timestamp", "lost", "ok"], idempotency_key="k")
+    first, *retries = simulation.attempts
+    assert (first["Recall-Key-Time"], first["Recall-First-Attempt"]) == (str(first["now"]), "true")
+    for retry in retries:
+        assert (retry["Idempotency-Key"], int(retry["Recall-Key-Time"])) == (
+            "k",
+            REQUIRED_TIMESTAMP,
+        )
+        assert "Recall-First-Attempt" not in retry
+
+
+@pytest.mark.parametrize("has_precise_sample", [False, True])
+def test_slow_response_does_not_backdate_the_next_key(has_precise_sample):
+    simulation = Simulation()
+    if has_precise_sample:
+        simulation.run_write(["ok"])
+    simulation.response_delay_s = 0.4
+    simulation.run_write(["ok"])
+    started_at_ns = 10**18 + round(simulation.time * 1e9)
+    simulation.run_write(["ok"])
+    assert parse_timestamp(simulation.attempts[0]["Idempotency-Key"]) >= started_at_ns
+
+
+def test_erase_delete_by_filter_and_new_key_fetch_the_time():
+    simulation = Simulation()
+    simulation.run_write(["ok"])
+    session = simulation.session
+    simulation.run_steps(session.create_idempotency_key(), [])
+    for steps in (session.erase_assistant("a"), session.delete_matching("a", {"n": 1})):
+        with pytest.raises(RefusedError):
+            simulation.run_steps(steps, ["invalid_request"])
+    assert simulation.status_request_count == 4
+
+
+@pytest.mark.parametrize("key", [None, "opaque"])
+def test_update_follows_a_successful_repeat_of_an_unknown_write(key):
+    simulation = Simulation()
+    with pytest.raises(UnknownOutcomeError):
+        simulation.run_write(itertools.repeat("lost"), idempotency_key=key)
+    original = simulation.attempts[-1]
+    simulation.run_update(["ok"], "other-id")
+    with pytest.raises(UnavailableError, match="the update was not sent"):
+        simulation.run_update(itertools.repeat("lost"))
+    assert not any("If-Match" in attempt for attempt in simulation.attempts)
+    simulation.run_update(["ok", "ok"])
+    repeat, update = simulation.attempts
+    for name in ("Idempotency-Key", "Recall-Key-Time", "Recall-Token", "Recall-First-Attempt"):
+        assert repeat.get(name) == original.get(name)
+    assert "If-Match" in update
+    simulation.run_update(["ok"])
+
+
+def test_refused_superseded_or_expired_write_is_not_repeated():
+    simulation = Simulation()
+    with pytest.raises(UnavailableError):
+        simulation.run_write(itertools.repeat("no_peer"))
+    simulation.run_update(["ok"])
+    for is_expired in (False, True):
+        with pytest.raises(UnknownOutcomeError):
+            simulation.run_write(itertools.repeat("lost"))
+        if is_expired:
+            simulation.time += 3601
+        else:
+            simulation.run_write(["ok"])
+        simulation.run_update(["ok"])
+        assert "If-Match" in simulation.attempts[0]
 
 
 def test_write_in_doubt_looks_for_a_replica_that_accepts_its_timestamp():

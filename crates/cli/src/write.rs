@@ -9,6 +9,7 @@ use recallstore_client::api::{
     Receipt,
 };
 use recallstore_client::{Durability, Error, Session, WriteOptions};
+use recallstore_model::TimestampedKey;
 use serde_json::json;
 use serde_json::value::RawValue;
 
@@ -218,7 +219,17 @@ async fn delete_matches(
 pub fn print_unknown_outcome(error: &Error, client: &ClientArguments) {
     let Error::Unknown(unknown) = error else { return };
     let key = &unknown.idempotency_key;
-    print_diagnostic(&format!("To repeat this write safely, use: --idempotency-key {key}"));
+    print_diagnostic(&if matches!(
+        TimestampedKey::parse(key.trim_matches('"').as_bytes()),
+        Ok(Some(_))
+    ) {
+        format!("To repeat this write safely, use: --idempotency-key {key}")
+    } else {
+        format!(
+            "A repeat with --idempotency-key {key} creates no duplicate, but it can undo later \
+             writes, because that key is not from `recallstore idempotency-key`"
+        )
+    });
     if client.json {
         // A failure to print must not replace `error`, which decides the exit status.
         let _ = print_json(&json!({"outcome": "unknown", "idempotency_key": key}));

@@ -16,11 +16,13 @@ use tokio::time::Instant;
 use crate::attempts::Attempt;
 use crate::body::{FromBody, OpenBody};
 use crate::budget::AttemptBudgets;
+use crate::clock::TimeEstimate;
 use crate::connection::{Connection, ConnectionPool, TlsConnectors};
 use crate::dispatch::dispatch_request;
 use crate::endpoint::{Endpoint, parse_integer_header};
 use crate::request::Request;
 use crate::routing::{FailoverOrder, compute_failover_order};
+use crate::unresolved::UnresolvedWrites;
 use crate::{Error, Failure, ReplicaClient, Session, SessionToken};
 
 /// Keeps deadline arithmetic from overflowing.
@@ -117,7 +119,8 @@ impl Client {
             authorization,
             budgets: AttemptBudgets::new(&options, Instant::now()),
             options,
-            time_sample: Mutex::new(None),
+            time_estimate: Mutex::new(None),
+            unresolved_writes: Mutex::default(),
             time_fetch_lock: tokio::sync::Mutex::new(()),
         };
         Ok(Self { cluster: Arc::new(cluster), preferred_index: None })
@@ -172,11 +175,11 @@ pub(crate) struct Cluster {
     pub budgets: AttemptBudgets,
     /// Held while the server's time is fetched, so that concurrent writes share one request.
     pub time_fetch_lock: tokio::sync::Mutex<()>,
+    pub unresolved_writes: Mutex<UnresolvedWrites>,
     /// The indexes in `endpoints` of each region.
     region_ranges: Vec<Range<usize>>,
     authorization: HeaderValue,
-    /// The last `Recall-Time` and its arrival. The wall clock is never read, since it may be wrong.
-    time_sample: Mutex<Option<(Timestamp, Instant)>>,
+    time_estimate: Mutex<Option<TimeEstimate>>,
 }
 
 impl Cluster {
@@ -187,13 +190,14 @@ impl Cluster {
     }
 
     pub fn estimate_server_time(&self) -> Timestamp {
-        let (server_time, received_at) =
-            self.time_sample.lock().expect("refresh_server_time has succeeded");
-        Timestamp(server_time.0.saturating_add(received_at.elapsed().as_nanos() as u64))
+        let estimate = self.time_estimate.lock().expect("refresh_server_time has succeeded");
+        estimate.estimate_time(Instant::now())
     }
 
-    pub fn time_sample_age(&self) -> Option<Duration> {
-        self.time_sample.lock().map(|(_, received_at)| received_at.elapsed())
+    /// Whether the call from `started_at` must fetch `Recall-Time` before it chooses a timestamp.
+    pub fn needs_server_time(&self, started_at: Instant, requires_new_sample: bool) -> bool {
+        let estimate = *self.time_estimate.lock();
+        estimate.is_none_or(|estimate| !estimate.covers_call(started_at, requires_new_sample))
     }
 
     /// Performs one HTTP exchange and returns the body of a successful response.
@@ -210,17 +214,23 @@ impl Cluster {
         if is_displaced {
             http_request.headers_mut().insert(headers::DISPLACED, HeaderValue::from_static("true"));
         }
+        let sent_at = Instant::now();
         let response = endpoint.send_request(connection, request.class, http_request).await?;
         let (head, frames) = response.into_parts();
         if let Some(time) = parse_integer_header(&head.headers, headers::TIME) {
-            *self.time_sample.lock() = Some((Timestamp(time), Instant::now()));
+            let mut estimate = self.time_estimate.lock();
+            *estimate = Some(TimeEstimate::from_sample(*estimate, Timestamp(time), sent_at));
         } else if request.requires_time
             && matches!(head.status, StatusCode::OK | StatusCode::FORBIDDEN)
         {
             let message = format!("{} is starting, and reports no time yet", endpoint.pool.url);
             return Err(Failure::Response(StoreError::new(ErrorCode::CatchingUp, message).into()));
         }
-        if head.status.is_success() {
+        // A retry of a rate-limited request for the time would use up the write's allowance.
+        let is_time_sample = request.requires_time
+            && head.status == StatusCode::TOO_MANY_REQUESTS
+            && head.headers.contains_key(headers::TIME);
+        if head.status.is_success() || is_time_sample {
             return B::from_body(self, OpenBody { endpoint_index, frames }).await;
         }
         let body = endpoint.pool.read_body(frames).await?;

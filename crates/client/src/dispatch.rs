@@ -24,38 +24,46 @@ use crate::{Client, Error, Failure};
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// Bounds the drift of the estimate, and the effect of a sample from a replica with a wrong clock.
-const MAX_TIME_SAMPLE_AGE: Duration = Duration::from_secs(5);
 
 /// Runs `request` to its end and returns the body of its first successful response.
 pub(crate) async fn dispatch_request<B: FromBody>(
     client: &Client,
     request: &Request,
 ) -> Result<B, Error> {
-    let now = Instant::now();
-    let deadline = now + client.cluster.options.timeout;
-    client.cluster.budgets.record_request(now);
-    if request.attempts.is_some() && needs_server_time(&client.cluster) {
-        Box::pin(refresh_server_time(client, deadline)).await?;
+    dispatch_in_call(client, request, Instant::now()).await
+}
+
+/// Like [`dispatch_request`], within the timeout of a call that began at `started_at`.
+pub(crate) async fn dispatch_in_call<B: FromBody>(
+    client: &Client,
+    request: &Request,
+    started_at: Instant,
+) -> Result<B, Error> {
+    let (cluster, requires_new_sample) = (&client.cluster, request.requires_new_time_sample);
+    cluster.budgets.record_request(Instant::now());
+    if request.attempts.is_some() && cluster.needs_server_time(started_at, requires_new_sample) {
+        Box::pin(refresh_server_time(client, started_at, requires_new_sample)).await?;
     }
-    Dispatch::new(client, request).run_until(deadline).await
+    Dispatch::new(client, request).run_until(started_at + cluster.options.timeout).await
 }
 
-fn needs_server_time(cluster: &Cluster) -> bool {
-    cluster.time_sample_age().is_none_or(|age| age > MAX_TIME_SAMPLE_AGE)
-}
-
-pub(crate) async fn refresh_server_time(client: &Client, deadline: Instant) -> Result<(), Error> {
+pub(crate) async fn refresh_server_time(
+    client: &Client,
+    started_at: Instant,
+    requires_new_sample: bool,
+) -> Result<(), Error> {
     let cluster = &client.cluster;
+    let deadline = started_at + cluster.options.timeout;
+    let needs_server_time = || cluster.needs_server_time(started_at, requires_new_sample);
     let _guard = timeout_at(deadline, cluster.time_fetch_lock.lock())
         .await
         .map_err(|_| Error::Unavailable(Failure::Timeout(cluster.options.timeout)))?;
-    if !needs_server_time(cluster) {
+    if !needs_server_time() {
         return Ok(());
     }
     let result = Dispatch::<Bytes>::new(client, &Request::for_time()).run_until(deadline).await;
     // A refusal carries the time too, so a key that may not read the status can still write.
-    if needs_server_time(cluster) { result.map(drop) } else { Ok(()) }
+    if needs_server_time() { result.map(drop) } else { Ok(()) }
 }
 
 /// Sends one attempt within the endpoint's concurrency limit, and records its result there.

@@ -35,7 +35,8 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<KeyReceipt, Error> {
         let request = Request::new(Method::POST, format!("/v1/keys/{id}/revoke"))?
-            .with_body(&RevokeKeyRequest { id: id.to_string() })?;
+            .with_body(&RevokeKeyRequest { id: id.to_string() })?
+            .require_new_time_sample();
         self.send_request(request.mark_long_if(true).into_write(options)?).await
     }
 }

@@ -5,6 +5,7 @@ mod attempts;
 mod body;
 mod budget;
 mod client;
+mod clock;
 mod concurrency;
 mod connection;
 mod dispatch;
@@ -20,6 +21,7 @@ mod routing;
 mod session;
 mod target;
 mod token;
+mod unresolved;
 
 pub use admin::ReplicaClient;
 pub use client::{Client, ClientOptions};

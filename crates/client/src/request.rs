@@ -5,11 +5,12 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use parking_lot::Mutex;
 use recallstore_api::headers;
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
-use recallstore_model::{EntityTag, TimestampedKey};
+use recallstore_model::{EntityTag, Timestamp};
 use serde::Serialize;
 
 use crate::attempts::{Attempt, WriteAttempts};
 use crate::health::RequestClass;
+use crate::unresolved::WriteSet;
 use crate::{Error, Failure};
 
 const LONG_REQUEST_BODY_BYTES: usize = 64 << 10;
@@ -41,7 +42,7 @@ pub struct WriteOptions<'a> {
 pub(crate) struct Request {
     method: Method,
     uri: Uri,
-    body: Bytes,
+    pub body: Bytes,
     pub class: RequestClass,
     /// Selects the replica within a region. Zero unless the request is for one assistant.
     pub assistant_hash: usize,
@@ -52,6 +53,9 @@ pub(crate) struct Request {
     pub attempts: Option<Mutex<WriteAttempts>>,
     /// Whether a response without `Recall-Time` counts as a failure.
     pub requires_time: bool,
+    /// Whether the key's time must come from a `Recall-Time` that was requested during the call.
+    pub requires_new_time_sample: bool,
+    pub write_set: WriteSet,
     durability: Option<HeaderValue>,
     if_match: Option<HeaderValue>,
 }
@@ -72,6 +76,8 @@ impl Request {
             session_token: None,
             attempts: None,
             requires_time: false,
+            requires_new_time_sample: false,
+            write_set: WriteSet::default(),
             durability: None,
             if_match: None,
         })
@@ -105,6 +111,35 @@ impl Request {
         self
     }
 
+    /// For a write whose receipt would not show that its timestamp precedes an earlier write.
+    pub fn require_new_time_sample(self) -> Self {
+        Self { requires_new_time_sample: true, ..self }
+    }
+
+    pub fn with_write_set(self, write_set: WriteSet) -> Self {
+        Self { write_set, ..self }
+    }
+
+    /// Returns the same write, with its key, timestamp and token, for another call.
+    pub fn to_repeat(&self) -> Self {
+        Self {
+            method: self.method.clone(),
+            uri: self.uri.clone(),
+            body: Bytes::copy_from_slice(&self.body),
+            token: self.token.clone(),
+            session_token: self.session_token.clone(),
+            attempts: (self.attempts.as_ref()).map(|attempts| attempts.lock().to_repeat().into()),
+            write_set: self.write_set.clone(),
+            durability: self.durability.clone(),
+            if_match: self.if_match.clone(),
+            ..*self
+        }
+    }
+
+    pub fn get_key_timestamp(&self) -> Timestamp {
+        self.attempts.as_ref().map(|attempts| attempts.lock().timestamp).unwrap_or_default()
+    }
+
     pub fn with_precondition(mut self, precondition: Precondition) -> Self {
         self.if_match = Some(match precondition {
             Precondition::Exists => HeaderValue::from_static("*"),
@@ -122,15 +157,16 @@ impl Request {
             })
         };
         let key = options.idempotency_key.map(parse_key).transpose()?;
-        self.attempts = Some(Mutex::new(WriteAttempts::new(key)));
+        let attempts = WriteAttempts::new(key);
+        let is_opaque = attempts.is_opaque;
+        self.attempts = Some(Mutex::new(attempts));
         if self.class == RequestClass::Read {
             self.class = RequestClass::Write;
         }
         let is_cross_region = options.durability == Durability::Region;
         self.durability = is_cross_region.then(|| HeaderValue::from_static("region"));
-        // A late attempt with an opaque key can undo a later write, so a stall must not copy it.
-        let is_opaque = |key: &str| matches!(TimestampedKey::parse(key.as_bytes()), Ok(None));
-        Ok(self.mark_long_if(is_cross_region || options.idempotency_key.is_some_and(is_opaque)))
+        // Replicas before 0.4.0 ignore the time of an opaque key, so a stall must not copy its write.
+        Ok(self.mark_long_if(is_cross_region || is_opaque))
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -160,12 +196,14 @@ impl Request {
         const JSON: HeaderValue = HeaderValue::from_static("application/json");
         const TRUE: HeaderValue = HeaderValue::from_static("true");
         let is_first = attempt.as_ref().is_some_and(|attempt| attempt.is_first);
+        let key_time = attempt.as_ref().and_then(|attempt| attempt.key_time);
         let optional_headers = [
             (header::AUTHORIZATION, Some(authorization.clone())),
             (header::CONTENT_TYPE, (!self.body.is_empty()).then_some(JSON)),
             (header::IF_MATCH, self.if_match.clone()),
             (HeaderName::from_static(headers::TOKEN), self.token.clone()),
             (HeaderName::from_static(headers::IDEMPOTENCY_KEY), attempt.map(|attempt| attempt.key)),
+            (HeaderName::from_static("recall-key-time"), key_time.map(|time| time.0.into())),
             (HeaderName::from_static(headers::DURABILITY), self.durability.clone()),
             (HeaderName::from_static(headers::FIRST_ATTEMPT), is_first.then_some(TRUE)),
         ];

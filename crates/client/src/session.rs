@@ -3,23 +3,25 @@
 use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
-    AssistantSelection, AssistantsResponse, BatchRequest, BatchResponse, ConflictsResponse,
-    DeleteMatchingRequest, DeleteMatchingResponse, EraseRequest, GetResponse, ImportRequest,
-    ImportResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch, Receipt, SearchRequest,
-    SearchResponse, TraceResponse,
+    AssistantSelection, AssistantsResponse, BatchOperationKind, BatchRequest, BatchResponse,
+    ConflictsResponse, DeleteMatchingRequest, DeleteMatchingResponse, EraseRequest, GetResponse,
+    ImportRequest, ImportResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch, Receipt,
+    SearchRequest, SearchResponse, TraceResponse,
 };
 use recallstore_model::{EntityTag, ErrorCode, choose_request_timestamp, limits};
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
+use tokio::time::Instant;
 
-use crate::attempts::generate_key;
+use crate::attempts::{LatestKeyTimestamp, advance_key_timestamp, generate_key};
 use crate::body::FromBody;
 use crate::client::parse_body;
-use crate::dispatch::{dispatch_request, refresh_server_time};
+use crate::dispatch::{dispatch_in_call, dispatch_request, refresh_server_time};
 use crate::request::Request;
 use crate::routing::hash_assistant;
 use crate::target::Target;
 use crate::token::decode_timestamp;
+use crate::unresolved::{OutcomeGuard, WriteSet};
 use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
 
 /// A sequence of requests that sees its own acknowledged writes on every replica.
@@ -28,11 +30,12 @@ use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
 pub struct Session {
     client: Client,
     token: SessionToken,
+    key_timestamp: LatestKeyTimestamp,
 }
 
 impl Session {
     pub(crate) fn new(client: Client, token: SessionToken) -> Self {
-        Self { client, token }
+        Self { client, token, key_timestamp: LatestKeyTimestamp::default() }
     }
 
     pub fn token(&self) -> &SessionToken {
@@ -46,11 +49,11 @@ impl Session {
     /// Returns a timestamped key for [`WriteOptions`]. Store it before the write, so that the write
     /// can be repeated safely after a crash. The write is ordered at the time of this call.
     pub async fn generate_idempotency_key(&self) -> Result<String, Error> {
-        let deadline = tokio::time::Instant::now() + self.client.cluster.options.timeout;
-        refresh_server_time(&self.client, deadline).await?;
+        refresh_server_time(&self.client, Instant::now(), true).await?;
         let server_time = self.client.cluster.estimate_server_time();
         let token_timestamp = decode_timestamp(self.token.to_header().as_ref());
-        Ok(generate_key(choose_request_timestamp(server_time, token_timestamp)))
+        let timestamp = choose_request_timestamp(server_time, token_timestamp);
+        Ok(generate_key(advance_key_timestamp(&self.key_timestamp, timestamp)))
     }
 
     /// Stores a memory under a generated id.
@@ -73,6 +76,7 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_memory_request(Method::PUT, assistant, id)?;
+        let request = request.with_write_set(WriteSet::for_replacement(assistant, id));
         self.send_request(request.with_body(memory)?.into_write(options)?).await
     }
 
@@ -86,6 +90,7 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_memory_request(Method::PUT, assistant, id)?.with_body(memory)?;
+        let request = request.with_write_set(WriteSet::for_update(assistant, id));
         self.send_request(request.with_precondition(precondition).into_write(options)?).await
     }
 
@@ -99,6 +104,7 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_memory_request(Method::PATCH, assistant, id)?.with_body(patch)?;
+        let request = request.with_write_set(WriteSet::for_update(assistant, id));
         let request = request.with_precondition(Precondition::Matches(etag));
         self.send_request(request.into_write(options)?).await
     }
@@ -113,6 +119,7 @@ impl Session {
     ) -> Result<Receipt<'static>, Error> {
         let patch = MemoryPatch { metadata_patch: Some(changes.to_owned()), ..Default::default() };
         let request = build_memory_request(Method::PATCH, assistant, id)?.with_body(&patch)?;
+        let request = request.with_write_set(WriteSet::for_update(assistant, id));
         self.send_request(request.into_write(options)?).await
     }
 
@@ -124,6 +131,7 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_memory_request(Method::DELETE, assistant, id)?;
+        let request = request.with_write_set(WriteSet::for_replacement(assistant, id));
         self.send_request(request.into_write(options)?).await
     }
 
@@ -134,7 +142,16 @@ impl Session {
         batch: &BatchRequest,
         options: WriteOptions<'_>,
     ) -> Result<BatchResponse<'static>, Error> {
-        let request = build_assistant_request(assistant, "/batch")?;
+        let mut write_set = WriteSet::new(assistant);
+        for operation in &batch.operations {
+            let ids = match operation.op {
+                BatchOperationKind::Add => continue,
+                BatchOperationKind::Put | BatchOperationKind::Delete => &mut write_set.replaced_ids,
+                BatchOperationKind::Update => &mut write_set.updated_ids,
+            };
+            ids.extend(operation.id.clone());
+        }
+        let request = build_assistant_request(assistant, "/batch")?.with_write_set(write_set);
         self.send_request(request.with_body(batch)?.into_write(options)?).await
     }
 
@@ -145,7 +162,11 @@ impl Session {
         import: &ImportRequest,
         options: WriteOptions<'_>,
     ) -> Result<ImportResponse, Error> {
-        let request = build_assistant_request(assistant, "/import")?;
+        let mut write_set = WriteSet::new(assistant);
+        if import.overwrite {
+            write_set.replaced_ids.extend(import.memories.iter().map(|memory| memory.id.clone()));
+        }
+        let request = build_assistant_request(assistant, "/import")?.with_write_set(write_set);
         self.send_request(request.with_body(import)?.into_write(options)?).await
     }
 
@@ -157,7 +178,7 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<DeleteMatchingResponse, Error> {
         let request = build_assistant_request(assistant, "/delete")?;
-        let request = request.with_body(selection)?.mark_long_if(true);
+        let request = request.with_body(selection)?.mark_long_if(true).require_new_time_sample();
         self.send_request(request.into_write(options)?).await
     }
 
@@ -168,7 +189,9 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_assistant_request(assistant, "/erase")?
-            .with_body(&EraseRequest { assistant: assistant.to_owned() })?;
+            .with_body(&EraseRequest { assistant: assistant.to_owned() })?
+            .with_write_set(WriteSet { is_erase: true, ..WriteSet::new(assistant) })
+            .require_new_time_sample();
         self.send_request(request.into_write(options)?).await
     }
 
@@ -277,10 +300,17 @@ impl Session {
         &self,
         mut request: Request,
     ) -> Result<T, Error> {
-        let body: Bytes = self.dispatch_with_token(&mut request).await?;
+        let started_at = Instant::now();
+        if !request.write_set.updated_ids.is_empty() {
+            Box::pin(self.resolve_writes(&request.write_set, started_at)).await?;
+        }
+        self.attach_session(&mut request);
+        let mut guard = OutcomeGuard::new(&self.client.cluster.unresolved_writes, &request);
+        let body: Bytes = dispatch_in_call(&self.client, &request, started_at).await?;
         let response: T =
             parse_body(StatusCode::OK, &body).map_err(|failure| request.build_error(failure))?;
         self.token.merge_response(request.token.as_ref(), response.token());
+        guard.mark_acknowledged();
         Ok(response)
     }
 
@@ -288,10 +318,49 @@ impl Session {
         &self,
         request: &mut Request,
     ) -> Result<B, Error> {
-        request.token = self.token.to_header();
-        request.session_token = Some(self.token.clone());
+        self.attach_session(request);
         dispatch_request(&self.client, request).await
     }
+
+    fn attach_session(&self, request: &mut Request) {
+        request.token = self.token.to_header();
+        request.session_token = Some(self.token.clone());
+        if let Some(attempts) = &mut request.attempts {
+            attempts.get_mut().session_timestamp = Some(self.key_timestamp.clone());
+        }
+    }
+
+    /// Repeats the client's unresolved puts and deletes of the ids that `write_set` updates.
+    async fn resolve_writes(&self, write_set: &WriteSet, started_at: Instant) -> Result<(), Error> {
+        let writes = &self.client.cluster.unresolved_writes;
+        let find_write = || writes.lock().find_write(write_set);
+        while let Some(write) = find_write() {
+            let repeat = write.request.to_repeat();
+            match dispatch_in_call::<Bytes>(&self.client, &repeat, started_at).await {
+                Ok(body) => {
+                    let WriteResponse { token } =
+                        parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)?;
+                    // The updates of both sessions must wait for the write from now on.
+                    for session_token in repeat.session_token.iter().chain([&self.token]) {
+                        session_token.merge_response(None, &token);
+                    }
+                }
+                // The update itself was not sent.
+                Err(Error::Unknown(unknown)) => return Err(Error::Unavailable(unknown.cause)),
+                Err(error) if error.is_retryable() => return Err(error),
+                // The write is invalid, so no further repeat would succeed.
+                Err(_) => {}
+            }
+            writes.lock().remove_write(&write);
+        }
+        Ok(())
+    }
+}
+
+/// The field that the responses of all writes share.
+#[derive(serde::Deserialize)]
+struct WriteResponse {
+    token: String,
 }
 
 // Names are checked here because an empty path segment could select another route.

@@ -51,7 +51,12 @@ class Causality:
         if not attempt or not attempt.is_identified or attempt.status < 200 or not next_read:
             return ~origins.encode_watermark({})
         limit, session = next_read.watermark, attempt.fields.get("token_session", attempt.session)
-        for request in self._iterate_earlier(attempt, session):
+        requests = list(self._iterate_earlier(attempt, session))
+        # A client that repeats an unknown write before an update merges the repeat's token.
+        for name, end in attempt.fields.get("merged_sessions", ()):
+            earlier = self._iterate_earlier(attempt, name)
+            requests += (each for each in earlier if end is None or each.end < end)
+        for request in requests:
             if isinstance(request, Read):
                 limit = np.maximum(limit, request.watermark)
             else:

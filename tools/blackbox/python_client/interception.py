@@ -39,6 +39,13 @@ class Call:
     rng: random.Random
     tasks: asyncio.TaskGroup
     record_event: Callable[[Json], None]
+    unknown_calls: dict[bytes, "Call"] = field(repr=False)
+    """The workload's calls with an unknown outcome, by key. An update may repeat their writes."""
+    merged_sessions: list[tuple[str, float | None]]
+    """The sessions whose tokens the caller's got from such repeats, up to which time if bounded."""
+    started_at: float = field(default_factory=time.monotonic)
+    idempotency_key: bytes = b""
+    """That of the latest attempt."""
     events: list[Json] = field(default_factory=list)
     """One for each attempt whose result the client used. The caller records them."""
     delayed_count: int = 0
@@ -49,20 +56,34 @@ class Call:
     def count_attempts(self) -> int:
         return len(self.events) + self.delayed_count
 
+    def find_repeated_call(self, attempt: Attempt) -> "Call | None":
+        call = self.unknown_calls.get(get_idempotency_key(attempt))
+        return None if call is self else call
+
     def draw_fault(self, attempt: Attempt) -> bool:
+        if self.find_repeated_call(attempt):
+            return False
         is_write = self.fields["type"] == "write" and attempt.target != TIME_TARGET
         return is_write and self.rng.random() < FAULT_PROBABILITIES.get(self.count_attempts(), 0)
 
     def observe_steps(self, steps: Steps[T], send: SendAttempt) -> Steps[T]:
         """Passes `steps` through, and describes every attempt that they start."""
         pending: dict[Attempt, tuple[float, Future[Result]]] = {}
+        repeats: dict[Attempt, Future[Result]] = {}
         try:
             step = next(steps)
             while True:
                 for attempt in step.attempts:
-                    if attempt not in pending and attempt.target != TIME_TARGET:
+                    if attempt in pending or attempt in repeats or attempt.target == TIME_TARGET:
+                        continue
+                    if repeated_call := self.find_repeated_call(attempt):
+                        repeats[attempt] = self._observe_repeat(repeated_call, attempt, send)
+                    else:
+                        self.idempotency_key = get_idempotency_key(attempt)
                         pending[attempt] = time.monotonic(), capture_late_result(attempt)
                 completion = yield step
+                if completion and completion[0] in repeats:
+                    repeats[completion[0]].set_result(completion[1])
                 if completion and completion[0] in pending:
                     attempt, result = completion
                     start, future = pending.pop(attempt)
@@ -80,11 +101,20 @@ class Call:
                 for attempt, (start, future) in pending.items():
                     self._abandon_attempt(attempt, start, future, send)
 
+    def _observe_repeat(self, call: "Call", attempt: Attempt, send: SendAttempt) -> Future[Result]:
+        """Records `attempt` as a late attempt of the earlier `call`."""
+        future = capture_late_result(attempt)
+        session = call._abandon_attempt(attempt, time.monotonic(), future, send)
+        merged = {*call.fields["merged_sessions"], (call.fields["session"], call.started_at)}
+        self.merged_sessions += [*merged.difference(self.merged_sessions), (session, None)]
+        return future
+
     def _abandon_attempt(
         self, attempt: Attempt, start: float, future: Future[Result], send: SendAttempt
-    ) -> None:
+    ) -> str:
+        """Returns the name of the session under which the attempt is recorded."""
         self.delayed_count += 1
-        attempt_number = self.count_attempts()
+        session = f"{self.fields['key']}.late{self.count_attempts()}"
 
         async def record_late_event() -> None:
             sent_at, result = start, await asyncio.wrap_future(future)
@@ -93,10 +123,11 @@ class Call:
                 sent_at, result = time.monotonic(), await send(attempt)
             event = self._build_event(attempt, sent_at, result)
             await self.finished.wait()
-            event["session"] = f"{event['key']}.late{attempt_number}"
+            event["session"] = session
             self.record_event(event | {"token_session": self.fields["session"]})
 
         self.loop.call_soon_threadsafe(self.tasks.create_task, record_late_event())
+        return session
 
     def _build_event(self, attempt: Attempt, start: float, result: Result) -> Json:
         event = self.fields | {"replica": self.replica_names[attempt.address.url]}
@@ -116,6 +147,10 @@ class Call:
 
 
 current_call: ContextVar[Call] = ContextVar("current_call")
+
+
+def get_idempotency_key(attempt: Attempt) -> bytes:
+    return dict(attempt.headers).get(b"Idempotency-Key", b"")
 
 
 def capture_late_result(attempt: Attempt) -> Future[Result]:

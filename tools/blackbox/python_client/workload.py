@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from operator import methodcaller
 from typing import Any
 
@@ -35,6 +35,7 @@ class PythonWorkload(Workload):
         # A blocking call takes one thread, and one more for each attempt in flight.
         executor = ThreadPoolExecutor(4 * options.session_count + 1)
         asyncio.get_running_loop().set_default_executor(executor)
+        self._unknown_calls: dict[bytes, Call] = {}
         self._clients = {replica: self._create_clients(replica) for replica in self.replicas}
 
     def set_members(self, urls: dict[str, str]) -> None:
@@ -53,7 +54,13 @@ class PythonWorkload(Workload):
     def create_client(self, name: str, rng: RequestGenerator) -> Client:
         clients = {replica: rng.choice(self._clients[replica]) for replica in self.replicas}
         session = PythonSession(
-            name, self._transport, self._recorder, clients=clients, rng=rng, tasks=self.tasks
+            name,
+            self._transport,
+            self._recorder,
+            clients=clients,
+            rng=rng,
+            tasks=self.tasks,
+            unknown_calls=self._unknown_calls,
         )
         return PythonClient(self, session, rng)
 
@@ -75,11 +82,14 @@ class PythonSession(Session):
     """For each replica, a client that prefers it. The session hands its token between them."""
     rng: RequestGenerator
     tasks: asyncio.TaskGroup
+    unknown_calls: dict[bytes, Call]
+    merged_sessions: list[tuple[str, float | None]] = field(default_factory=list)
 
     async def send_write(
         self, write: Write, replicas: Iterable[str], is_in_doubt: bool = False
     ) -> Json:
         fields = {name: value for name, value in vars(write).items() if value is not None}
+        fields["merged_sessions"] = list(self.merged_sessions)
         call_method = build_write_call(write, self.transport.endpoints.dimension)
         call = self._create_call(write.assistant, {"type": "write", **fields})
         results, outcome = await self._run_call(call, next(iter(replicas)), call_method)
@@ -129,7 +139,15 @@ class PythonSession(Session):
             self.recorder.record_event(get_tenant(assistant), event)
 
         names = {url: name for name, url in self.transport.endpoints.urls.items()}
-        return Call(fields | {"session": self.name}, names, self.rng, self.tasks, record_event)
+        return Call(
+            fields | {"session": self.name},
+            names,
+            self.rng,
+            self.tasks,
+            record_event,
+            self.unknown_calls,
+            self.merged_sessions,
+        )
 
     async def _run_call(
         self, call: Call, replica: str, call_method: methodcaller
@@ -143,6 +161,7 @@ class PythonSession(Session):
         except recallstore.RefusedError:
             return results, Outcome.REFUSED
         except recallstore.UnknownOutcomeError:
+            self.unknown_calls[call.idempotency_key] = call
             return results, Outcome.UNKNOWN
         finally:
             self.token = client.token

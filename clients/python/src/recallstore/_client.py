@@ -160,6 +160,16 @@ class Client(BaseClient[BlockingTransport]):
         self.close()
 
 
+def create_update_reader(client: Client) -> Client:
+    """Returns a client of the same session, for the reads from which a write is decided.
+
+    Other reads wait only for the session's writes, so a failover can return them an older state.
+    """
+    reader = client.create_session()
+    reader._session = dataclasses.replace(client._session, reads_for_update=True)
+    return reader
+
+
 class AsyncClient(BaseClient[AsyncTransport]):
     """A session that sees its own writes on every replica. asyncio tasks may share it."""
 

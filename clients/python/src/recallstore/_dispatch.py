@@ -26,6 +26,7 @@ from recallstore._responses import ErrorDetail
 from recallstore._routing import hash_assistant, iterate_failover_order
 from recallstore._settings import Settings
 from recallstore._steps import Attempt, NoResponse, Response, Steps, Wait
+from recallstore._unresolved import UnresolvedWrites
 
 INITIAL_SOCKET_TIMEOUT_S = 4.0
 INITIAL_BACKOFF_S = 0.02
@@ -48,18 +49,21 @@ class Dispatcher:
         self.regions = [list(map(Endpoint, group)) for group in settings.address_groups]
         self.budgets = AttemptBudgets(clock())
         self.server_clock = ServerClock(clock)
+        self.unresolved_writes = UnresolvedWrites(clock)
 
-    def dispatch_request(self, request: Request) -> Steps[Answer]:
-        """Returns the final response with a token: a success, an absent memory or a lost write."""
-        now = self.clock()
-        self.budgets.record_request(now)
+    def dispatch_request(self, request: Request, started_at: float) -> Steps[Answer]:
+        """Returns the final response with a token: a success, an absent memory or a lost write.
+
+        The timeout counts from `started_at`, the start of the call.
+        """
+        self.budgets.record_request(self.clock())
         if request.write:
-            yield from self.synchronize_clock()
-        return (yield from Dispatch(self, request, now + self.timeout_s).run_attempts())
+            yield from self.synchronize_clock(started_at, request.requires_new_time_sample)
+        return (yield from Dispatch(self, request, started_at + self.timeout_s).run_attempts())
 
-    def synchronize_clock(self) -> Steps[None]:
-        if not self.server_clock.has_recent_sample():
-            yield from Dispatch(self, TIME_REQUEST, self.clock() + self.timeout_s).run_attempts()
+    def synchronize_clock(self, started_at: float, requires_new_sample: bool) -> Steps[None]:
+        if not self.server_clock.covers_call(started_at, requires_new_sample):
+            yield from Dispatch(self, TIME_REQUEST, started_at + self.timeout_s).run_attempts()
 
     def record_result(
         self, request: Request, endpoint: Endpoint, result: Response | NoResponse, *, is_late: bool
@@ -69,8 +73,6 @@ class Dispatcher:
         if isinstance(result, Response):
             percent = result.parse_integer_header(b"recall-warmup")
             endpoint.warmup_sample = 100 if percent is None else percent, now
-            if not is_late and (time_ns := result.parse_integer_header(b"recall-time")) is not None:
-                self.server_clock.record_sample(time_ns)
         outcome = request.parse_result(endpoint.address, result)
         if isinstance(outcome, ErrorDetail):
             # The replica may have recovered since it left an abandoned attempt unanswered.
@@ -244,6 +246,10 @@ class Dispatch:
         endpoint, started_at = self._pending.pop(attempt)
         limit = endpoint.limits[self._class]
         limit.in_flight.discard(attempt)
+        if isinstance(result, Response):
+            time_ns = result.parse_integer_header(b"recall-time")
+            if time_ns is not None:
+                self._dispatcher.server_clock.record_sample(time_ns, started_at)
         outcome = self._dispatcher.record_result(self._request, endpoint, result, is_late=False)
         if not isinstance(outcome, ErrorDetail):
             endpoint.health[self._class].record_latency(now - started_at)

@@ -1,5 +1,7 @@
 """A request in the form that all of its attempts share, and the meaning of their results."""
 
+from collections.abc import Sequence
+
 import msgspec
 
 from recallstore._endpoint import UNAVAILABLE
@@ -21,9 +23,20 @@ class Request(msgspec.Struct):
     headers: Headers = msgspec.field(default_factory=list)
     write: WriteAttempts | None = None
     is_long: bool = False
+    requires_new_time_sample: bool = False
+    """For a write whose receipt would not show that its timestamp precedes an earlier write."""
+    replaced_ids: Sequence[str] = ()
+    """The ids of its puts and deletes."""
+    updated_ids: Sequence[str] = ()
+    is_erase: bool = False
+
+    def build_repeat(self) -> "Request":
+        """Returns the same write, with its key, timestamp and token, for another call."""
+        assert self.write
+        return msgspec.structs.replace(self, write=self.write.build_repeat())
 
     def get_class(self) -> RequestClass:
-        # A late attempt with an opaque key can undo a later write, so a stall must not copy it.
+        # Replicas before 0.4.0 ignore the time of an opaque key, so a stall must not copy it.
         if self.is_long or (self.write and self.write.has_opaque_key()):
             return RequestClass.LONG
         return RequestClass.WRITE if self.write else RequestClass.READ
@@ -47,7 +60,8 @@ class Request(msgspec.Struct):
         # With another attempt in doubt, a write ends as unknown and keeps its token, so that the
         # next call reports a 410.
         is_in_doubt = self.write is not None and self.write.in_doubt_count > 1
-        if envelope.token and result.status in ((200,) if is_in_doubt else (200, 404, 410)):
+        has_answer = envelope.token and self is not TIME_REQUEST
+        if has_answer and result.status in ((200,) if is_in_doubt else (200, 404, 410)):
             return envelope, result.body
         # The error page of a proxy does not prove that the replica refused the request.
         message = f"invalid response with HTTP status {result.status} from {address.url}"

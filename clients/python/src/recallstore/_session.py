@@ -10,7 +10,13 @@ import msgspec
 from msgspec import UNSET, UnsetType
 
 from recallstore._dispatch import Dispatcher
-from recallstore._errors import SessionWriteLostError
+from recallstore._endpoint import UNAVAILABLE
+from recallstore._errors import (
+    RefusedError,
+    SessionWriteLostError,
+    UnavailableError,
+    UnknownOutcomeError,
+)
 from recallstore._inputs import (
     Add,
     BatchOperation,
@@ -45,6 +51,7 @@ from recallstore._retry import WriteAttempts, generate_key
 from recallstore._steps import Steps, T
 from recallstore._targets import build_target
 from recallstore._token import SessionToken, build_token_headers, find_latest_timestamp
+from recallstore._unresolved import UnresolvedWrite
 
 PAGE_SIZE = 500
 LONG_BODY_BYTES = 64 << 10
@@ -62,6 +69,8 @@ class Session:
     dispatcher: Dispatcher
     token: SessionToken
     durability: Durability
+    reads_for_update: bool = False
+    """Whether a read waits for all that the session was returned, as an update does."""
 
     def add_memory(
         self,
@@ -113,7 +122,10 @@ class Session:
         body = encode_fields(operation)
         body.pop("id", None)
         request = build_request(b"PUT", assistant, MEMORY_PATH, body, id)
-        if if_match is not None:
+        if if_match is None:
+            request.replaced_ids = [id]
+        else:
+            request.updated_ids = [id]
             request.headers.append((b"If-Match", encode_header("if_match", if_match)))
         return self._send_write(request, Receipt, **options)
 
@@ -150,6 +162,7 @@ class Session:
     ) -> Steps[Receipt]:
         """Deletes the memory `id`. Succeeds also if it is absent."""
         request = build_request(b"DELETE", assistant, MEMORY_PATH, id=id)
+        request.replaced_ids = [id]
         return self._send_write(request, Receipt, **options)
 
     def write_batch(
@@ -159,6 +172,8 @@ class Session:
         if not (encoded := [{"op": each.op, **encode_fields(each)} for each in operations]):
             return []
         request = build_request(b"POST", assistant, "/batch", {"operations": encoded})
+        request.replaced_ids = select_ids(encoded, "put", "delete")
+        request.updated_ids = select_ids(encoded, "update")
         return (yield from self._send_write(request, BatchResponse, **options)).receipts
 
     def delete_matching(
@@ -166,7 +181,7 @@ class Session:
     ) -> Steps[Deletion]:
         """Deletes up to 10,000 matches of `filter` atomically. Repeat it while `has_more`."""
         request = build_request(b"POST", assistant, "/delete", {"filter": filter})
-        request.is_long = True
+        request.is_long = request.requires_new_time_sample = True
         return self._send_write(request, Deletion, **options)
 
     def erase_assistant(
@@ -174,6 +189,7 @@ class Session:
     ) -> Steps[EraseReceipt]:
         """Deletes all memories of `assistant` that were written before, in any region."""
         request = build_request(b"POST", assistant, "/erase", {"assistant": assistant})
+        request.is_erase = request.requires_new_time_sample = True
         return self._send_write(request, EraseReceipt, **options)
 
     def get_memory(
@@ -273,12 +289,15 @@ class Session:
 
     def create_idempotency_key(self) -> Steps[str]:
         """Returns a key for the session's next write, which is ordered as if it were made now."""
-        yield from self.dispatcher.synchronize_clock()
+        yield from self.dispatcher.synchronize_clock(self.dispatcher.clock(), True)
         return generate_key(self._draw_timestamp(find_latest_timestamp(self.token.parts)))
 
-    def _draw_timestamp(self, token_timestamp_ns: int) -> int:
+    def _draw_timestamp(
+        self, token_timestamp_ns: int, required_timestamp: str | None = None
+    ) -> int:
         previous_ns = self.token.drawn_timestamp_ns
-        timestamp_ns = self.dispatcher.server_clock.draw_timestamp(token_timestamp_ns, previous_ns)
+        clock = self.dispatcher.server_clock
+        timestamp_ns = clock.draw_timestamp(token_timestamp_ns, previous_ns, required_timestamp)
         self.token.drawn_timestamp_ns = timestamp_ns
         return timestamp_ns
 
@@ -294,24 +313,69 @@ class Session:
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True
-        return self._send_request(request, response_type)
+        started_at, unresolved_writes = self.dispatcher.clock(), self.dispatcher.unresolved_writes
+        while write := unresolved_writes.find_write(request):
+            yield from self._resolve_write(write, started_at)
+            unresolved_writes.remove_write(write)
+        try:
+            response = yield from self._send_request(request, response_type, started_at)
+        except RefusedError:
+            raise
+        except BaseException:
+            if request.replaced_ids and request.is_in_doubt():
+                unresolved_writes.record_write(request, self.token)
+            raise
+        unresolved_writes.record_acknowledgement(request)
+        return response
 
-    def _send_request(self, request: Request, response_type: type[T]) -> Steps[T]:
-        response = yield from self._send_lookup(request, response_type)
+    def _resolve_write(self, write: UnresolvedWrite, started_at: float) -> Steps[None]:
+        """Repeats `write`, and raises `UnavailableError` if its outcome stays unknown."""
+        repeat = write.request.build_repeat()
+        try:
+            envelope, _ = yield from self.dispatcher.dispatch_request(repeat, started_at)
+        except (UnavailableError, UnknownOutcomeError) as error:
+            raise UnavailableError(
+                "the update was not sent, because an earlier put or delete of its id has an "
+                f"unknown outcome, and its repeat failed: {error}",
+                error.code if isinstance(error, UnavailableError) else UNAVAILABLE,
+            ) from error
+        except RefusedError:
+            return  # The write is invalid, so no further repeat would succeed.
+        if envelope.token and not envelope.error:
+            # The updates of both sessions must wait for the write from now on.
+            for token in (write.session_token, self.token):
+                token.merge_response((), envelope.token.encode())
+
+    def _send_request(
+        self, request: Request, response_type: type[T], started_at: float | None = None
+    ) -> Steps[T]:
+        response = yield from self._send_lookup(request, response_type, started_at)
         assert response is not None, "only a get or a trace reports an absent memory"
         return response
 
-    def _send_lookup(self, request: Request, response_type: type[T]) -> Steps[T | None]:
+    def _send_lookup(
+        self, request: Request, response_type: type[T], started_at: float | None = None
+    ) -> Steps[T | None]:
         if sent_parts := self.token.parts:
             request.headers += build_token_headers(sent_parts)
         if request.write:
             request.write.token_timestamp_ns = find_latest_timestamp(sent_parts)
-        envelope, body = yield from self.dispatcher.dispatch_request(request)
+        elif self.reads_for_update:
+            request.headers.append((b"Recall-Read-For-Update", b"true"))
+        if started_at is None:
+            started_at = self.dispatcher.clock()
+        envelope, body = yield from self.dispatcher.dispatch_request(request, started_at)
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())
         if envelope.error and envelope.error.code == "session_write_lost":
             raise SessionWriteLostError(envelope.error.message, envelope.error.code)
         return None if envelope.error else msgspec.json.decode(body, type=response_type)
+
+
+def select_ids(operations: list[dict[str, Any]], *kinds: str) -> list[str]:
+    """Leaves out each id that is no string, for which a replica refuses the batch."""
+    ids = (operation.get("id") for operation in operations if operation["op"] in kinds)
+    return [id for id in ids if isinstance(id, str)]
 
 
 def build_request(

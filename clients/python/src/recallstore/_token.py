@@ -2,9 +2,9 @@
 
 import base64
 import binascii
-import threading
 
 from recallstore._inputs import encode_header
+from recallstore._locks import ProcessLocalLock
 from recallstore._steps import Headers
 
 # By default, nginx accepts four buffers of 8 KiB for the headers, and no line that exceeds one.
@@ -24,7 +24,7 @@ class SessionToken:
         self.parts = tuple(encode_header("token", part) for part in parts if part)
         self.drawn_timestamp_ns = 0
         """That of the session's latest key, which no token has if the write is unacknowledged."""
-        self._lock = threading.Lock()
+        self._lock = ProcessLocalLock()
 
     def merge_response(self, sent_parts: tuple[bytes, ...], received: bytes) -> None:
         replaced = {*sent_parts, received}

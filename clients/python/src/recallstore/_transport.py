@@ -15,6 +15,7 @@ from typing import Any, Generic, NamedTuple, TypeVar, cast
 import httpcore2
 
 from recallstore._attempt_groups import TaskAttemptGroup, ThreadAttemptGroup
+from recallstore._cancellation import raise_if_cancelled
 from recallstore._errors import UnavailableError
 from recallstore._settings import Address
 from recallstore._steps import Attempt, NoResponse, Response, Steps, T
@@ -105,6 +106,7 @@ class BlockingTransport:
         self._pools: dict[int, ProcessPools] = {}
 
     def run_steps(self, steps: Steps[T]) -> T:
+        raise_if_cancelled()
         _, semaphore, threads = self._get_pools()
         if not semaphore.acquire(timeout=self._options.timeout_s):
             raise self._options.build_queue_error()
@@ -112,7 +114,11 @@ class BlockingTransport:
         try:
             step = next(steps)
             while True:
-                step = steps.send(attempts.wait_for_completion(step))
+                # The check follows the choice of a key, so every sent key precedes a cancellation.
+                raise_if_cancelled()
+                completion = attempts.wait_for_completion(step)
+                raise_if_cancelled()
+                step = steps.send(completion)
         except StopIteration as stop:
             return cast(T, stop.value)
         finally:
@@ -152,9 +158,9 @@ class AsyncTransport:
     def __init__(self, options: TransportOptions) -> None:
         self._options = options
         self._attempt_tasks: set[asyncio.Task[None]] = set()
-        # A connection works only in the event loop that opened it.
+        # A connection works only in the process and the event loop that opened it.
         self._pools: dict[
-            asyncio.AbstractEventLoop,
+            tuple[int, asyncio.AbstractEventLoop],
             tuple[ConnectionPool[httpcore2.AsyncHTTPConnection], asyncio.Semaphore],
         ] = {}
 
@@ -202,10 +208,10 @@ class AsyncTransport:
             await connection.aclose()
 
     def _get_pool(self) -> tuple[ConnectionPool[httpcore2.AsyncHTTPConnection], asyncio.Semaphore]:
-        if (loop := asyncio.get_running_loop()) not in self._pools:
-            for other_loop in list(self._pools):
-                if other_loop.is_closed():
-                    self._pools.pop(other_loop, None)
+        if (key := (os.getpid(), asyncio.get_running_loop())) not in self._pools:
+            for process_id, loop in list(self._pools):
+                if loop.is_closed():
+                    self._pools.pop((process_id, loop), None)
             pool = ConnectionPool(httpcore2.AsyncHTTPConnection, self._options)
-            self._pools[loop] = pool, asyncio.Semaphore(self._options.max_concurrency)
-        return self._pools[loop]
+            self._pools[key] = pool, asyncio.Semaphore(self._options.max_concurrency)
+        return self._pools[key]

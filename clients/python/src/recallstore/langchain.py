@@ -12,6 +12,7 @@ from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
 from recallstore import Client, Delete, Memory, Put, ScoredMemory
 from recallstore._batches import write_operations
+from recallstore._cancellation import propagate_cancellation
 from recallstore._inputs import JsonObject
 
 __all__ = ["RecallVectorStore"]
@@ -22,6 +23,10 @@ class RecallVectorStore(VectorStore):
 
     Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines.
     """
+
+    # `aadd_documents` calls `aadd_texts`.
+    aadd_texts = propagate_cancellation(VectorStore.aadd_texts)
+    adelete = propagate_cancellation(VectorStore.adelete)
 
     def __init__(self, embedding: Embeddings, *, client: Client, assistant: str) -> None:
         self._embedding = embedding
@@ -45,6 +50,10 @@ class RecallVectorStore(VectorStore):
         store = cls(embedding, **kwargs)
         store.add_texts(texts, metadatas, ids=ids)
         return store
+
+    @classmethod
+    async def afrom_texts(cls, *args: Any, **kwargs: Any) -> Self:
+        return await propagate_cancellation(super().afrom_texts)(*args, **kwargs)
 
     def add_texts(
         self,

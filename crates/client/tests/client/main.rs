@@ -7,3 +7,4 @@ mod mock;
 mod sessions;
 mod stalls;
 mod transport;
+mod unresolved;

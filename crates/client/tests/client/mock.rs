@@ -81,6 +81,7 @@ impl MockRequest {
 pub struct MockReplica {
     pub url: String,
     pub connection_count: Arc<AtomicUsize>,
+    pub status_request_count: Arc<AtomicUsize>,
     requests: mpsc::UnboundedReceiver<MockRequest>,
 }
 
@@ -94,6 +95,7 @@ impl MockReplica {
         let url = if tls.is_some() { url.replace("http", "https") } else { url };
         let (sender, requests) = mpsc::unbounded_channel();
         let connection_count = Arc::new(AtomicUsize::new(0));
+        let status_request_count = Arc::new(AtomicUsize::new(0));
         let listener = socket.listen(128).unwrap();
         tokio::spawn(accept_connections(
             listener,
@@ -101,8 +103,9 @@ impl MockReplica {
             supports_http2,
             sender,
             connection_count.clone(),
+            status_request_count.clone(),
         ));
-        Self { url, connection_count, requests }
+        Self { url, connection_count, status_request_count, requests }
     }
 
     pub async fn receive_request(&mut self) -> MockRequest {
@@ -130,15 +133,17 @@ async fn accept_connections(
     supports_http2: bool,
     requests: mpsc::UnboundedSender<MockRequest>,
     connection_count: Arc<AtomicUsize>,
+    status_request_count: Arc<AtomicUsize>,
 ) {
     while let Ok((stream, _)) = listener.accept().await {
         connection_count.fetch_add(1, Ordering::Relaxed);
         stream.set_nodelay(true).unwrap();
+        let (requests, status_request_count) = (requests.clone(), status_request_count.clone());
         if let Some(acceptor) = &tls {
             let Ok(stream) = acceptor.accept(stream).await else { continue };
-            tokio::spawn(serve_connection(stream, supports_http2, requests.clone()));
+            tokio::spawn(serve_connection(stream, supports_http2, requests, status_request_count));
         } else {
-            tokio::spawn(serve_connection(stream, supports_http2, requests.clone()));
+            tokio::spawn(serve_connection(stream, supports_http2, requests, status_request_count));
         }
     }
 }
@@ -147,15 +152,17 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + 'static,
     supports_http2: bool,
     requests: mpsc::UnboundedSender<MockRequest>,
+    status_request_count: Arc<AtomicUsize>,
 ) {
     let service = hyper::service::service_fn(|request: http::Request<Incoming>| {
-        let requests = requests.clone();
+        let (requests, status_request_count) = (requests.clone(), status_request_count.clone());
         async move {
             let (head, body) = request.into_parts();
             let _ = body.collect().await;
             let (responder, response) = oneshot::channel();
             let request = MockRequest { head, warmup_percent: None, responder };
             if request.head.uri.path() == "/v1/status" {
+                status_request_count.fetch_add(1, Ordering::Relaxed);
                 request.send_response(200, json!({}));
             } else {
                 let _ = requests.send(request);

@@ -1,7 +1,7 @@
 """Garbage collection of orphans: the further vectors of a put that lost to a concurrent write.
 
-A put becomes visible as a whole, and a session's reads are monotonic. So if a vector was read and
-a later read finds no primary memory of its version, that version is superseded for good.
+A put becomes visible as a whole. So if a vector was read, and a later read that waits for it finds
+no primary memory of its version, that version is superseded for good.
 """
 
 import itertools
@@ -11,6 +11,7 @@ from collections.abc import Iterable
 
 from recallstore import Client, Delete, Memory, RecallstoreError, Scope, SessionWriteLostError
 from recallstore._batches import write_operations
+from recallstore._client import create_update_reader
 from recallstore._limits import BATCH_SIZE
 from recallstore.langgraph._items import IS_PRIMARY, IS_SECONDARY
 
@@ -37,7 +38,8 @@ def delete_orphans(client: Client, scope: Scope, versions: list[str] | None = No
 
 
 def select_orphans(client: Client, assistant: str, vectors: list[Memory]) -> list[Memory]:
-    primaries = list_primaries(client, assistant, {each.metadata["version"] for each in vectors})
+    versions = {vector.metadata["version"] for vector in vectors}
+    primaries = list_primaries(create_update_reader(client), assistant, versions)
     current_versions = {primary.metadata["version"] for primary in primaries}
     return [vector for vector in vectors if vector.metadata["version"] not in current_versions]
 

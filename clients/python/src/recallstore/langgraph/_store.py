@@ -25,6 +25,7 @@ from langgraph.store.base import (
 
 from recallstore import Client, Embedding, Memory, Prefix
 from recallstore._batches import write_groups
+from recallstore._cancellation import propagate_cancellation
 from recallstore._limits import MAX_FILTER_VALUES
 from recallstore.langgraph._filters import compute_digest
 from recallstore.langgraph._items import (
@@ -74,6 +75,7 @@ class RecallStore(BaseStore):
         documents = self.embeddings.embed_documents(batch.documents) if batch.documents else []
         return self._run_batch(batch, queries, documents)
 
+    @propagate_cancellation
     async def abatch(self, ops: Iterable[Op]) -> list[Result]:
         batch = self._prepare_batch(ops)
         if (model := self.embeddings) is None:

@@ -1,18 +1,22 @@
 """A vector store for mem0. Needs the extra `recallstore[mem0]`."""
 
+import functools
 import sys
 from typing import Any, Self
 
+from mem0 import AsyncMemory
 from mem0.utils.factory import VectorStoreFactory
 from mem0.vector_stores.configs import VectorStoreConfig
 from pydantic import BaseModel, ConfigDict, Field
 
 from recallstore import Client
+from recallstore._cancellation import propagate_cancellation
 from recallstore.mem0._store import RecallMem0Store, UserErasure
 
 __all__ = ["RecallMem0Config", "RecallMem0Store", "UserErasure", "register_provider"]
 
 PROVIDER = "recallstore"
+ASYNC_WRITE_METHODS = ("add", "update", "delete", "delete_all", "reset")
 
 
 class RecallMem0Config(BaseModel):
@@ -39,3 +43,11 @@ def register_provider() -> None:
     config_names = VectorStoreConfig.__private_attributes__["_provider_configs"].default
     config_names[PROVIDER] = RecallMem0Config.__name__
     sys.modules[f"mem0.configs.vector_stores.{PROVIDER}"] = sys.modules[__name__]
+    wrap_async_writes()
+
+
+@functools.cache
+def wrap_async_writes() -> None:
+    """`AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation."""
+    for name in ASYNC_WRITE_METHODS:
+        setattr(AsyncMemory, name, propagate_cancellation(getattr(AsyncMemory, name)))

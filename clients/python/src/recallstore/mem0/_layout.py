@@ -10,7 +10,6 @@ Locators and partition names are written before their memory, so they are harmle
 """
 
 import itertools
-import threading
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -18,8 +17,10 @@ from urllib.parse import quote, unquote
 
 from recallstore import Client, Memory, Prefix, Put, RefusedError, Scope
 from recallstore._batches import write_operations
+from recallstore._client import create_update_reader
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_NAMED_ASSISTANTS
+from recallstore._locks import ProcessLocalLock
 from recallstore.mem0._filters import SCOPE_KEYS, get_required_value
 
 ROOT_PREFIX = "mem0/"
@@ -85,12 +86,13 @@ def build_reference_filter(partition: str) -> JsonObject:
 class Layout:
     def __init__(self, client: Client, prefix: str) -> None:
         self._client = client
+        self._update_reader = create_update_reader(client)
         self._prefix = prefix
         self._memories_prefix = self._prefix + "memories/"
         self._partitions_prefix = self._prefix + "partitions/"
         self._locators = self._prefix + "locators"
         self._recent_results: OrderedDict[str, str] = OrderedDict()
-        self._lock = threading.Lock()
+        self._lock = ProcessLocalLock()
 
     def get_partition(self, payload: JsonObject) -> str:
         return self._memories_prefix + next(iter(list_scopes(payload)), "unscoped")
@@ -120,10 +122,11 @@ class Layout:
                 if len(self._recent_results) > MAX_RECENT_RESULTS:
                     self._recent_results.popitem(last=False)
 
-    def find_memory(self, id: str) -> Memory | None:
-        locator = self._client.get_memory(self._locators, id)
+    def find_memory(self, id: str, *, for_update: bool = True) -> Memory | None:
+        client = self._update_reader if for_update else self._client
+        locator = client.get_memory(self._locators, id)
         partition = locator.text if locator else self._recent_results.get(id)
-        return self._client.get_memory(partition, id, include_embedding=True) if partition else None
+        return client.get_memory(partition, id, include_embedding=True) if partition else None
 
     def select_partitions(self, filters: JsonObject) -> Scope:
         """Returns the partitions that can have a match of `filters`."""
@@ -153,11 +156,11 @@ class Layout:
 
     def _delete_partition_names(self, partition: str) -> int:
         filter = build_reference_filter(partition)
-        assistants = self._client.list_assistants(self._partitions_prefix)
+        assistants = self._update_reader.list_assistants(self._partitions_prefix)
         deleted_count = 0
         # There is an assistant for each run, so one scan of the whole prefix could time out.
         while names := list(itertools.islice(assistants, MAX_NAMED_ASSISTANTS)):
-            for reference in self._client.list_memories(names, filter=filter):
+            for reference in self._update_reader.list_memories(names, filter=filter):
                 if reference.id == partition:
                     self._client.delete_memory(reference.assistant, reference.id)
                     deleted_count += 1
@@ -166,5 +169,5 @@ class Layout:
     def erase_collection(self) -> None:
         # The memories go first, so that an interruption leaves none without its locator.
         for prefix in (self._memories_prefix, self._prefix):
-            for assistant in self._client.list_assistants(prefix):
+            for assistant in self._update_reader.list_assistants(prefix):
                 self._client.erase_assistant(assistant)

@@ -107,7 +107,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         layout = self._open_layouts()[0]
         operations = defaultdict(list)
         for id, vector, payload in zip(ids, vectors, payloads, strict=True):
-            check_scope(payload, self._find_memory(id))
+            # An add must not wait for reads from a region that is now cut off.
+            check_scope(payload, self._find_memory(id, for_update=False))
             text, metadata = split_payload(payload)
             operation = Put(id, text, metadata=metadata, embedding=vector)
             operations[layout.get_partition(payload)].append(operation)
@@ -235,5 +236,6 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         )
         return [*self._open_layouts(), *entity_layouts] if owner is None else entity_layouts
 
-    def _find_memory(self, id: str) -> Memory | None:
-        return next(filter(None, (layout.find_memory(id) for layout in self._open_layouts())), None)
+    def _find_memory(self, id: str, *, for_update: bool = True) -> Memory | None:
+        memories = (each.find_memory(id, for_update=for_update) for each in self._open_layouts())
+        return next(filter(None, memories), None)

@@ -1,0 +1,92 @@
+"""The puts and deletes whose calls ended with an attempt in doubt.
+
+Such an attempt starts a generation of its id, which overrides every update of the previous one,
+even a later update. So the client repeats the write before it updates that id.
+"""
+
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from recallstore._locks import ProcessLocalLock
+from recallstore._request import Request
+from recallstore._token import SessionToken
+
+# The least time for which replicas accept a key.
+KEY_LIFETIME_S = 3600.0
+MAX_BYTES = 64 << 20
+# An estimate of the memory that a write needs in addition to its body.
+OVERHEAD_BYTES = 1 << 10
+
+
+@dataclass(frozen=True, eq=False)
+class UnresolvedWrite:
+    request: Request
+    session_token: SessionToken
+    recorded_at: float
+
+    def count_bytes(self) -> int:
+        return len(self.request.body or b"") + OVERHEAD_BYTES
+
+    def is_superseded_by(self, request: Request) -> bool:
+        assert self.request.write
+        assert request.write
+        return self.request.write.timestamp_ns <= request.write.timestamp_ns
+
+
+class UnresolvedWrites:
+    def __init__(self, monotonic_clock: Callable[[], float]) -> None:
+        self._monotonic_clock = monotonic_clock
+        self._latest: dict[str, dict[str, UnresolvedWrite]] = {}
+        """The latest write of each id, by assistant. It supersedes the earlier ones."""
+        self._expiry_queue: deque[UnresolvedWrite] = deque()
+        """Oldest first. It includes resolved writes."""
+        self._byte_count = 0
+        self._lock = ProcessLocalLock()
+
+    def find_write(self, update: Request) -> UnresolvedWrite | None:
+        """Returns a write that would override `update`."""
+        with self._lock:
+            self._evict_writes()
+            by_id = self._latest.get(update.assistant, {})
+            return next(filter(None, map(by_id.get, update.updated_ids)), None)
+
+    def record_write(self, request: Request, session_token: SessionToken) -> None:
+        write = UnresolvedWrite(request, session_token, self._monotonic_clock())
+        with self._lock:
+            by_id = self._latest.setdefault(request.assistant, {})
+            for id in request.replaced_ids:
+                if id not in by_id or by_id[id].is_superseded_by(request):
+                    by_id[id] = write
+            self._byte_count += write.count_bytes()
+            self._expiry_queue.append(write)
+            self._evict_writes()
+
+    def record_acknowledgement(self, request: Request) -> None:
+        with self._lock:
+            self._remove_matches(request, lambda write: write.is_superseded_by(request))
+
+    def remove_write(self, write: UnresolvedWrite) -> None:
+        with self._lock:
+            self._remove_write(write)
+
+    def _evict_writes(self) -> None:
+        queue, expired_before = self._expiry_queue, self._monotonic_clock() - KEY_LIFETIME_S
+        while queue and (self._byte_count > MAX_BYTES or queue[0].recorded_at < expired_before):
+            self._byte_count -= queue[0].count_bytes()
+            self._remove_write(queue.popleft())
+
+    def _remove_write(self, write: UnresolvedWrite) -> None:
+        self._remove_matches(write.request, lambda other: other is write)
+
+    def _remove_matches(
+        self, request: Request, is_match: Callable[[UnresolvedWrite], bool]
+    ) -> None:
+        """Removes the writes that `is_match` accepts from the ids that `request` replaces."""
+        if (by_id := self._latest.get(request.assistant)) is None:
+            return
+        for id in list(by_id) if request.is_erase else request.replaced_ids:
+            if id in by_id and is_match(by_id[id]):
+                del by_id[id]
+        if not by_id:
+            del self._latest[request.assistant]

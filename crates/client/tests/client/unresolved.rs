@@ -1,0 +1,69 @@
+//! A put or delete with an unknown outcome would override a later update of its id.
+
+use recallstore_client::{ClientOptions, Error, ErrorCode, Session};
+use serde_json::value::RawValue;
+use tokio::task::JoinHandle;
+
+use crate::mock::*;
+
+fn spawn_update(session: &Session, id: &'static str) -> JoinHandle<Result<(), Error>> {
+    let session = session.clone();
+    tokio::spawn(async move {
+        let changes = RawValue::from_string(r#"{"n":1}"#.to_owned()).unwrap();
+        session.patch_metadata("assistant", id, &changes, Default::default()).await.map(drop)
+    })
+}
+
+async fn check_update_is_sent_first(
+    replica: &mut MockReplica,
+    session: &Session,
+    id: &'static str,
+) {
+    let update = spawn_update(session, id);
+    let request = replica.receive_request().await;
+    assert_eq!(request.head.method, "PATCH");
+    request.send_success("update");
+    update.await.unwrap().unwrap();
+}
+
+#[tokio::test]
+async fn update_follows_a_successful_repeat_of_a_cancelled_write() {
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let ([mut replica], session) = start_replicas(options);
+    let write = spawn_write(&session);
+    let cancelled = replica.receive_request().await;
+    write.abort();
+    write.await.unwrap_err();
+    check_update_is_sent_first(&mut replica, &session, "other-id").await;
+
+    let update = spawn_update(&session, "id");
+    replica.receive_request().await.send_error(ErrorCode::ReplicationTimeout);
+    assert!(matches!(update.await.unwrap(), Err(Error::Unavailable(_))));
+
+    let update = spawn_update(&session, "id");
+    let repeat = replica.receive_request().await;
+    assert!(repeat.get_key() == cancelled.get_key() && !repeat.is_first_attempt());
+    assert_eq!(repeat.get_header("recall-token"), None);
+    repeat.send_success("repeat");
+    let request = replica.receive_request().await;
+    assert_eq!(request.get_header("recall-token").unwrap(), "update,repeat");
+    request.send_success("update");
+    update.await.unwrap().unwrap();
+    check_update_is_sent_first(&mut replica, &session, "id").await;
+}
+
+#[tokio::test]
+async fn refused_or_superseded_write_is_not_repeated() {
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let ([mut replica], session) = start_replicas(options);
+    for error_code in [Some(ErrorCode::ReplicationTimeout), None, Some(ErrorCode::NoPeer)] {
+        let write = spawn_write(&session);
+        let request = replica.receive_request().await;
+        match error_code {
+            Some(code) => request.send_error(code),
+            None => request.send_success("write"),
+        }
+        assert_eq!(write.await.unwrap().is_err(), error_code.is_some());
+    }
+    check_update_is_sent_first(&mut replica, &session, "id").await;
+}
