@@ -260,3 +260,13 @@ def test_session_continues_from_a_token(client, assistant, sent_attempts):
     assert dict(sent_attempts[-1].headers)[b"Recall-Token"].decode() == client.token
     with pytest.raises(RefusedError, match="not issued by this cluster"):
         client.create_session("invalid").get_memory(assistant, "m")
+
+
+@without_proxies
+def test_token_that_exceeds_the_header_limit_is_merged(client, assistant):
+    sessions = [client.create_session() for _ in range(2)]
+    for index, session in enumerate(sessions):
+        session.put_memory(assistant, str(index), "text")
+    session = client.create_session(",".join(each.token for each in sessions for _ in range(1000)))
+    assert len(list(session.list_memories(assistant))) == 2
+    assert "," not in session.token

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::serde_adapters::{deserialize_integer, text};
-use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState};
+use crate::{Counters, IndexStatus, PeerStatus, Progress, ReplicaState, Watermark};
 
 pub const DEFAULT_AUDIT_BYTES_PER_SECOND: u64 = 16 << 20;
 pub const DEFAULT_MEMBER_TIMEOUT_SECONDS: u64 = 60;
@@ -27,7 +27,7 @@ pub struct MemberStatus {
     pub report: Option<MemberReport>,
 }
 
-/// A member's status, with sums in place of the watermarks, which grow with every restart.
+/// A member's status.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct MemberReport {
     #[serde(with = "text")]
@@ -38,6 +38,8 @@ pub struct MemberReport {
     pub uptime_seconds: f64,
     #[serde(with = "text")]
     pub certificate_expires_at: DateTime,
+    /// Null for releases before 0.4.0.
+    pub watermark: Option<Watermark>,
     /// The sum of the watermark.
     pub entry_count: u64,
     pub lag: u64,

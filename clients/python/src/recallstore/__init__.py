@@ -2,6 +2,7 @@
 
 from recallstore._client import AsyncClient, Client
 from recallstore._errors import (
+    PartialWriteError,
     PreconditionFailedError,
     RecallstoreError,
     RefusedError,
@@ -51,6 +52,7 @@ __all__ = [
     "EraseReceipt",
     "FieldSources",
     "Memory",
+    "PartialWriteError",
     "PreconditionFailedError",
     "Prefix",
     "Put",

@@ -50,12 +50,12 @@ class AttemptGroup:
 
 
 class ThreadAttemptGroup(AttemptGroup):
-    """Without `threads`, an attempt runs to its end on the caller's thread."""
+    """A socket's timeout restarts with each byte, so only another thread can keep a deadline."""
 
     def __init__(
         self,
         send_attempt: Callable[[Attempt], Response | NoResponse],
-        threads: DaemonThreadPool | None,
+        threads: DaemonThreadPool,
     ) -> None:
         super().__init__()
         self._send_attempt = send_attempt
@@ -64,10 +64,7 @@ class ThreadAttemptGroup(AttemptGroup):
 
     def wait_for_completion(self, step: Wait) -> Completion | None:
         for attempt in self.abandon_all_except(step.attempts):
-            if self._threads:
-                self._threads.start_job(functools.partial(self._run_attempt, attempt))
-            else:
-                self._run_attempt(attempt)
+            self._threads.start_job(functools.partial(self._run_attempt, attempt))
         if not self._results:
             with contextlib.suppress(queue.Empty):
                 self._wakeups.get(timeout=min(step.timeout_s, threading.TIMEOUT_MAX))

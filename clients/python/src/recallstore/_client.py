@@ -57,10 +57,7 @@ class BaseClient(Generic[Transport]):
             raise ValueError(f"max_concurrency is {max_concurrency}, but must be at least 1")
         settings = load_settings(urls, api_key, directory, region, ca_file)
         self._session = Session(Dispatcher(settings, timeout), SessionToken(token), durability)
-        replica_count = sum(map(len, settings.address_groups))
-        options = TransportOptions(
-            settings.ssl_context, max_concurrency, timeout, replica_count > 1
-        )
+        options = TransportOptions(settings.ssl_context, max_concurrency, timeout)
         self._transport: Transport = self._transport_type(options)
         self._owns_transport = True
 
@@ -158,16 +155,6 @@ class Client(BaseClient[BlockingTransport]):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
-
-
-def create_update_reader(client: Client) -> Client:
-    """Returns a client of the same session, for the reads from which a write is decided.
-
-    Other reads wait only for the session's writes, so a failover can return them an older state.
-    """
-    reader = client.create_session()
-    reader._session = dataclasses.replace(client._session, reads_for_update=True)
-    return reader
 
 
 class AsyncClient(BaseClient[AsyncTransport]):

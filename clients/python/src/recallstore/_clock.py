@@ -55,14 +55,10 @@ class ServerClock:
         server_time_ns, updated_at = self._estimate
         return server_time_ns + round((now - updated_at) * 1e9)
 
-    def draw_timestamp(
-        self, token_timestamp_ns: int, previous_timestamp_ns: int, required_timestamp: str | None
-    ) -> int:
+    def draw_timestamp(self, token_timestamp_ns: int, previous_timestamp_ns: int) -> int:
         """Returns the time, raised above the session's token and above its previous key."""
         now_ns = self._estimate_time(self._monotonic_clock())
-        timestamp_ns = int(
-            required_timestamp or max(now_ns, token_timestamp_ns + TIMESTAMP_STEP_NS)
-        )
+        timestamp_ns = max(now_ns, token_timestamp_ns + TIMESTAMP_STEP_NS)
         # Unlike a token, a key sets no clock forward, so a replica refuses one that is far ahead.
         if previous_timestamp_ns >= timestamp_ns + MAX_CLOCK_ERROR_NS:
             return timestamp_ns

@@ -1,4 +1,4 @@
-"""How a call fails. Only after `UnknownOutcomeError` can it have written anything."""
+"""How a call fails. After a `RefusedError`, it has written nothing."""
 
 
 class RecallstoreError(Exception):
@@ -25,6 +25,10 @@ class SessionWriteLostError(RefusedError):
 
 class UnavailableError(RefusedError):
     """No replica served the call within the timeout. A later call may succeed."""
+
+
+class PartialWriteError(RecallstoreError):
+    """An adapter's call failed after some of its writes had succeeded. `__cause__` says why."""
 
 
 class UnknownOutcomeError(RecallstoreError):

@@ -1,17 +1,19 @@
 """A request in the form that all of its attempts share, and the meaning of their results."""
 
+import contextlib
 from collections.abc import Sequence
 
 import msgspec
 
 from recallstore._endpoint import UNAVAILABLE
 from recallstore._health import RequestClass
-from recallstore._responses import Envelope, ErrorDetail
+from recallstore._responses import ClusterResponse, Envelope, ErrorDetail, WatermarkReport
 from recallstore._retry import WriteAttempts
 from recallstore._settings import Address
 from recallstore._steps import Headers, NoResponse, Response
 
 Answer = tuple[Envelope, bytes]
+SIZE_ERROR_CODES = {413: "body_too_large", 431: "invalid_request"}
 
 
 class Request(msgspec.Struct):
@@ -29,6 +31,8 @@ class Request(msgspec.Struct):
     """The ids of its puts and deletes."""
     updated_ids: Sequence[str] = ()
     is_erase: bool = False
+    min_watermark: dict[str, int] | None = None
+    """A successful response without one of these entries counts as a refusal."""
 
     def build_repeat(self) -> "Request":
         """Returns the same write, with its key, timestamp and token, for another call."""
@@ -53,6 +57,10 @@ class Request(msgspec.Struct):
         # A refusal has the time too, so a key that may not read the status can write.
         if self is TIME_REQUEST and result.parse_integer_header(b"recall-time") is not None:
             return Envelope(), b""
+        if self is CLUSTER_REQUEST:
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                msgspec.json.decode(result.body, type=ClusterResponse)
+                return Envelope(), result.body
         try:
             envelope = msgspec.json.decode(result.body, type=Envelope)
         except (msgspec.DecodeError, UnicodeDecodeError):
@@ -60,12 +68,24 @@ class Request(msgspec.Struct):
         # With another attempt in doubt, a write ends as unknown and keeps its token, so that the
         # next call reports a 410.
         is_in_doubt = self.write is not None and self.write.in_doubt_count > 1
-        has_answer = envelope.token and self is not TIME_REQUEST
-        if has_answer and result.status in ((200,) if is_in_doubt else (200, 404, 410)):
+        if envelope.token and result.status in ((200,) if is_in_doubt else (200, 404, 410)):
+            if result.status == 200 and self._is_below_min_watermark(result.body):
+                message = f"{address.url} lacks entries that other members hold"
+                return ErrorDetail("behind_token", message, "refused", True)
             return envelope, result.body
-        # The error page of a proxy does not prove that the replica refused the request.
+        if envelope.error is None and (code := SIZE_ERROR_CODES.get(result.status)):
+            message = f"{address.url} refused the request's size with HTTP status {result.status}"
+            return ErrorDetail(code, message, "refused", False)
+        # Another error page of a proxy does not prove that the replica refused the request.
         message = f"invalid response with HTTP status {result.status} from {address.url}"
         return envelope.error or ErrorDetail(UNAVAILABLE, message, "unknown", True)
 
+    def _is_below_min_watermark(self, body: bytes) -> bool:
+        if not self.min_watermark:
+            return False
+        held = msgspec.json.decode(body, type=WatermarkReport).watermark or {}
+        return any(held.get(origin, 0) < last for origin, last in self.min_watermark.items())
+
 
 TIME_REQUEST = Request(b"GET", "/v1/status")
+CLUSTER_REQUEST = Request(b"GET", "/v1/cluster", is_long=True)

@@ -139,6 +139,19 @@ class AssistantPage(Struct):
     next_cursor: str | None
 
 
+class WatermarkReport(Struct):
+    watermark: dict[str, int] | None = None
+
+
+class MemberStatus(Struct):
+    name: str
+    report: WatermarkReport | None
+
+
+class ClusterResponse(Struct):
+    members: list[MemberStatus]
+
+
 class ErrorDetail(Struct):
     code: str
     message: str

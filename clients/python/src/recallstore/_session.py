@@ -33,10 +33,13 @@ from recallstore._inputs import (
     encode_fields,
     encode_header,
 )
-from recallstore._request import Request
+from recallstore._limits import MAX_K
+from recallstore._partial_writes import acknowledged_write_count
+from recallstore._request import CLUSTER_REQUEST, Answer, Request
 from recallstore._responses import (
     AssistantPage,
     BatchResponse,
+    ClusterResponse,
     Conflict,
     ConflictPage,
     Deletion,
@@ -48,12 +51,19 @@ from recallstore._responses import (
     Trace,
 )
 from recallstore._retry import WriteAttempts, generate_key
-from recallstore._steps import Steps, T
+from recallstore._steps import Steps, T, Wait
 from recallstore._targets import build_target
-from recallstore._token import SessionToken, build_token_headers, find_latest_timestamp
+from recallstore._token import (
+    SessionToken,
+    build_token_headers,
+    count_sendable_parts,
+    find_latest_timestamp,
+)
 from recallstore._unresolved import UnresolvedWrite
 
 PAGE_SIZE = 500
+# A replica caches its answer to `GET /v1/cluster` for this long.
+CLUSTER_CACHE_LIFETIME_S = 0.25
 LONG_BODY_BYTES = 64 << 10
 MEMORY_PATH = "/memories/{id}"
 
@@ -71,6 +81,10 @@ class Session:
     durability: Durability
     reads_for_update: bool = False
     """Whether a read waits for all that the session was returned, as an update does."""
+    min_watermark: dict[str, int] | None = None
+    """Further entries that a read waits for."""
+    requires_new_time_sample: bool = False
+    """Whether every write first fetches the replicas' time."""
 
     def add_memory(
         self,
@@ -247,6 +261,7 @@ class Session:
                 return Page([], None)
             count = page_size if limit is None else min(page_size, limit - listed_count)
             request = build_scan_request(scope, "/list", {**body, "limit": count, "cursor": cursor})
+            request.is_long |= count > MAX_K
             page = yield from self._send_request(request, MemoryPage)
             listed_count += len(page.memories)
             fetch_next = functools.partial(fetch_page, page.next_cursor, listed_count)
@@ -292,12 +307,33 @@ class Session:
         yield from self.dispatcher.synchronize_clock(self.dispatcher.clock(), True)
         return generate_key(self._draw_timestamp(find_latest_timestamp(self.token.parts)))
 
+    def fetch_cluster_watermark(self) -> Steps[tuple[dict[str, int], list[str]]]:
+        """Returns all that the members held at this call, and those that did not report theirs."""
+        clock = self.dispatcher.clock
+        # The first answer may have been collected before this call.
+        yield from self.dispatcher.dispatch_request(CLUSTER_REQUEST, clock())
+        expires_at = clock() + CLUSTER_CACHE_LIFETIME_S
+        while (remaining_s := expires_at - clock()) > 0:
+            yield Wait((), remaining_s)
+        _, body = yield from self.dispatcher.dispatch_request(CLUSTER_REQUEST, clock())
+        watermark: dict[str, int] = {}
+        unreached = []
+        for member in msgspec.json.decode(body, type=ClusterResponse).members:
+            if member.report is None or member.report.watermark is None:
+                unreached.append(member.name)
+                continue
+            for origin, sequence in member.report.watermark.items():
+                watermark[origin] = max(sequence, watermark.get(origin, 0))
+        return watermark, unreached
+
     def _draw_timestamp(
         self, token_timestamp_ns: int, required_timestamp: str | None = None
     ) -> int:
         previous_ns = self.token.drawn_timestamp_ns
         clock = self.dispatcher.server_clock
-        timestamp_ns = clock.draw_timestamp(token_timestamp_ns, previous_ns, required_timestamp)
+        timestamp_ns = int(
+            required_timestamp or clock.draw_timestamp(token_timestamp_ns, previous_ns)
+        )
         self.token.drawn_timestamp_ns = timestamp_ns
         return timestamp_ns
 
@@ -310,6 +346,7 @@ class Session:
         durability: Durability | None = None,
     ) -> Steps[T]:
         request.write = WriteAttempts(idempotency_key, self._draw_timestamp)
+        request.requires_new_time_sample |= self.requires_new_time_sample
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True
@@ -326,6 +363,7 @@ class Session:
                 unresolved_writes.record_write(request, self.token)
             raise
         unresolved_writes.record_acknowledgement(request)
+        acknowledged_write_count.set(acknowledged_write_count.get() + 1)
         return response
 
     def _resolve_write(self, write: UnresolvedWrite, started_at: float) -> Steps[None]:
@@ -356,20 +394,36 @@ class Session:
     def _send_lookup(
         self, request: Request, response_type: type[T], started_at: float | None = None
     ) -> Steps[T | None]:
-        if sent_parts := self.token.parts:
+        if started_at is None:
+            started_at = self.dispatcher.clock()
+        if self.reads_for_update and not request.write:
+            request.headers.append((b"Recall-Read-For-Update", b"true"))
+            if self.min_watermark:
+                request.min_watermark = self.min_watermark
+                request.target += ("&" if "?" in request.target else "?") + "full_watermark=true"
+        parts = self.token.parts
+        # Only a replica can merge parts, and every API key may make this request.
+        while (count := count_sendable_parts(parts)) < len(parts):
+            merge = Request(b"GET", "/v1/assistants?limit=1", request.assistant, is_long=True)
+            envelope, _ = yield from self._send_with_token(merge, parts[:count], started_at)
+            assert envelope.token is not None
+            parts = (envelope.token.encode(), *parts[count:])
+        envelope, body = yield from self._send_with_token(request, parts, started_at)
+        return None if envelope.error else msgspec.json.decode(body, type=response_type)
+
+    def _send_with_token(
+        self, request: Request, sent_parts: tuple[bytes, ...], started_at: float
+    ) -> Steps[Answer]:
+        if sent_parts:
             request.headers += build_token_headers(sent_parts)
         if request.write:
             request.write.token_timestamp_ns = find_latest_timestamp(sent_parts)
-        elif self.reads_for_update:
-            request.headers.append((b"Recall-Read-For-Update", b"true"))
-        if started_at is None:
-            started_at = self.dispatcher.clock()
         envelope, body = yield from self.dispatcher.dispatch_request(request, started_at)
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())
         if envelope.error and envelope.error.code == "session_write_lost":
             raise SessionWriteLostError(envelope.error.message, envelope.error.code)
-        return None if envelope.error else msgspec.json.decode(body, type=response_type)
+        return envelope, body
 
 
 def select_ids(operations: list[dict[str, Any]], *kinds: str) -> list[str]:

@@ -2,6 +2,8 @@
 
 import base64
 import binascii
+import bisect
+import itertools
 
 from recallstore._inputs import encode_header
 from recallstore._locks import ProcessLocalLock
@@ -9,6 +11,8 @@ from recallstore._steps import Headers
 
 # By default, nginx accepts four buffers of 8 KiB for the headers, and no line that exceeds one.
 MAX_LINE_BYTES = 2000
+# Half of the limit for all headers of a request.
+MAX_TOKEN_BYTES = 16 << 10
 
 
 class SessionToken:
@@ -30,6 +34,12 @@ class SessionToken:
         replaced = {*sent_parts, received}
         with self._lock:
             self.parts = (*[part for part in self.parts if part not in replaced], received)
+
+
+def count_sendable_parts(parts: tuple[bytes, ...]) -> int:
+    """Returns how many of the first `parts` fit in one request. A merge needs at least two."""
+    sizes = list(itertools.accumulate(len(part) + 1 for part in parts))
+    return max(2, bisect.bisect_right(sizes, MAX_TOKEN_BYTES))
 
 
 def build_token_headers(parts: tuple[bytes, ...]) -> Headers:

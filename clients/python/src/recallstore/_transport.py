@@ -36,7 +36,6 @@ class TransportOptions:
     ssl_context: ssl.SSLContext | None
     max_concurrency: int
     timeout_s: float
-    has_several_replicas: bool
 
     def build_queue_error(self) -> UnavailableError:
         return UnavailableError(
@@ -95,8 +94,7 @@ def convert_error(error: Exception) -> NoResponse:
 class ProcessPools(NamedTuple):
     connections: ConnectionPool[httpcore2.HTTPConnection]
     calls: threading.Semaphore
-    threads: DaemonThreadPool | None
-    """It is `None` with one replica, where nothing is hedged."""
+    threads: DaemonThreadPool
 
 
 class BlockingTransport:
@@ -149,8 +147,7 @@ class BlockingTransport:
         if (process_id := os.getpid()) not in self._pools:
             pool = ConnectionPool(httpcore2.HTTPConnection, self._options)
             semaphore = threading.Semaphore(self._options.max_concurrency)
-            threads = DaemonThreadPool() if self._options.has_several_replicas else None
-            self._pools.setdefault(process_id, ProcessPools(pool, semaphore, threads))
+            self._pools.setdefault(process_id, ProcessPools(pool, semaphore, DaemonThreadPool()))
         return self._pools[process_id]
 
 

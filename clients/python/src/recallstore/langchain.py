@@ -14,8 +14,13 @@ from recallstore import Client, Delete, Memory, Put, ScoredMemory
 from recallstore._batches import write_operations
 from recallstore._cancellation import propagate_cancellation
 from recallstore._inputs import JsonObject
+from recallstore._limits import MAX_ID_BYTES
+from recallstore._partial_writes import report_partial_writes
 
 __all__ = ["RecallVectorStore"]
+
+# A retriever passes these to every kind of search.
+IGNORED_SEARCH_ARGUMENTS = {"verbose", "fetch_k", "lambda_mult"}
 
 
 class RecallVectorStore(VectorStore):
@@ -55,6 +60,7 @@ class RecallVectorStore(VectorStore):
     async def afrom_texts(cls, *args: Any, **kwargs: Any) -> Self:
         return await propagate_cancellation(super().afrom_texts)(*args, **kwargs)
 
+    @report_partial_writes()
     def add_texts(
         self,
         texts: Iterable[str],
@@ -83,21 +89,29 @@ class RecallVectorStore(VectorStore):
         write_operations(self._client, self._assistant, operations)
         return memory_ids
 
+    @report_partial_writes()
     def delete(self, ids: list[str] | None = None, **kwargs: Any) -> bool:
-        """Deletes `ids`, or the matches of `filter`. Without either, deletes all documents."""
+        """Deletes `ids`, or the matches of `filter`. Without either, deletes all documents.
+
+        Returns `False` if documents that only unreachable replicas hold may remain.
+        """
+        if ids is not None and kwargs == {"filter": None}:
+            kwargs = {}
         if kwargs.keys() - {"filter"} or (kwargs and ids is not None):
             raise TypeError(f"delete takes either ids or filter, but got {ids=} and {list(kwargs)}")
         if kwargs:
-            while self._client.delete_matching(self._assistant, kwargs["filter"]).has_more:
-                pass
-        elif ids is None:
-            self._client.erase_assistant(self._assistant)
-        else:
-            write_operations(self._client, self._assistant, map(Delete, list_distinct_ids(ids)))
+            while True:
+                deletion = self._client.delete_matching(self._assistant, kwargs["filter"])
+                if not deletion.has_more:
+                    return not deletion.unreached_replicas
+        if ids is None:
+            return not self._client.erase_assistant(self._assistant).clock_behind
+        write_operations(self._client, self._assistant, map(Delete, list_distinct_ids(ids)))
         return True
 
     def get_by_ids(self, ids: Sequence[str], /) -> list[Document]:
-        memories = (self._client.get_memory(self._assistant, id) for id in list_distinct_ids(ids))
+        valid_ids = (id for id in list_distinct_ids(ids) if 0 < len(id.encode()) <= MAX_ID_BYTES)
+        memories = (self._client.get_memory(self._assistant, id) for id in valid_ids)
         return [to_document(memory) for memory in memories if memory]
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
@@ -148,7 +162,13 @@ class RecallVectorStore(VectorStore):
         filter: JsonObject | None = None,
         score_threshold: float | None = None,
         include_embedding: bool = False,
+        **kwargs: Any,
     ) -> list[ScoredMemory]:
+        # An ignored misspelling of `filter` would return documents that the caller has excluded.
+        if names := kwargs.keys() - IGNORED_SEARCH_ARGUMENTS:
+            raise TypeError(f"a search got the unknown arguments {sorted(names)}")
+        if k == 0:
+            return []
         return self._client.search_memories(
             self._assistant,
             embedding=embedding,

@@ -15,7 +15,7 @@ use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
 use rmcp::handler::server::tool::ToolCallContext;
 use rmcp::handler::server::wrapper::Parameters;
-use rmcp::model::{CallToolRequestParams, CallToolResponse};
+use rmcp::model::{CallToolRequestParams, CallToolResponse, CallToolResult, ContentBlock};
 use rmcp::schemars::{self, JsonSchema};
 use rmcp::service::RequestContext;
 use rmcp::{ErrorData, RoleServer, ServerHandler, ServiceExt, tool, tool_handler, tool_router};
@@ -267,6 +267,13 @@ impl ServerHandler for MemoryServer {
         request: CallToolRequestParams,
         context: RequestContext<RoleServer>,
     ) -> Result<CallToolResponse, ErrorData> {
+        let parse_error = request
+            .arguments
+            .as_ref()
+            .and_then(|arguments| arguments.get(transport::PARSE_ERROR_ARGUMENT)?.as_str());
+        if let Some(message) = parse_error {
+            return Ok(CallToolResult::error(vec![ContentBlock::text(message)]).into());
+        }
         let cancellation = context.ct.clone();
         let call = async {
             let _guard = self.call_lock.lock().await;

@@ -13,6 +13,8 @@ use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWrite
 
 /// The arguments of type `JsonObject`.
 const OBJECT_ARGUMENTS: [&str; 3] = ["filter", "metadata", "metadata_patch"];
+/// Replaces arguments that cannot be parsed. Its value is the error message.
+pub const PARSE_ERROR_ARGUMENT: &str = "$parse_error";
 
 type Members = BTreeMap<String, Box<RawValue>>;
 /// Returns `None` if the object has another shape than expected, which leaves its message as it is.
@@ -33,10 +35,19 @@ pub async fn forward_responses(server: impl AsyncRead + Unpin) -> io::Result<()>
 fn normalize_arguments(arguments: &mut Members) -> Option<()> {
     // Some hosts send an empty string for an argument that is not set.
     arguments.retain(|_, value| value.get() != r#""""#);
-    for (name, value) in arguments {
+    for (name, value) in arguments.iter_mut() {
         if OBJECT_ARGUMENTS.contains(&name.as_str()) && value.get().starts_with('{') {
             *value = to_raw_value(value.get()).ok()?;
         }
+    }
+    // `rmcp` would ignore the whole message, for example because of half a surrogate pair.
+    let parse_error = arguments.iter().find_map(|(name, value)| {
+        let error = serde_json::from_str::<Value>(value.get()).err()?;
+        Some(format!("the argument {name} is invalid: {error}"))
+    });
+    if let Some(message) = parse_error {
+        *arguments =
+            Members::from([(PARSE_ERROR_ARGUMENT.to_owned(), to_raw_value(&message).ok()?)]);
     }
     Some(())
 }

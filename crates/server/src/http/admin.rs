@@ -83,6 +83,7 @@ impl Api {
             uptime_seconds: self.host.get_monotonic_time().as_secs_f64(),
             certificate_expires_at: status.certificate_expires_at,
             entry_count: status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum(),
+            watermark: Some(status.watermark),
             lag: status.lag,
             clock_offset_seconds: status.clock_offset_seconds,
             lost_entry_count: status.lost_entry_count,

@@ -15,7 +15,7 @@ from langgraph.store.base import PutOp
 
 from recallstore import BatchOperation, Delete, Embedding, Memory, Put
 from recallstore._inputs import encode_json
-from recallstore._limits import MAX_METADATA_BYTES
+from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_METADATA_BYTES
 from recallstore.langgraph._filters import build_filter_metadata, compute_digest
 
 IS_PRIMARY = {"vector_index": 0}
@@ -49,7 +49,10 @@ def parse_item_fields(primary: Memory) -> dict[str, Any]:
 def plan_write(
     op: PutOp, vectors: Sequence[Embedding], stored: list[Memory]
 ) -> list[BatchOperation]:
-    """Returns the operations that replace `stored`, the current memories of `op.key`."""
+    """Returns the operations that replace `stored`, the current memories of `op.key`.
+
+    The deletes of further vectors come last, because only they need not be atomic with the rest.
+    """
     primary_id = build_primary_id(op.key)
     operations: dict[str, BatchOperation] = {
         id: Delete(id) for id in (primary_id, *(memory.id for memory in stored))
@@ -57,6 +60,11 @@ def plan_write(
     if op.value is None:
         return list(operations.values())
 
+    if len(vectors) > MAX_BATCH_OPERATIONS:
+        raise ValueError(
+            f"the value of key {op.key!r} has {len(vectors)} indexed texts, "
+            f"but must have at most {MAX_BATCH_OPERATIONS}"
+        )
     text = encode_json(dict(op.value))
     metadata: dict[str, Any] = build_filter_metadata(json.loads(text)) | {
         "key": compute_digest(op.key),
@@ -78,4 +86,4 @@ def plan_write(
             embedding=vectors[index] if vectors else None,
             created_at=created_at,
         )
-    return list(operations.values())
+    return sorted(operations.values(), key=lambda operation: isinstance(operation, Delete))

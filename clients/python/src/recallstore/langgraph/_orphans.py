@@ -10,8 +10,8 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from recallstore import Client, Delete, Memory, RecallstoreError, Scope, SessionWriteLostError
+from recallstore._adapter_reads import create_update_reader
 from recallstore._batches import write_operations
-from recallstore._client import create_update_reader
 from recallstore._limits import BATCH_SIZE
 from recallstore.langgraph._items import IS_PRIMARY, IS_SECONDARY
 

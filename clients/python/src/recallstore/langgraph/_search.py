@@ -5,6 +5,7 @@ import itertools
 from langgraph.store.base import SearchItem, SearchOp
 
 from recallstore import Client, Embedding, Memory, Prefix, ScoredMemory
+from recallstore._adapter_reads import list_newest_memories
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_FILTER_VALUES, MAX_K
 from recallstore.langgraph._filters import translate_filter
@@ -22,8 +23,8 @@ def search_items(
     if query is not None:
         ranked = rank_items(client, scope, query, conditions, count)
         conditions.append(HAS_NO_VECTOR)
-    memories = client.list_memories(
-        scope, filter={"$and": [IS_PRIMARY, *conditions]}, order="newest", limit=count - len(ranked)
+    memories = list_newest_memories(
+        client, scope, {"$and": [IS_PRIMARY, *conditions]}, count - len(ranked)
     )
     # A write between the two requests can have removed the vectors of a ranked item.
     ranked_keys = {(item.namespace, item.key) for item in ranked}

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from langgraph.store.base import (
@@ -26,7 +26,8 @@ from langgraph.store.base import (
 from recallstore import Client, Embedding, Memory, Prefix
 from recallstore._batches import write_groups
 from recallstore._cancellation import propagate_cancellation
-from recallstore._limits import MAX_FILTER_VALUES
+from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_FILTER_VALUES
+from recallstore._partial_writes import report_partial_writes
 from recallstore.langgraph._filters import compute_digest
 from recallstore.langgraph._items import (
     IS_PRIMARY,
@@ -65,6 +66,7 @@ class RecallStore(BaseStore):
         self._client = client
         self._name = name
         self._indexed_fields = (index or {}).get("fields") or ["$"]
+        self._dimension = (index or {}).get("dims")
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
 
     def batch(self, ops: Iterable[Op]) -> list[Result]:
@@ -84,6 +86,7 @@ class RecallStore(BaseStore):
         documents = await model.aembed_documents(batch.documents) if batch.documents else []
         return await asyncio.to_thread(self._run_batch, batch, queries, documents)
 
+    @report_partial_writes()
     def collect_garbage(self, namespace_prefix: Namespace = ()) -> int:
         """Deletes the vectors of puts that lost to a concurrent write, and returns their count."""
         validate_operation(SearchOp(namespace_prefix))
@@ -110,15 +113,25 @@ class RecallStore(BaseStore):
         return sorted({text for path in paths for text in get_text_at_path(op.value, path)})
 
     def _run_batch(
-        self, batch: Batch, queries: Sequence[Embedding], documents: Sequence[Embedding]
+        self, batch: Batch, queries: list[list[float]], documents: list[list[float]]
     ) -> list[Result]:
-        query_vectors = dict(zip(batch.queries, queries, strict=True))
-        document_vectors = dict(zip(batch.documents, documents, strict=True))
+        query_vectors = self._select_vectors(batch.queries, queries)
+        document_vectors = self._select_vectors(batch.documents, documents)
         # As in `InMemoryStore`, the reads of a batch precede its writes.
         results = [self._run_read(op, query_vectors) for op in batch.ops]
-        for namespace, puts in batch.puts.items():
-            self._write_items(build_assistant(self._name, namespace), puts, document_vectors)
+        with report_partial_writes():
+            for namespace, puts in batch.puts.items():
+                self._write_items(build_assistant(self._name, namespace), puts, document_vectors)
         return results
+
+    def _select_vectors(self, texts: list[str], vectors: list[list[float]]) -> dict[str, Embedding]:
+        """Leaves out the vectors that are all zero, which have no cosine."""
+        for vector in vectors:
+            if self._dimension not in (None, len(vector)):
+                raise ValueError(
+                    f"dims is {self._dimension}, but the model returned {len(vector)} values"
+                )
+        return {text: vector for text, vector in zip(texts, vectors, strict=True) if any(vector)}
 
     def _run_read(self, op: Op, query_vectors: dict[str, Embedding]) -> Result:
         if isinstance(op, GetOp):
@@ -162,10 +175,19 @@ class RecallStore(BaseStore):
             filter = {"key": {"$in": digests[start : start + MAX_FILTER_VALUES]}}
             for memory in self._client.list_memories(assistant, filter=filter):
                 stored[memory.metadata["key"]].append(memory)
-        groups = [
-            plan_write(op, [vectors[text] for text in self._extract_texts(op)], stored[digest])
+        plans = [
+            plan_write(
+                op,
+                [vectors[text] for text in self._extract_texts(op) if text in vectors],
+                stored[digest],
+            )
             for digest, op in zip(digests, puts.values(), strict=True)
         ]
+        groups = (
+            operations[start : start + MAX_BATCH_OPERATIONS]
+            for operations in plans
+            for start in range(0, len(operations), MAX_BATCH_OPERATIONS)
+        )
         write_groups(self._client, assistant, groups)
 
 

@@ -4,13 +4,14 @@ import functools
 import sys
 from typing import Any, Self
 
-from mem0 import AsyncMemory
+from mem0 import AsyncMemory, Memory
 from mem0.utils.factory import VectorStoreFactory
 from mem0.vector_stores.configs import VectorStoreConfig
-from pydantic import BaseModel, ConfigDict, Field
+from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from recallstore import Client
 from recallstore._cancellation import propagate_cancellation
+from recallstore.mem0._failed_inserts import report_failed_async_inserts, report_failed_inserts
 from recallstore.mem0._store import RecallMem0Store, UserErasure
 
 __all__ = ["RecallMem0Config", "RecallMem0Store", "UserErasure", "register_provider"]
@@ -31,6 +32,17 @@ class RecallMem0Config(BaseModel):
     parent_collection_name: str | None = None
     """Set in the copy from which mem0 creates the store of a collection's entities."""
 
+    @model_validator(mode="before")
+    @classmethod
+    def check_option_names(cls, options: object) -> object:
+        # pydantic's own error would print the value, which may be an API key.
+        if isinstance(options, dict) and (names := options.keys() - cls.model_fields.keys()):
+            raise TypeError(
+                f"config has the unknown options {sorted(names)}; "
+                "pass a URL and an API key as client=Client(urls, api_key)"
+            )
+        return options
+
     def __deepcopy__(self, memo: dict[int, Any] | None = None) -> Self:
         # mem0 copies the configuration for its other collections, which must share the session.
         return self.model_copy(update={"parent_collection_name": self.collection_name})
@@ -43,11 +55,14 @@ def register_provider() -> None:
     config_names = VectorStoreConfig.__private_attributes__["_provider_configs"].default
     config_names[PROVIDER] = RecallMem0Config.__name__
     sys.modules[f"mem0.configs.vector_stores.{PROVIDER}"] = sys.modules[__name__]
-    wrap_async_writes()
+    wrap_write_methods()
 
 
 @functools.cache
-def wrap_async_writes() -> None:
-    """`AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation."""
+def wrap_write_methods() -> None:
+    """The wrappers affect no other provider."""
+    Memory.add = report_failed_inserts()(Memory.add)
+    AsyncMemory.add = report_failed_async_inserts(AsyncMemory.add)
+    # `AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation.
     for name in ASYNC_WRITE_METHODS:
         setattr(AsyncMemory, name, propagate_cancellation(getattr(AsyncMemory, name)))

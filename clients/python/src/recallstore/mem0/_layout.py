@@ -7,17 +7,19 @@
 | `entities/...` | The same three for the entities that mem0 extracts from the memories |
 
 Locators and partition names are written before their memory, so they are harmless if that fails.
+They are written again after it, because an erasure may have removed them in between.
 """
 
 import itertools
+import logging
 from collections import OrderedDict, defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from recallstore import Client, Memory, Prefix, Put, RefusedError, Scope
+from recallstore import Client, Delete, Memory, Prefix, Put, RecallstoreError, RefusedError, Scope
+from recallstore._adapter_reads import create_update_reader
 from recallstore._batches import write_operations
-from recallstore._client import create_update_reader
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_NAMED_ASSISTANTS
 from recallstore._locks import ProcessLocalLock
@@ -31,7 +33,6 @@ MAX_RECENT_RESULTS = 20_000
 class PartitionErasure(NamedTuple):
     memory_count: int
     reference_count: int
-    unreached_replicas: list[str]
 
 
 def list_scopes(fields: JsonObject) -> list[str]:
@@ -111,7 +112,11 @@ class Layout:
             write_operations(self._client, self._partitions_prefix + scope, operations)
 
     def delete_locator(self, id: str) -> None:
-        self._client.delete_memory(self._locators, id)
+        """A locator without its memory is harmless, so a failure is only logged."""
+        try:
+            self._client.delete_memory(self._locators, id)
+        except RecallstoreError as error:
+            logging.getLogger("recallstore").info("the locator of %r remains: %s", id, error)
 
     def record_results(self, memories: Iterable[Memory]) -> None:
         """Keeps `memories` addressable, as another session's memory can precede its locator."""
@@ -141,33 +146,38 @@ class Layout:
                 return [self._memories_prefix + scope, *(other.id for other in others)]
         return Prefix(self._memories_prefix)
 
-    def erase_partition(self, partition: str) -> PartitionErasure:
+    def erase_partition(self, partition: str, reader: Client) -> PartitionErasure:
+        """`reader` lists the references that are deleted."""
         memory_count = self._client.erase_assistant(partition).erased_count
-        reference_count = self._delete_partition_names(partition)
+        reference_count = self._delete_partition_names(partition, reader)
         locator_filter = {**build_reference_filter(partition), "$text": partition}
-        while True:
-            deletion = self._client.delete_matching(self._locators, locator_filter)
-            reference_count += deletion.deleted_count
-            if not deletion.has_more:
-                break
+        locators = reader.list_memories(self._locators, filter=locator_filter)
+        deletes = [Delete(locator.id) for locator in locators]
+        write_operations(self._client, self._locators, deletes)
         # A memory that was added meanwhile may have lost its references.
         memory_count += self._client.erase_assistant(partition).erased_count
-        return PartitionErasure(memory_count, reference_count, deletion.unreached_replicas)
+        return PartitionErasure(memory_count, reference_count + len(deletes))
 
-    def _delete_partition_names(self, partition: str) -> int:
+    def _delete_partition_names(self, partition: str, reader: Client) -> int:
         filter = build_reference_filter(partition)
-        assistants = self._update_reader.list_assistants(self._partitions_prefix)
+        assistants = reader.list_assistants(self._partitions_prefix)
         deleted_count = 0
         # There is an assistant for each run, so one scan of the whole prefix could time out.
         while names := list(itertools.islice(assistants, MAX_NAMED_ASSISTANTS)):
-            for reference in self._update_reader.list_memories(names, filter=filter):
+            for reference in reader.list_memories(names, filter=filter):
                 if reference.id == partition:
-                    self._client.delete_memory(reference.assistant, reference.id)
+                    write_operations(self._client, reference.assistant, [Delete(partition)])
                     deleted_count += 1
         return deleted_count
 
-    def erase_collection(self) -> None:
+    def erase_collection(self, reader: Client) -> None:
         # The memories go first, so that an interruption leaves none without its locator.
-        for prefix in (self._memories_prefix, self._prefix):
-            for assistant in self._update_reader.list_assistants(prefix):
-                self._client.erase_assistant(assistant)
+        self.erase_memories(reader)
+        self._erase_assistants(self._prefix, reader)
+
+    def erase_memories(self, reader: Client) -> None:
+        self._erase_assistants(self._memories_prefix, reader)
+
+    def _erase_assistants(self, prefix: str, reader: Client) -> None:
+        for assistant in reader.list_assistants(prefix):
+            self._client.erase_assistant(assistant)

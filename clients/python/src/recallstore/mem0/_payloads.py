@@ -3,7 +3,7 @@
 import json
 import math
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, Self
 
 from recallstore import UNSET, Embedding, Memory, Update
 from recallstore._inputs import JsonObject, encode_json
@@ -19,10 +19,14 @@ class Payload(dict[str, Any]):
     of that payload back would undo each update that another client has made since the read.
     """
 
-    def __init__(self, memory: Memory) -> None:
-        super().__init__(memory.metadata | ({"data": memory.text} if memory.text else {}))
-        self.memory_id = memory.id
-        self.stored_json = encode_json(self)
+    memory_id: str | None = None
+    stored_json: str
+
+    @classmethod
+    def from_memory(cls, memory: Memory) -> Self:
+        payload = cls(memory.metadata | ({"data": memory.text} if memory.text else {}))
+        payload.memory_id, payload.stored_json = memory.id, encode_json(payload)
+        return payload
 
 
 def split_payload(payload: JsonObject) -> tuple[str, dict[str, Any]]:

@@ -9,10 +9,17 @@ from typing import Any
 
 from mem0.vector_stores.base import VectorStoreBase
 
-from recallstore import Client, Embedding, Memory, PreconditionFailedError, Put
+from recallstore import Client, Delete, Embedding, Memory, PreconditionFailedError, Put
+from recallstore._adapter_reads import (
+    create_cluster_reader,
+    list_newest_memories,
+    wait_for_all_members,
+)
 from recallstore._batches import write_operations
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_K
+from recallstore._partial_writes import report_partial_writes
+from recallstore.mem0._failed_inserts import record_insert
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
 from recallstore.mem0._layout import (
     ENTITY_COLLECTION_SUFFIX,
@@ -47,7 +54,7 @@ class UserErasure:
 
 
 def to_record(memory: Memory, score: float | None = None) -> Record:
-    return Record(memory.id, Payload(memory), score)
+    return Record(memory.id, Payload.from_memory(memory), score)
 
 
 def check_scope(payload: JsonObject, stored: Memory | None) -> None:
@@ -103,7 +110,13 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         ids: Sequence[str] | None = None,
     ) -> None:
         ids = ids or [str(uuid.uuid4()) for _ in vectors]
-        payloads = payloads or [{} for _ in vectors]
+        # mem0 treats its entities and its telemetry as optional.
+        with record_insert(() if self._parent_collection_name else ids):
+            self._insert_memories(vectors, payloads or [{} for _ in vectors], ids)
+
+    def _insert_memories(
+        self, vectors: Sequence[Embedding], payloads: Sequence[JsonObject], ids: Sequence[str]
+    ) -> None:
         layout = self._open_layouts()[0]
         operations = defaultdict(list)
         for id, vector, payload in zip(ids, vectors, payloads, strict=True):
@@ -114,9 +127,12 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             operations[layout.get_partition(payload)].append(operation)
         if len(set(ids)) < len(ids):
             raise ValueError(f"ids has {len(ids)} elements, but only {len(set(ids))} distinct ones")
-        layout.write_locators(dict(zip(ids, payloads, strict=True)))
-        for partition, puts in operations.items():
-            write_operations(self._client, partition, puts)
+        payloads_by_id = dict(zip(ids, payloads, strict=True))
+        layout.write_locators(payloads_by_id)
+        with report_partial_writes():
+            for partition, puts in operations.items():
+                write_operations(self._client, partition, puts)
+            layout.write_locators(payloads_by_id)
 
     def search(
         self, query: str, vectors: Embedding, top_k: int = 5, filters: JsonObject | None = None
@@ -146,7 +162,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         memories = []
         for layout in self._open_layouts():
             scope = layout.select_partitions(filters or {})
-            found = [*self._client.list_memories(scope, filter=filter, order="newest", limit=top_k)]
+            found = list_newest_memories(self._client, scope, filter, top_k)
             layout.record_results(found)
             memories += found
         memories.sort(key=lambda memory: memory.updated_at, reverse=True)
@@ -169,30 +185,32 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             if payload is not None:
                 check_scope(payload, memory)
             try:
-                self._client.write_batch(memory.assistant, [plan_update(memory, vector, payload)])
+                update = plan_update(memory, vector, payload)
+                write_operations(self._client, memory.assistant, [update])
                 return
             except PreconditionFailedError:
                 if attempt_number == MAX_UPDATE_ATTEMPTS:
                     raise
 
+    @report_partial_writes()
     def delete(self, vector_id: str) -> None:
         for layout in self._open_layouts():
             if memory := layout.find_memory(vector_id):
-                self._client.delete_memory(memory.assistant, vector_id)
+                write_operations(self._client, memory.assistant, [Delete(vector_id)])
                 layout.delete_locator(vector_id)
 
+    @report_partial_writes()
     def erase_user(self, user_id: str | int | uuid.UUID) -> UserErasure:
         """Removes all records of `user_id`. A repeated call completes one that has failed."""
         scope = {"user_id": normalize_user_id(user_id)}
         layouts = self._open_layouts_for_erasure()
-        erasures = [layout.erase_partition(layout.get_partition(scope)) for layout in layouts]
+        reader, unreached_replicas = create_cluster_reader(self._client)
+        erasures = [each.erase_partition(each.get_partition(scope), reader) for each in layouts]
         return UserErasure(
             memory_count=erasures[0].memory_count,
             entity_count=sum(each.memory_count for each in erasures[1:]),
             reference_count=sum(each.reference_count for each in erasures),
-            unreached_replicas=sorted(
-                {name for each in erasures for name in each.unreached_replicas}
-            ),
+            unreached_replicas=sorted(unreached_replicas),
         )
 
     def list_cols(self) -> builtins.list[str]:
@@ -201,10 +219,18 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     def col_info(self) -> dict[str, str]:
         return {"name": self.collection_name, "distance": "cosine"}
 
+    @report_partial_writes()
     def delete_col(self) -> None:
         # mem0 resets the entities only if this process has used them.
-        for layout in reversed(self._open_layouts_for_erasure()):
-            layout.erase_collection()
+        layouts = self._open_layouts_for_erasure()[::-1]
+        # An unreached member's memories would stay, but lose their references.
+        reader = wait_for_all_members(self._client)
+        for layout in layouts:
+            layout.erase_collection(reader)
+        # A memory that was added meanwhile may have lost its references.
+        reader = wait_for_all_members(self._client)
+        for layout in layouts:
+            layout.erase_memories(reader)
 
     def reset(self) -> None:
         self.delete_col()

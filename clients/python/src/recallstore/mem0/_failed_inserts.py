@@ -1,0 +1,65 @@
+"""Reports the failed inserts that `Memory.add` catches and leaves out of its result."""
+
+import contextlib
+import functools
+from collections.abc import Awaitable, Callable, Iterator, Sequence
+from contextvars import ContextVar
+from typing import ParamSpec
+
+from recallstore import PartialWriteError, UnknownOutcomeError
+from recallstore._steps import T
+
+P = ParamSpec("P")
+
+insert_errors: ContextVar[dict[str, Exception | None]] = ContextVar("insert_errors")
+"""For each memory id of the current `Memory.add`, why its insert failed, or `None`."""
+
+
+def may_have_written(error: Exception | None) -> bool:
+    return error is None or isinstance(error, PartialWriteError | UnknownOutcomeError)
+
+
+@contextlib.contextmanager
+def record_insert(ids: Sequence[str]) -> Iterator[None]:
+    errors = insert_errors.get({})
+    try:
+        yield
+    except Exception as error:
+        # The refusal of a retry says nothing about the first insert.
+        errors |= {id: error for id in ids if id not in errors or may_have_written(error)}
+        raise
+    errors |= dict.fromkeys(ids)
+
+
+@contextlib.contextmanager
+def report_failed_inserts() -> Iterator[None]:
+    errors: dict[str, Exception | None] = {}
+    context_token = insert_errors.set(errors)
+    try:
+        yield
+    except Exception:
+        raise_partial_write(errors)
+        raise
+    finally:
+        insert_errors.reset(context_token)
+    raise_partial_write(errors)
+
+
+def report_failed_async_inserts(add: Callable[P, Awaitable[T]]) -> Callable[P, Awaitable[T]]:
+    @functools.wraps(add)
+    async def run_call(*args: P.args, **kwargs: P.kwargs) -> T:
+        with report_failed_inserts():
+            return await add(*args, **kwargs)
+
+    return run_call
+
+
+def raise_partial_write(errors: dict[str, Exception | None]) -> None:
+    """Raises if an insert has failed, unless mem0's own error is right that nothing was stored."""
+    failures = {id: error for id, error in errors.items() if error}
+    if failures and any(map(may_have_written, errors.values())):
+        cause = next(iter(failures.values()))
+        raise PartialWriteError(
+            f"the add stored the memories {[id for id in errors if id not in failures]}, "
+            f"but not certainly {list(failures)}: {cause}"
+        ) from cause
