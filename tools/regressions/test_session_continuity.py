@@ -12,9 +12,6 @@ from tools.regressions.support import ASSISTANT, ApiClient, kill_replicas, poll_
 MAX_HEADER_BYTES = 32 * KIB
 
 
-@mark_known_issue(
-    "the Python client keeps one token for each concurrent call", is_deterministic=False
-)
 async def test_python_session_can_read_after_burst_of_writes(tmp_path, wait_for_promise):
     write_count = 700
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:

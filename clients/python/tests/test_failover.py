@@ -111,6 +111,8 @@ def test_unknown_write_is_repeated_without_a_duplicate(
     resolve(client.delete_memory(assistant, "absent"))
     with pytest.MonkeyPatch.context() as patch, pause_replicas(tls_cluster, tls_cluster.urls):
         patch.setattr(client._session.dispatcher, "timeout_s", 0.5)
+        # After a slow response, the write would first wait for the time, and so be refused.
+        patch.setattr(client._session.dispatcher.server_clock, "covers_call", lambda *_: True)
         with pytest.raises(UnknownOutcomeError) as raised:
             resolve(client.add_memory(assistant, "text"))
     resolve(client.add_memory(assistant, "text", idempotency_key=raised.value.idempotency_key))

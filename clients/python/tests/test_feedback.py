@@ -36,7 +36,9 @@ class Load:
         )
         self.call_count = duration_s * CALLS_PER_SECOND
         for number in range(self.call_count):
-            steps = self.dispatcher.dispatch_request(Request(b"POST", "/", f"assistant-{number}"))
+            steps = self.dispatcher.dispatch_request(
+                Request(b"POST", "/", f"assistant-{number}"), self.dispatcher.clock()
+            )
             start = number / CALLS_PER_SECOND
             self.schedule_event(start, Call(self, steps, start).advance_steps, None)
         while self.events:

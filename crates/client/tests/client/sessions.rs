@@ -1,6 +1,7 @@
 use std::collections::BTreeSet;
 
 use recallstore_client::{Client, Error, ErrorCode, SessionToken, WriteOptions};
+use recallstore_model::{Incarnation, Sequence, Timestamp, Token, TokenKey};
 
 use crate::mock::*;
 
@@ -70,4 +71,31 @@ async fn a_missing_memory_advances_the_token() {
     let (trace, ()) = tokio::join!(session.trace_memory("ada", "drink"), respond);
     assert!(trace.unwrap().is_none());
     assert_eq!(session.token().export(), "after-delete");
+}
+
+/// A known issue: a replica reports the loss of a write only if a part of the token names it exactly.
+#[tokio::test]
+#[should_panic(expected = "the session dropped the token")]
+async fn token_of_each_of_seven_concurrent_writes_is_kept() {
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let mut pending_writes = Vec::new();
+    for sequence in [1, 3, 5, 7, 9, 11, 10] {
+        let mut token = Token::default();
+        token.timestamp = Timestamp(sequence);
+        token.record_write(Incarnation(1), Sequence(sequence));
+        let write = spawn_write(&session);
+        pending_writes.push((
+            write,
+            replica.receive_request().await,
+            token.encode(&TokenKey([7; 32])),
+        ));
+    }
+    let mut tokens = Vec::new();
+    for (write, request, token) in pending_writes {
+        request.send_success(&token);
+        tokens.push(write.await.unwrap().unwrap());
+    }
+    for token in tokens {
+        assert!(session.token().export().contains(&token), "the session dropped the token {token}");
+    }
 }
