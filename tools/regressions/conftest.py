@@ -5,21 +5,14 @@ import pytest
 import pytest_asyncio
 
 import clients.python.tests.conftest  # noqa: F401 (disables the frameworks' telemetry)
-from tools.blackbox.harness.cluster import ClusterOptions
-from tools.regressions.known_issues import BrokenPromiseError, check_promise
+from tools.regressions.known_issues import BrokenPromiseError, check_promise, get_promise_timeout_s
 from tools.regressions.support import purge_replicas, run_cluster
-
-KNOWN_ISSUE_TIMEOUT_S = 4
 
 
 @pytest.fixture
 def wait_for_promise(request):
-    """Returns a function that repeats async assertions in `check_promise` until they pass.
-
-    An open bug always takes the whole timeout, so that is short while the test has its marker.
-    """
-    is_open = request.node.get_closest_marker("xfail") and not request.config.option.runxfail
-    timeout_s = KNOWN_ISSUE_TIMEOUT_S if is_open else ClusterOptions.timeout_s
+    """Returns a function that repeats async assertions in `check_promise` until they pass."""
+    timeout_s = get_promise_timeout_s(request)
 
     async def repeat_assertions(run_assertions):
         deadline = time.monotonic() + timeout_s

@@ -5,6 +5,7 @@ import time
 from datetime import datetime
 
 from tools.blackbox.harness.faults import partition_links
+from tools.blackbox.harness.wall_clock import build_clock_prefix
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, run_cluster
 
@@ -37,3 +38,23 @@ async def test_reconnected_replica_with_fast_clock_stores_no_future_date(tmp_pat
             for memory in memories:
                 lead_s = datetime.fromisoformat(memory["updated_at"]).timestamp() - time.time()
                 assert lead_s < 1
+
+
+@mark_known_issue("dates ignore a lead of the version clock below 1 s", is_deterministic=False)
+async def test_update_after_leap_second_is_not_dated_before_creation(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, (first, second) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(first, "seat", "window")
+        # Both wall clocks step back by 1 s, and are then 60 ms apart.
+        first.command_prefix = build_clock_prefix(tmp_path, -0.97)
+        second.command_prefix = build_clock_prefix(tmp_path, -1.03)
+        await cluster.restart_in_turn()
+        token = (await client.put_memory(first, "drink", "tea"))["token"]
+        # Dates are ordered only if their writes are further apart than the clocks.
+        await asyncio.sleep(0.2)
+        patch = {"metadata_patch": {"pinned": True}}
+        token = (await client.patch_memory(second, "drink", patch, token=token))["token"]
+        memory = await client.get_memory(second, "drink", token=token)
+        dates = [datetime.fromisoformat(memory[name]) for name in ("created_at", "updated_at")]
+        with check_promise():
+            assert dates[0] <= dates[1]

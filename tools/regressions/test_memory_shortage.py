@@ -1,9 +1,8 @@
 """Reads that failed with ENOMEM counted as damage, so the repairs removed intact entries."""
 
 import asyncio
-from pathlib import Path
 
-from tools.blackbox.harness.disk import run_command
+from tools.regressions.failing_reads import build_read_fault_prefix
 from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
 MEMORY_IDS = [f"m{index}" for index in range(5)]
@@ -11,11 +10,9 @@ FAILED_READ_COUNT = 24
 
 
 async def test_memory_shortage_on_all_replicas_is_no_damage(tmp_path):
-    library, source = tmp_path / "failing_reads.so", Path(__file__).with_name("failing_reads.c")
-    run_command("cc", "-shared", "-fPIC", "-o", library, source)
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, fault_path = ApiClient(cluster), tmp_path / "fault"
-        prefix = ["env", f"LD_PRELOAD={library}", f"READ_FAULT_PATH={fault_path}"]
+        prefix = build_read_fault_prefix(fault_path, "ENOMEM")
         for replica in cluster.replicas:
             replica.command_prefix = prefix
             await cluster.restart_replica(replica)

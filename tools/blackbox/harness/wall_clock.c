@@ -6,17 +6,21 @@
 #include <time.h>
 #include <unistd.h>
 
-static time_t offset_s;
+#define NANOSECONDS_PER_SECOND 1000000000LL
+
+static long long offset_ns;
 
 __attribute__((constructor)) static void read_offset(void) {
     const char *value = getenv("WALL_CLOCK_OFFSET_S");
-    offset_s = value ? atoll(value) : 0;
+    offset_ns = value ? strtold(value, NULL) * NANOSECONDS_PER_SECOND : 0;
 }
 
 int clock_gettime(clockid_t clock_id, struct timespec *result) {
     int status = syscall(SYS_clock_gettime, clock_id, result);
     if (status == 0 && (clock_id == CLOCK_REALTIME || clock_id == CLOCK_REALTIME_COARSE)) {
-        result->tv_sec += offset_s;
+        long long time_ns = result->tv_sec * NANOSECONDS_PER_SECOND + result->tv_nsec + offset_ns;
+        result->tv_sec = time_ns / NANOSECONDS_PER_SECOND;
+        result->tv_nsec = time_ns % NANOSECONDS_PER_SECOND;
     }
     return status;
 }

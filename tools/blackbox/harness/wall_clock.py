@@ -5,7 +5,7 @@ from pathlib import Path
 from tools.blackbox.harness.disk import run_command
 
 
-def build_clock_prefix(directory: Path, offset_s: int) -> list[str]:
+def build_clock_prefix(directory: Path, offset_s: float) -> list[str]:
     """Returns the arguments to put before a command. Compiles the library once in `directory`."""
     if not offset_s:
         return []

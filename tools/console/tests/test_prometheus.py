@@ -1,9 +1,12 @@
+import json
 import re
 import subprocess
 from pathlib import Path
 
 import aiohttp
 import pytest
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
 
 ROOT = Path(__file__).parents[3]
 
@@ -44,3 +47,26 @@ def test_every_linked_runbook_exists():
     anchors = re.findall(r"runbooks\.md#(\S+)", (ROOT / "deploy/prometheus/alerts.yml").read_text())
     assert anchors
     assert set(anchors) <= {heading.lower().replace(" ", "-") for heading in headings}
+
+
+@mark_known_issue("irate uses the last two samples for 4 minutes after a replica has stopped")
+def test_errors_just_before_a_stop_fire_no_alert_about_requests(tmp_path):
+    series = {
+        'recallstore_requests_total{operation="add", outcome="ok"}': "0+100x12 stale",
+        'recallstore_request_errors_total{code="no_peer", outcome="refused"}': "0x11 10 stale",
+    }
+    test = {
+        "interval": "5s",
+        "input_series": [{"series": name, "values": values} for name, values in series.items()],
+        "alert_rule_test": [{"alertname": "RecallstoreRequestsFailing", "eval_time": "4m30s"}],
+    }
+    rules_path, test_path = ROOT / "deploy/prometheus/alerts.yml", tmp_path / "test.json"
+    test_path.write_text(
+        json.dumps({"rule_files": [str(rules_path)], "evaluation_interval": "5s", "tests": [test]})
+    )
+    result = subprocess.run(
+        ["promtool", "test", "rules", test_path], capture_output=True, text=True
+    )
+    assert result.returncode == 0 or "no_peer" in result.stderr, result.stderr
+    with check_promise():
+        assert result.returncode == 0, result.stderr

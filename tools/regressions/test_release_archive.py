@@ -1,0 +1,36 @@
+"""Runs scripts/build-release with stubs for its build tools, and lists the archive."""
+
+import os
+import subprocess
+import sys
+import tarfile
+import zipfile
+from pathlib import Path
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+
+SCRIPT_PATH = Path(__file__).parents[2] / "scripts/build-release"
+
+
+@mark_known_issue("the archive lacks the changelog")
+def test_release_archive_has_the_upgrade_steps(tmp_path):
+    wheel_path = tmp_path / "recallstore_server-0.whl"
+    with zipfile.ZipFile(wheel_path, "w") as wheel:
+        wheel.writestr("server.data/scripts/recallstore", "#!/bin/sh\necho recallstore 0\n")
+    stubs = {
+        "python3": "true",
+        "pip": "true",
+        "maturin": f'cp "{wheel_path}" "${{@: -1}}"',
+        "python": f'"{sys.executable}" "$@"',
+    }
+    for name, command in stubs.items():
+        (tmp_path / name).write_text(f"#!/usr/bin/env bash\n{command}\n")
+        (tmp_path / name).chmod(0o700)
+    variables = os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}
+    subprocess.run([SCRIPT_PATH, tmp_path / "output"], env=variables, check=True)
+    [archive_path] = tmp_path.glob("output/*.tar.gz")
+    with tarfile.open(archive_path) as archive:
+        file_names = {Path(name).name for name in archive.getnames()}
+    assert "README.md" in file_names
+    with check_promise():
+        assert "CHANGELOG.md" in file_names
