@@ -1,10 +1,12 @@
-"""A data directory of the earlier cluster joined a restored one, and undid the restore."""
+"""A restored cluster started with the earlier cluster's data, or with none."""
 
 import asyncio
 import shutil
+import subprocess
 
 import pytest
 
+from tools.blackbox.tests.scenario import get_binary
 from tools.regressions.support import ApiClient, run_cli, run_cluster
 
 
@@ -48,3 +50,11 @@ async def test_a_restored_cluster_refuses_old_data(tmp_path, has_restored_log):
         await cluster.wait_until_replicated()
         await cluster.restart_in_turn()
         assert await ApiClient(cluster).get_memory(replica, "drink")
+
+
+def test_no_empty_cluster_replaces_a_killed_restore(tmp_path):
+    (tmp_path / "restore.partial").mkdir()
+    command = [get_binary(), "cluster", "init", f"--dir={tmp_path}"]
+    result = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert "a restore that has not finished" in result.stderr
+    assert [path.name for path in tmp_path.iterdir()] == ["restore.partial"]

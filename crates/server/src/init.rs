@@ -36,6 +36,12 @@ pub struct ClusterOptions {
 /// Writes a cluster's files under `options.directory`. If an option is invalid or one of the
 /// files exists, it writes nothing.
 pub fn init_cluster(options: &ClusterOptions) -> Result<()> {
+    let staging_directory = options.directory.join(crate::STAGING_NAME);
+    ensure!(
+        !staging_directory.exists(),
+        "{} is from a restore that has not finished; remove it, and repeat `restore cluster`",
+        staging_directory.display()
+    );
     let cluster_id = ClusterId(u64::from_le_bytes(generate_random_bytes()));
     plan_cluster(options, cluster_id, None)?.write_files()
 }
