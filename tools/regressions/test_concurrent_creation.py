@@ -21,7 +21,6 @@ async def import_memory(client, replica, **fields):
     await client.send_until_ok(replica, "POST", "import", {"memories": [memory]})
 
 
-@mark_known_issue("updates of concurrent imports merge as if they had one base")
 async def test_import_whose_text_is_gone_is_reported_as_its_loser(module_cluster):
     client, (first, second, _) = ApiClient(module_cluster, "mixture"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
