@@ -203,7 +203,7 @@ impl Request {
             (header::IF_MATCH, self.if_match.clone()),
             (HeaderName::from_static(headers::TOKEN), self.token.clone()),
             (HeaderName::from_static(headers::IDEMPOTENCY_KEY), attempt.map(|attempt| attempt.key)),
-            (HeaderName::from_static("recall-key-time"), key_time.map(|time| time.0.into())),
+            (HeaderName::from_static(headers::KEY_TIME), key_time.map(|time| time.0.into())),
             (HeaderName::from_static(headers::DURABILITY), self.durability.clone()),
             (HeaderName::from_static(headers::FIRST_ATTEMPT), is_first.then_some(TRUE)),
         ];
