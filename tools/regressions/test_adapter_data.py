@@ -30,10 +30,15 @@ async def import_text(cluster, text):
     await cluster.wait_until_replicated()
 
 
-@mark_known_issue("the LangGraph store converts keys and values to JSON")
 @pytest.mark.parametrize(
     "value",
-    [{1: "a", "1": "b"}, {"time": datetime(2024, 1, 1, tzinfo=UTC)}],
+    [
+        {1: "a", "1": "b"},
+        pytest.param(
+            {"time": datetime(2024, 1, 1, tzinfo=UTC)},
+            marks=mark_known_issue("the LangGraph store converts keys and values to JSON"),
+        ),
+    ],
     ids=["colliding_keys", "datetime"],
 )
 async def test_langgraph_value_is_refused_or_unchanged(client, value):
@@ -46,7 +51,6 @@ async def test_langgraph_value_is_refused_or_unchanged(client, value):
         assert store.get(("values",), "key").value == value
 
 
-@mark_known_issue("the adapters' batches have no size limit")
 async def test_langchain_stores_valid_texts_with_long_escapes(client):
     store = RecallVectorStore(EMBEDDER, client=client, assistant="escapes")
     ids = []
@@ -56,9 +60,6 @@ async def test_langchain_stores_valid_texts_with_long_escapes(client):
         assert len(ids) == 200
 
 
-@mark_known_issue(
-    "a search treats a vector whose item is absent as garbage", is_deterministic=False
-)
 async def test_langgraph_search_keeps_vector_that_is_imported_first(module_cluster, client):
     store = RecallStore(client, index={"embed": EMBEDDER, "fields": ["title", "topic"]})
     value = {"title": "note", "topic": "travel"}

@@ -55,7 +55,6 @@ def add_text(memory, text, **options):
     return memory.add(text, infer=False, **SCOPE, **options)["results"][0]["id"]
 
 
-@mark_known_issue("mem0 discards the exceptions of its concurrent deletes")
 async def test_async_delete_all_reports_refused_deletes(module_cluster, open_memory):
     replica = module_cluster.replicas[0]
     memory = open_memory(replica)
@@ -70,7 +69,6 @@ async def test_async_delete_all_reports_refused_deletes(module_cluster, open_mem
         assert response is None
 
 
-@mark_known_issue("the adapter's list ignores unreached replicas")
 async def test_delete_all_in_partition_raises_or_removes_earlier_match(module_cluster, open_memory):
     local, _, remote, _ = module_cluster.replicas
     memory, response = open_memory(local), None
@@ -97,7 +95,6 @@ def memories(module_cluster, open_memory):
     return [open_memory(module_cluster.replicas[index]) for index in (0, -1)]
 
 
-@mark_known_issue("an update omits each value that equals the one it has read")
 async def test_later_update_to_stale_value_wins(module_cluster, memories):
     memory_id = add_text(memories[0], "tea", metadata={"consent": "no"})
     updates = [{"metadata": {"consent": value}} for value in ("yes", "no")]
@@ -106,7 +103,6 @@ async def test_later_update_to_stale_value_wins(module_cluster, memories):
         assert memories[0].get(memory_id)["metadata"]["consent"] == "no"
 
 
-@mark_known_issue("an update with a new vector also writes the unchanged text")
 async def test_metadata_update_keeps_concurrent_text(module_cluster, memories):
     for memory in memories:
         memory.embedding_model = ActionDependentEmbedder()
@@ -117,7 +113,6 @@ async def test_metadata_update_keeps_concurrent_text(module_cluster, memories):
         assert memories[0].get(memory_id)["memory"] == "coffee"
 
 
-@mark_known_issue("an update that stores a null replaces all metadata keys")
 async def test_removal_of_expiration_keeps_hash_of_concurrent_text(module_cluster, memories):
     # The scripted model extracts this fact, which mem0 drops if a memory has its hash.
     fact = "Likes tea"

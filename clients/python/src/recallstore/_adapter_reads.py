@@ -26,7 +26,12 @@ def create_update_reader(client: Client, min_watermark: dict[str, int] | None = 
 
 def create_cluster_reader(client: Client) -> tuple[Client, list[str]]:
     """Returns a client whose reads see all that the members hold now, and the unreached members."""
-    watermark, unreached = client._transport.run_steps(client._session.fetch_cluster_watermark())
+    # A member that stalls for a second misses one report.
+    for _ in range(2):
+        steps = client._session.fetch_cluster_watermark()
+        watermark, unreached = client._transport.run_steps(steps)
+        if not unreached:
+            break
     return create_update_reader(client, watermark), unreached
 
 

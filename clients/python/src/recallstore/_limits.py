@@ -11,4 +11,4 @@ MAX_NAMED_ASSISTANTS = 100
 MAX_FILTER_VALUES = 10_000
 
 BATCH_SIZE = 200
-"""This many memories with the largest text, metadata and embedding fit in one request body."""
+"""This many of the largest memories fit in one request body, unless their JSON needs escapes."""

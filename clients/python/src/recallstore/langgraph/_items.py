@@ -46,6 +46,12 @@ def parse_item_fields(primary: Memory) -> dict[str, Any]:
     }
 
 
+def build_json_object(pairs: list[tuple[str, Any]]) -> dict[str, Any]:
+    if len(fields := dict(pairs)) < len(pairs):
+        raise ValueError('value has two keys that are equal in JSON, such as 1 and "1"')
+    return fields
+
+
 def plan_write(
     op: PutOp, vectors: Sequence[Embedding], stored: list[Memory]
 ) -> list[BatchOperation]:
@@ -66,11 +72,15 @@ def plan_write(
             f"but must have at most {MAX_BATCH_OPERATIONS}"
         )
     text = encode_json(dict(op.value))
-    metadata: dict[str, Any] = build_filter_metadata(json.loads(text)) | {
+    metadata: dict[str, Any] = build_filter_metadata(
+        json.loads(text, object_pairs_hook=build_json_object)
+    ) | {
         "key": compute_digest(op.key),
         "version": secrets.token_urlsafe(12),
         "vector_count": len(vectors),
     }
+    if len(vectors) > 1:
+        metadata["primary_id"] = primary_id
     if len(encode_json(metadata)) > MAX_METADATA_BYTES:
         raise ValueError(
             f"the value of key {op.key!r} has {len(metadata['digests'])} fields outside arrays, "

@@ -38,6 +38,18 @@ def delete_orphans(client: Client, scope: Scope, versions: list[str] | None = No
 
 
 def select_orphans(client: Client, assistant: str, vectors: list[Memory]) -> list[Memory]:
+    candidates = select_without_primary(client, assistant, vectors)
+    # An import can write a vector before its primary. Releases before 0.4.0 stored no `primary_id`.
+    primary_ids = {vector.metadata.get("primary_id") for vector in candidates}
+    unwritten_ids = {id for id in primary_ids if id and client.trace_memory(assistant, id) is None}
+    candidates = [
+        each for each in candidates if each.metadata.get("primary_id") not in unwritten_ids
+    ]
+    # A traced primary may have been imported after the first list.
+    return candidates and select_without_primary(client, assistant, candidates)
+
+
+def select_without_primary(client: Client, assistant: str, vectors: list[Memory]) -> list[Memory]:
     versions = {vector.metadata["version"] for vector in vectors}
     primaries = list_primaries(create_update_reader(client), assistant, versions)
     current_versions = {primary.metadata["version"] for primary in primaries}

@@ -2,6 +2,8 @@
 
 import functools
 import sys
+from collections.abc import Callable
+from contextlib import AbstractContextManager
 from typing import Any, Self
 
 from mem0 import AsyncMemory, Memory
@@ -11,7 +13,9 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from recallstore import Client
 from recallstore._cancellation import propagate_cancellation
-from recallstore.mem0._failed_inserts import report_failed_async_inserts, report_failed_inserts
+from recallstore.mem0._bulk_deletes import report_incomplete_delete
+from recallstore.mem0._failed_inserts import report_failed_inserts
+from recallstore.mem0._payloads import record_requested_keys
 from recallstore.mem0._store import RecallMem0Store, UserErasure
 
 __all__ = ["RecallMem0Config", "RecallMem0Store", "UserErasure", "register_provider"]
@@ -58,11 +62,30 @@ def register_provider() -> None:
     wrap_write_methods()
 
 
+def wrap_method(name: str, create_context: Callable[..., AbstractContextManager[None]]) -> None:
+    """Runs the method `name` of both of mem0's classes in a context that gets its arguments."""
+    blocking_method, async_method = getattr(Memory, name), getattr(AsyncMemory, name)
+
+    @functools.wraps(blocking_method)
+    def run_blocking_call(self: object, *args: object, **kwargs: object) -> object:
+        with create_context(*args, **kwargs):
+            return blocking_method(self, *args, **kwargs)
+
+    @functools.wraps(async_method)
+    async def run_async_call(self: object, *args: object, **kwargs: object) -> object:
+        with create_context(*args, **kwargs):
+            return await async_method(self, *args, **kwargs)
+
+    setattr(Memory, name, run_blocking_call)
+    setattr(AsyncMemory, name, run_async_call)
+
+
 @functools.cache
 def wrap_write_methods() -> None:
     """The wrappers affect no other provider."""
-    Memory.add = report_failed_inserts()(Memory.add)
-    AsyncMemory.add = report_failed_async_inserts(AsyncMemory.add)
+    wrap_method("add", report_failed_inserts)
+    wrap_method("update", record_requested_keys)
+    wrap_method("delete_all", report_incomplete_delete)
     # `AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation.
     for name in ASYNC_WRITE_METHODS:
         setattr(AsyncMemory, name, propagate_cancellation(getattr(AsyncMemory, name)))

@@ -1,15 +1,10 @@
 """Reports the failed inserts that `Memory.add` catches and leaves out of its result."""
 
 import contextlib
-import functools
-from collections.abc import Awaitable, Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextvars import ContextVar
-from typing import ParamSpec
 
 from recallstore import PartialWriteError, UnknownOutcomeError
-from recallstore._steps import T
-
-P = ParamSpec("P")
 
 insert_errors: ContextVar[dict[str, Exception | None]] = ContextVar("insert_errors")
 """For each memory id of the current `Memory.add`, why its insert failed, or `None`."""
@@ -32,7 +27,7 @@ def record_insert(ids: Sequence[str]) -> Iterator[None]:
 
 
 @contextlib.contextmanager
-def report_failed_inserts() -> Iterator[None]:
+def report_failed_inserts(*args: object, **kwargs: object) -> Iterator[None]:
     errors: dict[str, Exception | None] = {}
     context_token = insert_errors.set(errors)
     try:
@@ -43,15 +38,6 @@ def report_failed_inserts() -> Iterator[None]:
     finally:
         insert_errors.reset(context_token)
     raise_partial_write(errors)
-
-
-def report_failed_async_inserts(add: Callable[P, Awaitable[T]]) -> Callable[P, Awaitable[T]]:
-    @functools.wraps(add)
-    async def run_call(*args: P.args, **kwargs: P.kwargs) -> T:
-        with report_failed_inserts():
-            return await add(*args, **kwargs)
-
-    return run_call
 
 
 def raise_partial_write(errors: dict[str, Exception | None]) -> None:

@@ -133,7 +133,7 @@ class Layout:
         partition = locator.text if locator else self._recent_results.get(id)
         return client.get_memory(partition, id, include_embedding=True) if partition else None
 
-    def select_partitions(self, filters: JsonObject) -> Scope:
+    def select_partitions(self, filters: JsonObject, reader: Client) -> Scope:
         """Returns the partitions that can have a match of `filters`."""
         scopes = list_scopes(filters)
         if get_required_value(filters, "user_id") is not None:
@@ -141,7 +141,7 @@ class Layout:
         # A run usually spans fewer partitions than an agent.
         for scope in reversed(scopes):
             assistant = self._partitions_prefix + scope
-            others = list(self._client.list_memories(assistant, limit=MAX_NAMED_ASSISTANTS))
+            others = list(reader.list_memories(assistant, limit=MAX_NAMED_ASSISTANTS))
             if len(others) < MAX_NAMED_ASSISTANTS:
                 return [self._memories_prefix + scope, *(other.id for other in others)]
         return Prefix(self._memories_prefix)

@@ -19,6 +19,7 @@ from recallstore._batches import write_operations
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
+from recallstore.mem0._bulk_deletes import current_bulk_delete
 from recallstore.mem0._failed_inserts import record_insert
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
 from recallstore.mem0._layout import (
@@ -29,7 +30,7 @@ from recallstore.mem0._layout import (
     list_scopes,
     open_entity_layouts,
 )
-from recallstore.mem0._payloads import Payload, plan_update, split_payload
+from recallstore.mem0._payloads import Payload, plan_update, requested_keys, split_payload
 
 MAX_UPDATE_ATTEMPTS = 10
 
@@ -110,8 +111,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         ids: Sequence[str] | None = None,
     ) -> None:
         ids = ids or [str(uuid.uuid4()) for _ in vectors]
-        # mem0 treats its entities and its telemetry as optional.
-        with record_insert(() if self._parent_collection_name else ids):
+        # mem0 treats its entities as optional.
+        with record_insert(() if self._get_entity_owner() else ids):
             self._insert_memories(vectors, payloads or [{} for _ in vectors], ids)
 
     def _insert_memories(
@@ -145,7 +146,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         filter = translate_filter(filters or {})
         memories = []
         for layout in self._open_layouts():
-            scope = layout.select_partitions(filters or {})
+            scope = layout.select_partitions(filters or {}, self._client)
             response = self._client.search_memories(
                 scope, embedding=vectors, k=top_k, filter=filter
             )
@@ -158,14 +159,18 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         self, filters: JsonObject | None = None, top_k: int | None = None
     ) -> builtins.list[builtins.list[Record]]:
         """Returns the matches, the latest update first, inside the outer list that mem0 expects."""
+        bulk_delete = None if self._get_entity_owner() else current_bulk_delete.get()
+        reader = bulk_delete.open_reader(self._client) if bulk_delete else self._client
         filter = translate_filter(filters or {})
         memories = []
         for layout in self._open_layouts():
-            scope = layout.select_partitions(filters or {})
-            found = list_newest_memories(self._client, scope, filter, top_k)
+            scope = layout.select_partitions(filters or {}, reader)
+            found = list_newest_memories(reader, scope, filter, top_k)
             layout.record_results(found)
             memories += found
         memories.sort(key=lambda memory: memory.updated_at, reverse=True)
+        if bulk_delete:
+            bulk_delete.remaining_count = len(memories)
         return [[to_record(memory) for memory in memories[:top_k]]]
 
     def get(self, vector_id: str) -> Record | None:
@@ -179,13 +184,14 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
 
         Of a payload that was read from this store and then edited, only the edits are written.
         """
+        keys = None if self._get_entity_owner() else requested_keys.get()
         for attempt_number in range(1, MAX_UPDATE_ATTEMPTS + 1):
             if (memory := self._find_memory(vector_id)) is None:
                 raise ValueError(f"there is no memory with id {vector_id!r}")
             if payload is not None:
                 check_scope(payload, memory)
             try:
-                update = plan_update(memory, vector, payload)
+                update = plan_update(memory, vector, payload, keys)
                 write_operations(self._client, memory.assistant, [update])
                 return
             except PreconditionFailedError:
