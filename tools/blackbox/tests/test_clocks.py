@@ -2,6 +2,7 @@
 
 import pytest
 
+from tools.blackbox.checks.timestamps import AGREEMENT_TOLERANCE_NS
 from tools.blackbox.tests.scenario import (
     ASSISTANT,
     create_delete,
@@ -16,7 +17,6 @@ from tools.blackbox.tests.scenario import (
 )
 
 DAY_S = 86_400
-MAX_CLOCK_SKEW_NS = 500_000_000
 
 
 async def wait_for_clock(cluster, replica, reference):
@@ -29,7 +29,7 @@ async def wait_for_clock(cluster, replica, reference):
 
     async def has_passed():
         skew_ns = reference_time - await fetch_time(replica)
-        assert skew_ns < MAX_CLOCK_SKEW_NS
+        assert skew_ns < AGREEMENT_TOLERANCE_NS
         return skew_ns < 0
 
     reference_time = await fetch_time(reference)
