@@ -6,8 +6,8 @@
 
 **Cause.** The command ranked replicas only by their unreachable peers. Without `--allow-stale` a replica that is not ready refuses the backup, which hid that.
 
-**Fix.** With `--allow-stale`, the replica with the most entries comes first. `export-deletions` shares the code. Ranking by readiness would not help, since neither replica is ready.
+**Fix.** With `--allow-stale`, only the replicas with the most entries are asked. A first fix merely ranked them first, and a second tester showed that the command still fell back to the empty disk when the survivor refused. `export-deletions` shares the code. Ranking by readiness would not help, since neither replica is ready.
 
-**Cost.** With that option, a cut-off replica with more entries now precedes a connected one. The command names the members that its source does not reach.
+**Cost.** With that option, a cut-off replica with more entries now precedes a connected one. The command names the members that its source does not reach. If that replica refuses, the operator must choose another with `--replica`.
 
 **Test.** `tools/regressions/test_backup_source.py`.

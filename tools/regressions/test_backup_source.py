@@ -21,3 +21,12 @@ async def test_stale_backup_takes_the_replica_with_the_most_entries(tmp_path):
         result = await run_cli(cluster, None, "backup", "create", tmp_path / "backup", *options)
         assert result.returncode == 0, result.stderr
         assert json.loads(result.stdout)["memory_count"] == 1
+
+        async def has_refused_backup():
+            request = ("POST", "/v1/backups", {"allow_stale": True})
+            return (await ApiClient(cluster).send_once(survivor, *request)).is_retryable
+
+        await cluster.wait_until("the limit of open backups", has_refused_backup)
+        result = await run_cli(cluster, None, "backup", "create", tmp_path / "second", *options)
+        assert result.returncode == 3, result.stderr
+        assert not (tmp_path / "second").exists()

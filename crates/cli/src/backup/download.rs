@@ -1,6 +1,5 @@
 //! Fetches the pages of a replica's pinned log.
 
-use std::cmp::Reverse;
 use std::fmt;
 use std::time::Duration;
 
@@ -107,7 +106,8 @@ impl Download {
         });
         if arguments.allow_stale {
             // Every replica then serves a backup, even one whose disk is empty.
-            replicas.sort_by_key(|(_, status)| Reverse(status.as_ref().map(count_entries)));
+            let max_count = replicas.iter().flat_map(|(_, status)| status).map(count_entries).max();
+            replicas.retain(|(_, status)| status.as_ref().map(count_entries) == max_count);
         }
         let mut replicas = replicas.into_iter();
         loop {
