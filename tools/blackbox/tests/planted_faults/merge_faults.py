@@ -347,3 +347,27 @@ def change_text_in_a_merging_update(history):
 def trace_field_to_an_update_that_only_kept_it(history):
     add_merged_updates(history)
     history.get_response("merged trace")["fields"]["metadata"] = history.commits["text"][0]
+
+
+def add_write_before_held_update(history, operation, row_count):
+    update = history.add_patch("update", history.commits["batch"][1])
+    options = {"timestamp": update["timestamp"] - 1000, "session": "other"}
+    history.add_write("late", operation["op"], [operation], **options)
+    history.add_read("conflicts", "conflicts", {}, {"conflicts": []})
+    history.include_in_final_state(row_count=row_count)
+
+
+@detected_by(held_versions.check_held_versions)
+def undo_later_update_with_a_late_put(history):
+    add_write_before_held_update(history, create_operation("put", "b", 20), row_count=4)
+
+
+@detected_by(conflicts.check_conflicts)
+def omit_update_that_a_late_delete_removed(history):
+    add_write_before_held_update(history, {"op": "delete", "id": "b"}, row_count=3)
+
+
+@detected_by(writes.check_generated_ids)
+def refuse_add_whose_key_has_not_expired(history):
+    history.add_write("unexpired", "add", [create_operation("add", "y", 40)])
+    history.refuse_write("unexpired", 409, "idempotency_conflict")
