@@ -79,8 +79,9 @@ class ConflictModel:
         if any(field in list_overridden_fields(each, loser) for each in kept_updates):
             return False
         if winner.op == "delete" and precedes_update(winner, loser):
-            has_erase = self._history.list_versions(loser.assistant, "")
-            if not has_erase and self._causality.has_held(winner, loser):
+            erases = self._history.list_versions(loser.assistant, "")
+            can_be_erased = any(each.timestamp > loser.version[0] for each in erases)
+            if not can_be_erased and self._causality.has_held(winner, loser):
                 return True
         # `winner` can also have seen the value in an update that stores it.
         return not any(
