@@ -81,7 +81,6 @@ async def test_backup_of_lone_survivor_has_all_intact_entries(
             assert status["lost_entry_count"] == 1
 
 
-@mark_known_issue("a catch-up waits for an entry that no peer can send", is_deterministic=False)
 async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
     tmp_path, wait_for_promise
 ):
@@ -105,3 +104,6 @@ async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
             assert (await ApiClient(cluster, "bob").send_once(holder, *request)).code == "ok"
 
         await wait_for_promise(assert_write_succeeds)
+        assert (await client.send_once(restarted, "GET", "memories/corrupt")).status == 503
+        absent.start()
+        assert await client.get_memory(restarted, "corrupt")

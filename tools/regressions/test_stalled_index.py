@@ -37,7 +37,6 @@ async def fill_index_backlog(cluster, writer, stalled_region):
 # the fault.
 
 
-@mark_known_issue("a region with an index backlog never counts as stale", is_deterministic=False)
 async def test_stalled_region_stops_serving_erased_memory_and_revoked_key(
     tmp_path, wait_for_promise
 ):
@@ -64,7 +63,6 @@ async def test_stalled_region_stops_serving_erased_memory_and_revoked_key(
         await wait_for_promise(assert_removals_are_in_force)
 
 
-@mark_known_issue("a failing index limits the writes of all regions", is_deterministic=False)
 async def test_failing_index_does_not_stop_writes_in_other_region(tmp_path, wait_for_promise):
     async with run_cluster(
         tmp_path, region_count=3, replicas_per_region=1, tuning=TUNING

@@ -34,6 +34,9 @@ impl Replica {
         let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
         let stale = Some(self.snapshot.load_full()).filter(|any| allow_stale && any.is_complete());
         let snapshot = stale.map_or_else(|| self.load_ready_snapshot(), Ok)?;
+        if !allow_stale {
+            snapshot.check_readable()?;
+        }
         let ranges = snapshot.watermark.iter().filter_map(|(origin, _)| {
             snapshot
                 .rows()

@@ -144,6 +144,19 @@ impl KeyTable {
         entries.find_map(|(id, text)| (id == entry_id).then_some(text))
     }
 
+    pub fn has_revocation(&self, id: KeyId) -> bool {
+        self.states.get(&id).is_some_and(|state| state.revocation.is_some())
+    }
+
+    /// Refuses the requests of the key that `entry` revokes, if any, before `entry` is committed.
+    /// An index backlog or a full disk can delay the earlier entries of its origin for long.
+    pub fn enforce_revocation(&self, entry: Entry<'_>) {
+        let id = parse_revoked_id(entry.assistant(), entry.id());
+        if let Some(key) = id.and_then(|id| self.states.get(&id)?.key.as_ref()) {
+            key.is_revoked.store(true, Ordering::Release);
+        }
+    }
+
     pub fn list_active_ids(&self) -> Result<Vec<KeyId>, StoreError> {
         self.check_loaded()?;
         let states = self.states.iter().filter(|(_, state)| state.revocation.is_none());
@@ -154,6 +167,11 @@ impl KeyTable {
         let message = "stored API keys are damaged and being repaired; try another replica";
         if self.is_loaded { Ok(()) } else { Err(StoreError::new(ErrorCode::Repairing, message)) }
     }
+}
+
+/// Returns the key that an entry with these names revokes.
+pub(crate) fn parse_revoked_id(assistant: &str, entry_id: &str) -> Option<KeyId> {
+    KeyId::parse(entry_id.strip_suffix(REVOCATION_SUFFIX).filter(|_| assistant == KEY_ASSISTANT)?)
 }
 
 impl Replica {
@@ -175,6 +193,7 @@ impl Replica {
     /// It takes no lock and reads no file. It fails if the replica may lack a revocation of `id`.
     pub fn find_key(&self, id: KeyId) -> Result<KeyState, StoreError> {
         let snapshot = self.borrow_ready_snapshot()?;
+        snapshot.check_readable()?;
         snapshot.keys.check_loaded()?;
         Ok(snapshot.keys.states.get(&id).map(|state| KeyState::clone(state)).unwrap_or_default())
     }

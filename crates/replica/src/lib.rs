@@ -18,6 +18,7 @@ mod lost_writes;
 mod maintenance;
 mod membership;
 mod memory_use;
+mod missing_parents;
 mod peers;
 mod read;
 mod recovery;

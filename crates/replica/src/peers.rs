@@ -1,7 +1,9 @@
 //! Connects the protocol to the log: verifies incoming frames, and reads outgoing ones.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use recallstore_model::{EmbeddingKind, Entries, Entry};
+use recallstore_model::{EmbeddingKind, Entries, Entry, ReplicaName};
 use recallstore_replication::{Channel, FrameSpan, Link, LogRead, Message, RepairRequest, Stream};
 
 use crate::maintenance::answer_repair_request;
@@ -19,6 +21,11 @@ pub(crate) enum ShipJob {
 }
 
 impl Replica {
+    /// Says that an attempt to connect to `peer` may still succeed within `timeout`.
+    pub fn expect_contact(&self, peer: ReplicaName, timeout: Duration) {
+        self.update_core(|core, now| core.replicator.expect_contact(peer, timeout, now));
+    }
+
     pub fn handle_connect(&self, link: Link) {
         let wall_time = self.host.get_wall_time();
         self.update_core(|core, now| core.replicator.handle_connect(link, now, wall_time));
@@ -71,6 +78,8 @@ impl Replica {
 
     /// Queues `span` for a commit if it is next for its origin, and returns whether it is.
     pub(crate) fn enqueue_foreign_span(&self, stream: Option<Stream>, span: FrameSpan) -> bool {
+        let snapshot = self.snapshot.load();
+        span.frames().iter().for_each(|entry| snapshot.keys.enforce_revocation(entry));
         // Derived on the caller's thread, so that a catch-up uses one core per connection.
         let derived = DerivedBatch::new(span.frames(), self.config.dimension);
         self.update_core(|core, _| {

@@ -42,11 +42,20 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
         }
     }
     missing_dependencies.remove_satisfied(&watermark);
-    let (layout, (cluster, keys, aged)) = (Arc::new(layout), Default::default());
+    let (layout, (missing_parents, cluster, keys, aged)) = (Arc::new(layout), Default::default());
     let Settings { cache_bytes, cache, .. } = config.settings;
     let cache = AssistantCache::new(cache_bytes, cache, config.hash_seed());
-    let snapshot =
-        Snapshot { log, layout, watermark, missing_dependencies, cache, cluster, keys, aged };
+    let snapshot = Snapshot {
+        log,
+        layout,
+        watermark,
+        missing_dependencies,
+        missing_parents,
+        cache,
+        cluster,
+        keys,
+        aged,
+    };
     let mut keys = KeyTable::default();
     // After a failure the scrub worker reports the damage, and tries again until its repair.
     _ = keys.load_entries(&snapshot);

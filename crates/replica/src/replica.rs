@@ -12,7 +12,7 @@ use recallstore_model::{ErrorCode, StoreError, Timestamp, VersionVector};
 use recallstore_replication::{
     Action, ClockSynchronizer, Message, ReplicaState, Replicator, VersionClock,
 };
-use recallstore_storage::{Disk, LogWriter, StorageError, StorageResult, Volume};
+use recallstore_storage::{Disk, FillingMarker, LogWriter, StorageError, StorageResult, Volume};
 
 use crate::clock::StallDetector;
 use crate::conflicts::ConflictTracker;
@@ -58,8 +58,9 @@ pub struct Replica {
     pub(crate) anonymous_request_count: AtomicU64,
     /// A copy of `Replicator::is_replaying`, which workers read without the lock.
     pub(crate) is_replaying: AtomicBool,
-    /// Whether the disk has the marker. The commit worker keeps it at `Replicator::is_filling`.
-    pub(crate) has_filling_marker: AtomicBool,
+    /// Whether the disk has each `FillingMarker`. The commit worker keeps them at
+    /// `Core::list_filling_markers`.
+    pub(crate) has_filling_marker: [AtomicBool; 2],
     pub(crate) disk_space: DiskSpace,
 }
 
@@ -73,6 +74,16 @@ pub(crate) struct Core {
     pub ship_jobs: VecDeque<ShipJob>,
     pub counters: Counters,
     next_maintenance_at: Duration,
+}
+
+impl Core {
+    /// Lists each marker with whether the log must have it.
+    pub fn list_filling_markers(&self) -> [(FillingMarker, bool); 2] {
+        [
+            (FillingMarker::Filling, self.replicator.is_filling()),
+            (FillingMarker::Refilling, self.replicator.is_refilling()),
+        ]
+    }
 }
 
 impl Replica {
@@ -104,10 +115,21 @@ impl Replica {
             now,
         );
         replicator.set_salvaging(maintenance.has_salvage_files());
+        replicator.set_lacks_synced_entries((!maintenance.has_salvage_files()).then_some(false));
         replicator.finish_origins(&config.restored_watermark);
-        let has_filling_marker = volume.has_filling_marker()?;
-        if has_filling_marker {
+        let is_copied = volume.is_log_copied()?;
+        match volume.record_log_identity() {
+            // The next start recognizes a copy again.
+            Err(StorageError::DiskFull) => {}
+            result => result?,
+        }
+        let has_filling_marker = volume.has_filling_marker(FillingMarker::Filling)?;
+        if has_filling_marker || is_copied {
             replicator.resume_filling();
+        }
+        let has_refilling_marker = volume.has_filling_marker(FillingMarker::Refilling)?;
+        if has_refilling_marker || replicator.is_filling() {
+            replicator.start_refill();
         }
         let core = Core {
             replicator,
@@ -139,7 +161,7 @@ impl Replica {
             log_writer: Mutex::new(writer),
             anonymous_request_count: 0.into(),
             is_replaying: false.into(),
-            has_filling_marker: has_filling_marker.into(),
+            has_filling_marker: [has_filling_marker.into(), has_refilling_marker.into()],
             disk_space: DiskSpace::new(settings.reserved_disk_bytes),
             maintenance,
             volume,
@@ -167,7 +189,9 @@ impl Replica {
             core.queue.refuse_expired_writes(now);
             core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);
             let has_stale_marker =
-                self.has_filling_marker.load(Ordering::Relaxed) && !core.replicator.is_filling();
+                core.list_filling_markers().into_iter().any(|(marker, is_set)| {
+                    !is_set && self.has_filling_marker[marker as usize].load(Ordering::Relaxed)
+                });
             if !core.queue.is_empty() || has_stale_marker {
                 self.host.wake_worker(Worker::Commit);
             }
@@ -200,7 +224,11 @@ impl Replica {
             {
                 Ok(false)
             }
-            Worker::Flush => Ok(self.tolerate_failure(worker, self.flush_tail())),
+            Worker::Flush => {
+                let result = self.flush_tail();
+                self.maintenance.has_failed_flush.store(result.is_err(), Ordering::Relaxed);
+                Ok(self.tolerate_failure(worker, result))
+            }
             Worker::Merge => Ok(self.tolerate_failure(worker, self.merge_runs())),
             Worker::Rebuild => Ok(self.tolerate_failure(worker, self.rebuild_run())),
             Worker::Compact => Ok(self.repair_log()? | self.compact_log()?),

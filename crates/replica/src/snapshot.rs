@@ -18,6 +18,7 @@ use recallstore_storage::{
 use crate::ReplicaConfig;
 use crate::config::estimate_entry_count;
 use crate::keys::KeyTable;
+use crate::missing_parents::MissingParents;
 use crate::time::AgedState;
 
 /// The largest default tail.
@@ -32,6 +33,7 @@ pub(crate) struct Snapshot {
     pub watermark: VersionVector,
     /// What stored entries depend on and is not in the log yet. Until then nothing is served.
     pub missing_dependencies: Dependencies,
+    pub missing_parents: MissingParents,
     pub cluster: Arc<ClusterView>,
     pub keys: KeyTable,
     pub aged: Arc<AgedState>,
@@ -113,6 +115,22 @@ impl Snapshot {
 
     pub fn is_complete(&self) -> bool {
         self.missing_dependencies.origin_count() == 0
+    }
+
+    /// Fails while corruption keeps entries from this replica, any of which may be an acknowledged
+    /// delete or revocation. Adds, puts and deletes need none of them.
+    pub fn check_readable(&self) -> Result<(), StoreError> {
+        if !self.cluster.is_awaiting_repair {
+            return Ok(());
+        }
+        let message = "this replica lacks log entries until a corrupt one is repaired, which may \
+                       need an unreachable member; try another replica";
+        Err(StoreError::new(ErrorCode::Repairing, message))
+    }
+
+    /// Fails while a read of `assistant` could show a part of a batch.
+    pub fn check_parents(&self, assistant: &str) -> Result<(), StoreError> {
+        self.missing_parents.check_assistant(assistant, &self.cluster)
     }
 
     /// A superset of what the skips in `range` depend on. Every member has held it.

@@ -17,7 +17,8 @@ pub struct Status {
     /// The entries that index files reflect.
     pub index_checkpoint: VersionVector,
     pub is_safe_to_wipe: bool,
-    /// Entries that reachable peers hold and this replica lacks.
+    /// Entries that reachable peers hold and this replica lacks. At least 1 during a refill, because
+    /// an unreachable member may hold more.
     pub lag: u64,
     /// Entries of which no member has an intact copy, and whose loss no operator has accepted.
     pub lost_entry_count: u64,
@@ -101,7 +102,7 @@ impl Replica {
             watermark: snapshot.watermark.clone(),
             index_checkpoint,
             is_safe_to_wipe: core.replicator.is_safe_to_wipe() && damage_pending_count == 0,
-            lag: core.replicator.count_missing_entries(),
+            lag: core.replicator.count_missing_entries().max(core.replicator.is_refilling().into()),
             lost_entry_count,
             single_region_entry_count: core.replicator.count_single_region_entries(),
             peers: core.replicator.list_peer_statuses(),

@@ -14,12 +14,16 @@ use crate::{ReplicaState, Replicator};
 
 /// From this backlog on, a replica postpones replays and rebuilds, and counts as behind.
 pub const HIGH_INDEX_BACKLOG: f64 = 0.55;
+/// An index whose full backlog has not fallen for this long is hung, and not slow.
+const HUNG_INDEX_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The index backlog that this replica's commit thread last measured.
 #[derive(Default)]
 pub(crate) struct BacklogMeasurement {
     percent: u16,
     measured_at: Duration,
+    /// When the backlog last fell, or was not full.
+    progressed_at: Duration,
 }
 
 /// This replica or a connected peer.
@@ -53,15 +57,18 @@ impl Replicator {
         let percent = (backlog * 100.0) as u16;
         // The peers learn at the next tick that they must refuse writes, or may take them again.
         self.is_view_stale |= (percent >= 100) != (self.index_backlog.percent >= 100);
-        self.index_backlog = BacklogMeasurement { percent, measured_at: now };
+        let is_stuck = (100..=percent).contains(&self.index_backlog.percent);
+        let progressed_at = if is_stuck { self.index_backlog.progressed_at } else { now };
+        self.index_backlog = BacklogMeasurement { percent, measured_at: now, progressed_at };
     }
 
     /// Returns zero while the commit thread hangs, because the index is then not the obstacle.
+    /// It does so too while the index hangs, because fewer writes would not help.
     pub(crate) fn get_index_backlog_percent(&self) -> u16 {
-        let BacklogMeasurement { percent, measured_at } = self.index_backlog;
+        let BacklogMeasurement { percent, measured_at, progressed_at } = self.index_backlog;
         let is_current =
             self.clock.get_monotonic_time() < measured_at + self.settings.stale_timeout;
-        if is_current { percent } else { 0 }
+        if is_current && measured_at < progressed_at + HUNG_INDEX_TIMEOUT { percent } else { 0 }
     }
 
     /// Returns the greatest backlog of a peer that must slow this replica's writes: one that its

@@ -6,11 +6,41 @@
 
 use std::time::Duration;
 
+use recallstore_model::{Origin, ReplicaName, Sequence, VersionVector};
+
 use crate::peer::Peer;
 use crate::{ReplicaState, Replicator};
 
 /// How long readiness waits for a peer's salvage, which a full disk can block.
 const PEER_SALVAGE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a replica that is out of service waits for a peer that is connecting or reconnecting.
+/// After that it may be cut off, and must take writes.
+pub(crate) const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What one peer held at first contact and this replica still lacks. It outlasts the link.
+#[derive(Default)]
+pub(crate) struct CatchUpTarget {
+    pub entries: Vec<(Origin, Sequence)>,
+    missing_count: u64,
+    /// When the wait for a new link ends. Only progress clears it, so that links which keep failing
+    /// count as a partition.
+    reconnect_deadline: Option<Duration>,
+}
+
+impl CatchUpTarget {
+    fn update_progress(&mut self, durable: &VersionVector, is_in_contact: bool, now: Duration) {
+        self.entries.retain(|&(origin, last)| !durable.contains(origin.incarnation, last));
+        let missing_count = (self.entries.iter())
+            .map(|(origin, last)| last.0 - durable.get(origin.incarnation).0)
+            .fold(0, u64::saturating_add);
+        if missing_count < std::mem::replace(&mut self.missing_count, missing_count) {
+            self.reconnect_deadline = None;
+        }
+        if !is_in_contact && missing_count > 0 {
+            self.reconnect_deadline.get_or_insert(now + RECONNECT_TIMEOUT);
+        }
+    }
+}
 
 impl Replicator {
     /// Call after a pause longer than the peer timeout. Messages that waited in the sockets are
@@ -30,7 +60,14 @@ impl Replicator {
         self.is_complete = is_complete;
     }
 
-    /// Whether the disk was empty or restored, and no process has been ready on it since.
+    /// Says whether recovery cut entries from the log that were synced, and so may have been
+    /// acknowledged. Readiness waits while it is `None`, which means not known yet.
+    pub fn set_lacks_synced_entries(&mut self, lacks_synced_entries: Option<bool>) {
+        self.is_view_stale |= self.lacks_synced_entries != lacks_synced_entries;
+        self.lacks_synced_entries = lacks_synced_entries;
+    }
+
+    /// Whether the disk was empty, restored or copied, and no process has been ready on it since.
     pub fn is_filling(&self) -> bool {
         self.is_filling
     }
@@ -41,23 +78,54 @@ impl Replicator {
         self.is_filling = true;
     }
 
-    pub(crate) fn update_readiness(&mut self, now: Duration) {
-        let mut is_caught_up = self.is_complete && !self.staleness.is_stale();
-        for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
-            let target = &mut connection.catch_up_target;
-            while target.pop_if(|last| self.durable.contains(last.0.incarnation, last.1)).is_some()
-            {
-            }
-            is_caught_up &= target.is_empty();
+    /// Says that an attempt to connect to `name` may still succeed within `timeout`.
+    pub fn expect_contact(&mut self, name: ReplicaName, timeout: Duration, now: Duration) {
+        if let Some(peer) = self.peers.iter_mut().find(|peer| peer.member.name == name) {
+            peer.contact_expected_until = now + timeout;
         }
-        if self.state == ReplicaState::CatchingUp && is_caught_up && self.has_enough_contacts(now) {
+    }
+
+    pub(crate) fn update_readiness(&mut self, now: Duration) {
+        for peer in &mut self.peers {
+            let is_in_contact = peer.is_in_contact();
+            peer.catch_up_target.update_progress(&self.durable, is_in_contact, now);
+        }
+        let holds_targets = self.iter_awaited_origins(now).next().is_none();
+        if holds_targets {
+            self.is_view_stale |= std::mem::take(&mut self.lacks_unreadable_entries);
+        }
+        if self.state == ReplicaState::CatchingUp
+            && self.is_complete
+            && !self.staleness.is_stale()
+            && self.iter_awaited_origins(now).all(|origin| self.is_unobtainable(origin))
+            && self.has_enough_contacts(now)
+        {
             let peer_clocks = self.peers.iter().filter_map(|peer| peer.estimate_version_clock(now));
             self.synchronizer.start_clock(self.build_version_report(), peer_clocks, now);
             tracing::info!("ready");
             self.state = ReplicaState::Ready;
             self.is_filling = false;
+            self.lacks_unreadable_entries = !holds_targets;
             self.is_view_stale = true;
         }
+    }
+
+    /// Yields the origins of the unmet targets of the peers that are connected or may reconnect.
+    fn iter_awaited_origins(&self, now: Duration) -> impl Iterator<Item = Origin> {
+        let is_awaited = move |peer: &&Peer| {
+            peer.is_in_contact() || Some(now) < peer.catch_up_target.reconnect_deadline
+        };
+        let targets = self.peers.iter().filter(is_awaited).map(|peer| &peer.catch_up_target);
+        targets.flat_map(|target| &target.entries).map(|(origin, _)| *origin)
+    }
+
+    /// Whether the next entry of `origin` is corrupt on all its holders, whose repairs wait for an
+    /// unreachable member. Waiting for it would leave them without a second copy for new writes.
+    fn is_unobtainable(&self, origin: Origin) -> bool {
+        let mut reports = self.iter_holders(origin).filter_map(Peer::report).peekable();
+        !self.is_in_contact_with_all()
+            && reports.peek().is_some()
+            && reports.all(|report| report.unreadable_origins.contains(&origin.incarnation))
     }
 
     fn has_enough_contacts(&self, now: Duration) -> bool {
@@ -69,7 +137,13 @@ impl Replicator {
             return !self.is_awaiting_salvage(now);
         }
         // The delay lets every reachable peer contribute to the target.
-        now >= self.catch_up_started_at + self.settings.contact_timeout
+        let is_connecting = |peer: &Peer| {
+            !peer.is_in_contact() && (peer.link().is_some() || now < peer.contact_expected_until)
+        };
+        let has_connecting_peer = self.peers.iter().any(is_connecting);
+        let delay =
+            if has_connecting_peer { RECONNECT_TIMEOUT } else { self.settings.contact_timeout };
+        now >= self.catch_up_started_at + delay
             && (self.peers.iter().any(Peer::is_ready) || self.has_region_majority())
     }
 

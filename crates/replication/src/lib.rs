@@ -12,6 +12,7 @@ mod peer;
 mod pruning;
 mod receiver;
 mod recent;
+mod refill;
 mod removal;
 mod replicator;
 mod sender;

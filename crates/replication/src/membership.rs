@@ -61,6 +61,9 @@ impl Replicator {
     pub fn apply_member_change(&mut self, change: &MemberChange) {
         match change {
             MemberChange::Add(member) => {
+                if !self.membership.additions.contains_key(&member.name) {
+                    self.record_addition(member.name);
+                }
                 let first = self.membership.additions.entry(member.name).or_insert(member.clone());
                 if first == member {
                     self.add_peer(member);

@@ -76,6 +76,13 @@ pub struct Heartbeat {
     pub version_clock: Option<VersionReport>,
     /// The sender's pending flushes and merges. At 100, it refuses writes.
     pub index_backlog_percent: u16,
+    /// The origins of which the sender cannot read the entry that the receiver needs next.
+    pub unreadable_origins: Vec<Incarnation>,
+    /// See `Replicator::is_refilling`.
+    pub is_refilling: bool,
+    /// Only for an added member on its first disk: the peers that the sender has not heard from
+    /// since that addition.
+    pub absent_since_addition: Vec<ReplicaName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVector};
 
+use crate::catch_up::CatchUpTarget;
 use crate::clock::ClockSample;
 use crate::sender::Outbound;
 use crate::{Channel, Durability, Link, Member, ReplicaState, VersionReport};
@@ -17,6 +18,9 @@ pub(crate) struct Peer {
     /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
     pub clock: Option<ClockSample>,
     pub connection: Option<Connection>,
+    pub catch_up_target: CatchUpTarget,
+    /// See `Replicator::expect_contact`.
+    pub contact_expected_until: Duration,
 }
 
 pub(crate) struct Connection {
@@ -30,8 +34,6 @@ pub(crate) struct Connection {
     /// The durable vector that heartbeats on this link have conveyed; `None` before the first.
     pub announced: Option<VersionVector>,
     pub outbound: BTreeMap<Incarnation, Outbound>,
-    /// What the peer held at first contact and this replica still lacks.
-    pub catch_up_target: Vec<(Origin, Sequence)>,
 }
 
 /// The content of the latest heartbeat.
@@ -42,6 +44,7 @@ pub(crate) struct Report {
     pub state: ReplicaState,
     pub version_clock: VersionReport,
     pub is_filling: bool,
+    pub is_refilling: bool,
     pub is_salvaging: bool,
     pub is_disk_full: bool,
     pub index_backlog_percent: u16,
@@ -52,6 +55,8 @@ pub(crate) struct Report {
     pub contacts: Vec<ReplicaName>,
     pub streams_in_transit: Vec<u64>,
     pub fetched_origins: Vec<Incarnation>,
+    pub unreadable_origins: Vec<Incarnation>,
+    pub absent_since_addition: Vec<ReplicaName>,
 }
 
 impl Connection {
@@ -64,7 +69,6 @@ impl Connection {
             report: None,
             announced: None,
             outbound: BTreeMap::new(),
-            catch_up_target: Vec::new(),
         }
     }
 }
@@ -77,6 +81,8 @@ impl Peer {
             durable: VersionVector::default(),
             clock: None,
             connection: None,
+            catch_up_target: CatchUpTarget::default(),
+            contact_expected_until: Duration::ZERO,
         }
     }
 

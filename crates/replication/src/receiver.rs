@@ -336,7 +336,8 @@ impl Replicator {
             .any(|known| known.incarnation == origin.incarnation && known != origin)
     }
 
-    fn is_behind(&self, origin: Origin) -> bool {
+    /// Whether a connected peer holds entries of `origin` that this replica has not accepted.
+    pub fn is_behind(&self, origin: Origin) -> bool {
         self.iter_holders(origin).next().is_some()
     }
 

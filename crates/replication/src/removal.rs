@@ -33,6 +33,11 @@ pub enum RemovalError {
          start them, or accept the loss with mode force"
     )]
     PossibleLoss(Vec<ReplicaName>),
+    #[error(
+        "{0:?} have new disks that have not caught up with all members, so acknowledged writes \
+         could be lost; start it, or accept the loss with mode force"
+    )]
+    UnfinishedRefill(Vec<ReplicaName>),
 }
 
 impl Replicator {
@@ -97,8 +102,11 @@ impl Replicator {
         }
         let others = self.peers.iter().filter(|peer| peer.member.name != name && !peer.is_ready());
         let others: Vec<_> = others.map(|peer| peer.member.name).collect();
-        if others.is_empty() || accepts_loss {
+        let refilling = self.list_refilling_members();
+        if accepts_loss || others.is_empty() && refilling.is_empty() {
             Ok(())
+        } else if others.is_empty() {
+            Err(RemovalError::UnfinishedRefill(refilling))
         } else {
             Err(RemovalError::PossibleLoss(others))
         }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use recallstore_model::{Incarnation, Origin, ReplicaName, Timestamp, VersionVector};
+use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, Timestamp, VersionVector};
 
 use crate::backpressure::BacklogMeasurement;
 use crate::clock::{ClockSample, OwnClock};
@@ -13,6 +13,7 @@ use crate::peer::{Connection, Peer, Report, find_connection, find_peer, select_c
 use crate::pruning::Pruning;
 use crate::receiver::Inbound;
 use crate::recent::RecentFrames;
+use crate::refill::Refill;
 use crate::staleness::Staleness;
 use crate::{
     Channel, ClockSynchronizer, ClusterView, FrameSpan, Heartbeat, Link, LogRead, Member, Message,
@@ -58,7 +59,15 @@ pub struct Replicator {
     pub(crate) catch_up_started_at: Duration,
     /// See `Self::is_filling`.
     pub(crate) is_filling: bool,
+    pub(crate) refill: Refill,
     pub(crate) is_complete: bool,
+    /// See `Self::set_lacks_synced_entries`.
+    pub(crate) lacks_synced_entries: Option<bool>,
+    /// Whether this replica became ready without entries that their holders could not read, and
+    /// has not caught up since.
+    pub(crate) lacks_unreadable_entries: bool,
+    /// For each origin, the sequence after which the latest failed read of the log started.
+    pub(crate) failed_reads: BTreeMap<Incarnation, Sequence>,
     pub(crate) is_disk_full: bool,
     pub(crate) index_backlog: BacklogMeasurement,
     pub(crate) staleness: Staleness,
@@ -106,7 +115,11 @@ impl Replicator {
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
             is_filling: durable.is_empty(),
+            refill: Refill::default(),
             is_complete: true,
+            lacks_synced_entries: Some(false),
+            lacks_unreadable_entries: false,
+            failed_reads: BTreeMap::new(),
             is_disk_full: false,
             index_backlog: BacklogMeasurement::default(),
             staleness: Staleness::default(),
@@ -243,6 +256,7 @@ impl Replicator {
         self.revoke_lost_removal();
         self.update_staleness(now);
         self.update_readiness(now);
+        self.update_refill();
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
             self.publish_view();
@@ -298,11 +312,14 @@ impl Replicator {
             self.iter_contacts().map(|peer| peer.member.name).collect();
         let (state, membership_digest) =
             (self.get_announced_state(), self.compute_membership_digest());
+        let is_refilling = self.is_refilling();
         let index_backlog_percent = self.get_index_backlog_percent();
         let blocked_duration = self.get_blocked_duration(self.clock.get_monotonic_time());
         let Some(peer) = self.find_linked_peer(link) else { return };
         let clock = self.clock.build_report(peer.clock.filter(|_| peer.is_in_contact()));
         let version_clock = Some(self.build_version_report());
+        let unreadable_origins = self.list_unreadable_origins(peer);
+        let absent_since_addition = self.list_absent_since_addition(peer);
         let streams_in_transit = peer.list_streams_in_transit();
         let fetched_origins = (self.inbound.keys())
             .filter(|origin| peer.is_same_region && self.is_fetching(**origin))
@@ -318,6 +335,7 @@ impl Replicator {
             state,
             clock,
             is_filling: self.is_filling,
+            is_refilling,
             is_salvaging: self.pruning.is_salvaging,
             is_disk_full: self.is_disk_full,
             index_backlog_percent,
@@ -332,12 +350,14 @@ impl Replicator {
             durable,
             finished,
             version_clock,
+            unreadable_origins,
+            absent_since_addition,
         };
         self.send_control(link, Message::Heartbeat(heartbeat.into()));
     }
 
     fn handle_heartbeat(&mut self, link: Link, heartbeat: &Heartbeat, now: Duration) {
-        let Some(Peer { durable, clock, connection: Some(connection), .. }) =
+        let Some(Peer { durable, clock, catch_up_target, connection: Some(connection), .. }) =
             find_peer(&mut self.peers, link)
         else {
             return;
@@ -355,6 +375,7 @@ impl Replicator {
             state,
             version_clock,
             is_filling: heartbeat.is_filling,
+            is_refilling: heartbeat.is_refilling,
             is_salvaging: heartbeat.is_salvaging,
             is_disk_full: heartbeat.is_disk_full,
             index_backlog_percent: heartbeat.index_backlog_percent,
@@ -365,13 +386,15 @@ impl Replicator {
             contacts: heartbeat.contacts.clone(),
             streams_in_transit: heartbeat.streams_in_transit.clone(),
             fetched_origins: heartbeat.fetched_origins.clone(),
+            unreadable_origins: heartbeat.unreadable_origins.clone(),
+            absent_since_addition: heartbeat.absent_since_addition.clone(),
         };
         let mut changed = heartbeat.durable.clone();
         let was_salvaging = connection.report.as_ref().is_some_and(|report| report.is_salvaging);
         let previous_state = connection.report.replace(report).map(|previous| previous.state);
         if previous_state.is_none() {
             *durable = VersionVector::default();
-            connection.catch_up_target.clone_from(&heartbeat.durable);
+            catch_up_target.entries.clone_from(&heartbeat.durable);
             changed.extend(self.durable.iter());
             self.is_view_stale = true;
         }
@@ -381,9 +404,10 @@ impl Replicator {
         if was_salvaging
             || previous_state == Some(ReplicaState::CatchingUp) && state == ReplicaState::Ready
         {
-            connection.catch_up_target = durable.iter().collect();
+            catch_up_target.entries = durable.iter().collect();
         }
         *clock = Some(ClockSample { report: heartbeat.clock, received_at: now });
+        self.refill.record_heartbeat(link.peer, heartbeat.is_filling);
         self.finished.extend(&heartbeat.finished);
         for (origin, _) in changed {
             self.activate_origin(origin);

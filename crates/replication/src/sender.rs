@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use recallstore_model::Sequence;
+use recallstore_model::{Incarnation, Sequence};
 
 use crate::peer::{Peer, find_connection, find_peer, select_channel};
 use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream};
@@ -68,6 +68,13 @@ impl Replicator {
     /// source first.
     pub fn handle_log_read(&mut self, read: LogRead, span: Option<&FrameSpan>, now: Duration) {
         let retry_at = now + self.settings.stall_timeout;
+        let origin = read.stream.origin.incarnation;
+        match span {
+            Some(span) => self.failed_reads.retain(|failed_origin, after| {
+                *failed_origin != origin || !(read.after..span.last()).contains(after)
+            }),
+            None => _ = self.failed_reads.insert(origin, read.after),
+        }
         let Some(outbound) = self.find_outbound(read.link, read.stream) else { return };
         outbound.is_reading = false;
         match span.filter(|span| span.first() == outbound.sent.next()) {
@@ -78,6 +85,14 @@ impl Replicator {
             }
             None => outbound.retry_read_at = retry_at,
         }
+    }
+
+    /// See `Heartbeat::unreadable_origins`.
+    pub(crate) fn list_unreadable_origins(&self, peer: &Peer) -> Vec<Incarnation> {
+        (self.failed_reads.iter())
+            .filter(|(origin, after)| peer.durable.get(**origin) == **after)
+            .map(|(origin, _)| *origin)
+            .collect()
     }
 
     pub(crate) fn handle_subscribe(

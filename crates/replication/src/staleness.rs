@@ -3,15 +3,20 @@
 //! Each replica announces for how long it has had entries to apply without applying any. It is
 //! stale if that exceeds the duration of a ready peer by `stale_timeout`. So the replica that
 //! stopped last always serves, and a fault that stops all at once takes none out of service.
-//! An index backlog that its region shares does not count, because `backpressure` slows the writes.
+//! An index backlog that its region shares counts only after `MAX_BACKLOG_WAIT`, because
+//! `backpressure` slows the writes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use recallstore_model::{Incarnation, Origin, Sequence};
 
+use crate::catch_up::RECONNECT_TIMEOUT;
 use crate::receiver::Inbound;
 use crate::{ReplicaState, Replicator};
+
+/// With the stale timeout, this is below the 60 s within which replicas converge.
+const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(50);
 
 #[derive(Default)]
 pub(crate) struct Staleness {
@@ -22,20 +27,20 @@ pub(crate) struct Staleness {
 /// An origin whose next entries are not being committed, or cannot be received.
 #[derive(Clone, Copy)]
 struct Wait {
-    since: Duration,
+    started_at: Duration,
     /// The origin's last committed sequence at that time.
     durable: Sequence,
+    /// The start of the part of the wait that no index backlog of the region excuses.
+    since: Duration,
 }
 
 #[derive(Default)]
 enum State {
     #[default]
     Current,
-    Blocked {
-        since: Duration,
-    },
-    /// The replica applies entries again, and serves once it holds `target`. The `deadline` allows
-    /// as much time as it was blocked, so that a short stall does not cost all of a long backlog.
+    Blocked,
+    /// The replica applies entries again, and serves once it holds `target`. The `deadline` passes
+    /// only while no connected peer offers the remainder, so that a cut-off region takes writes.
     Recovering {
         target: Vec<(Incarnation, Sequence)>,
         deadline: Duration,
@@ -70,22 +75,25 @@ impl Replicator {
             report.state == ReplicaState::Ready
                 && duration.saturating_sub(report.blocked_duration) >= timeout
         });
+        if let State::Recovering { target, .. } = &self.staleness.state
+            && target.iter().any(|&(origin, last)| {
+                self.durable.get(origin) < last.min(self.find_offered_sequence(origin))
+            })
+            && let State::Recovering { deadline, .. } = &mut self.staleness.state
+        {
+            *deadline = now + RECONNECT_TIMEOUT;
+        }
         self.staleness.state = match &self.staleness.state {
             State::Current if is_behind_peer => {
                 tracing::warn!(
                     ?duration,
                     "out of service: entries from peers are not being applied"
                 );
-                State::Blocked { since: now - duration }
+                State::Blocked
             }
-            State::Recovering { deadline, .. } if is_behind_peer => {
-                // The unused time carries over, so that a short stall does not end a long recovery.
-                State::Blocked {
-                    since: (now - duration).saturating_sub(deadline.saturating_sub(now)),
-                }
-            }
-            State::Blocked { since } if duration < timeout => {
-                State::Recovering { target: self.list_offered(), deadline: now + (now - *since) }
+            State::Recovering { .. } if is_behind_peer => State::Blocked,
+            State::Blocked if duration < timeout => {
+                State::Recovering { target: self.list_offered(), deadline: now + RECONNECT_TIMEOUT }
             }
             State::Recovering { target, deadline }
                 if (now >= *deadline && duration < timeout)
@@ -100,15 +108,21 @@ impl Replicator {
     }
 
     fn update_waits(&mut self, now: Duration) {
-        if !self.staleness.is_stale() && !self.is_disk_full && self.is_own_region_behind() {
-            return self.staleness.waits.clear();
-        }
+        let is_excused =
+            !self.staleness.is_stale() && !self.is_disk_full && self.is_own_region_behind();
         let waits = self.inbound.iter().filter_map(|(&origin, inbound)| {
             let durable = self.durable.get(origin.incarnation);
+            // A relay with the same backlog passes nothing on.
             let is_waiting = inbound.get_received_sequence() > durable
+                || is_excused && self.is_behind(origin)
                 || inbound.get_stall_timer().is_failing() && self.is_available_in_region(origin);
             let previous = self.staleness.waits.get(&origin).filter(|wait| wait.durable == durable);
-            is_waiting.then(|| (origin, previous.copied().unwrap_or(Wait { since: now, durable })))
+            let mut wait =
+                previous.copied().unwrap_or(Wait { started_at: now, durable, since: now });
+            if is_excused && now < wait.started_at + MAX_BACKLOG_WAIT {
+                wait.since = now;
+            }
+            is_waiting.then_some((origin, wait))
         });
         self.staleness.waits = waits.collect();
     }
@@ -121,10 +135,10 @@ impl Replicator {
             && self.iter_holders(origin).any(|peer| peer.is_same_region && peer.is_ready())
     }
 
-    /// Lists the last sequence of each active origin that a connected peer holds.
+    /// Lists the last sequence of each active origin that a peer has reported.
     fn list_offered(&self) -> Vec<(Incarnation, Sequence)> {
         let find_last = |origin: Incarnation| {
-            Some((origin, self.iter_contacts().map(|peer| peer.durable.get(origin)).max()?))
+            Some((origin, self.peers.iter().map(|peer| peer.durable.get(origin)).max()?))
         };
         self.active_origins.iter().filter_map(|origin| find_last(origin.incarnation)).collect()
     }

@@ -33,6 +33,8 @@ pub struct ClusterView {
     pub is_leaving: bool,
     /// Whether this replica has stopped serving because it did not apply what its peers offered.
     pub is_stale: bool,
+    /// Whether corruption keeps entries from this replica that may have been acknowledged.
+    pub is_awaiting_repair: bool,
     known_member_count: usize,
     pub unreached_replicas: Vec<ReplicaName>,
     /// All origins except the finished ones on which all reachable members agree.
@@ -105,6 +107,11 @@ impl ClusterView {
     pub fn is_replicating(&self, read: &ReadPosition) -> bool {
         !self.held_by_all.contains(read.incarnation, read.sequence)
             && (read.timestamp >= self.reported_before || self.is_active(read.incarnation))
+    }
+
+    /// False if `origin` has ended, and all members report the same entries of it as this replica.
+    pub fn may_receive_entries(&self, origin: Incarnation) -> bool {
+        self.reported_before == Timestamp(0) || self.is_active(origin)
     }
 
     pub(crate) fn is_active(&self, incarnation: Incarnation) -> bool {
@@ -284,6 +291,8 @@ impl Replicator {
             state: self.get_announced_state(),
             is_leaving: self.is_leaving(),
             is_stale: self.staleness.is_stale() && self.state == ReplicaState::Ready,
+            is_awaiting_repair: self.lacks_synced_entries == Some(true)
+                || self.lacks_unreadable_entries,
             known_member_count: self.count_known_members(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),

@@ -1,7 +1,7 @@
 //! A TCP listener with a bound on its open connections.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -12,8 +12,25 @@ use crate::connection_table::{ConnectionSlot, ConnectionTable};
 
 const ACCEPT_QUEUE_LENGTH: u32 = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Debian and Ubuntu map a host's own name to this address in `/etc/hosts`.
+const OWN_NAME_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
 
-pub(crate) fn resolve_address(address: &str) -> Result<SocketAddr> {
+/// Returns `listen_address` if it is set, and otherwise where to listen so that other hosts reach
+/// `member_address`. Without `uses_tls`, a loopback address always stays one.
+pub(crate) fn select_listen_address(
+    listen_address: Option<&str>,
+    member_address: &str,
+    uses_tls: bool,
+) -> Result<SocketAddr> {
+    let mut address = resolve_address(listen_address.unwrap_or(member_address))?;
+    let is_member_name = listen_address.is_none() && member_address.parse::<SocketAddr>().is_err();
+    if uses_tls && is_member_name && address.ip() == OWN_NAME_ADDRESS {
+        address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+    }
+    Ok(address)
+}
+
+fn resolve_address(address: &str) -> Result<SocketAddr> {
     let describe_failure = || format!("cannot resolve listen address {address:?}");
     let addresses = address.to_socket_addrs().with_context(describe_failure)?;
     addresses.min_by_key(SocketAddr::is_ipv6).with_context(describe_failure)

@@ -16,7 +16,7 @@ use crate::config::parse_member_url;
 use crate::event_loops::EventLoops;
 use crate::host::ProcessHost;
 use crate::http::{Api, serve_clients};
-use crate::listener::{Listener, resolve_address};
+use crate::listener::{Listener, select_listen_address};
 use crate::memory_limit::{ReleaseFreeMemory, enforce_memory_limit};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
 use crate::random::generate_random_bytes;
@@ -39,9 +39,13 @@ pub fn run_server(config: ServerConfig, release_free_memory: ReleaseFreeMemory) 
     let member = config.get_own_member()?;
     let url = parse_member_url(member)?;
     let url_address = format!("{}:{}", url.authority.host(), url.port());
-    let client_address = resolve_address(config.listen_address.as_ref().unwrap_or(&url_address))?;
-    let peer_address =
-        resolve_address(config.peer_listen_address.as_ref().unwrap_or(&member.peer_address))?;
+    let client_address =
+        select_listen_address(config.listen_address.as_deref(), &url_address, url.uses_tls)?;
+    let peer_address = select_listen_address(
+        config.peer_listen_address.as_deref(),
+        &member.peer_address,
+        url.uses_tls,
+    )?;
     ensure!(
         url.uses_tls || client_address.ip().is_loopback(),
         "listen address {client_address} is not loopback, so url {:?} must start with https://",

@@ -82,6 +82,10 @@ impl<D: Disk> Disk for ThrottledDisk<D> {
     fn get_free_bytes(&self) -> io::Result<u64> {
         self.inner.get_free_bytes()
     }
+
+    fn get_file_identity(&self, directory: Directory, name: &str) -> io::Result<Option<[u64; 2]>> {
+        self.inner.get_file_identity(directory, name)
+    }
 }
 
 struct ThrottledFile {

@@ -17,8 +17,8 @@ pub use disk::{
 };
 pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
-    LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageContents, SalvageExtent,
-    SalvageFile, SegmentRewriter, StateFile, StoredForm, StoredPage, open_log,
+    FillingMarker, LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageContents,
+    SalvageExtent, SalvageFile, SegmentRewriter, StateFile, StoredForm, StoredPage, open_log,
     read_synced_sequences, truncate_log,
 };
 pub use memory_meter::{

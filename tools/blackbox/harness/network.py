@@ -20,6 +20,8 @@ CHUNK_BYTES = 64 << 10
 LIMITED_CHUNK_BYTES = 8 << 10
 # A proxy that wakes late can use this much of the bottleneck's idle time.
 BURST_S = 0.05
+# Heartbeats keep a control connection from being idle for this long.
+MIN_IDLE_S = 0.5
 
 Link = tuple[str, str]
 """One direction of traffic: (sender, receiver), whichever of them dialed."""
@@ -34,6 +36,7 @@ class LinkState(ctypes.Structure):
         ("blocked_count", ctypes.c_int64),
         ("delay_s", ctypes.c_double),
         ("is_limited", ctypes.c_bool),
+        ("idle_drop_time", ctypes.c_double),
     )
 
 
@@ -111,6 +114,11 @@ class Network:
             self._states[link].byte_limit = 0
             self._states[link].is_reset = True
             self._states[link].reset_count += 1
+
+    def drop_idle_connections(self, links: Iterable[Link]) -> None:
+        """As in a firewall, each existing connection discards all bytes once it has been idle."""
+        for link in links:
+            self._states[link].idle_drop_time = time.monotonic()
 
     def heal_links(self, links: Iterable[Link] | None = None) -> None:
         for link in self.links if links is None else links:
@@ -225,8 +233,13 @@ async def send_chunks(
     queue: asyncio.Queue[tuple[float, bytes]], writer: asyncio.StreamWriter, state: LinkState
 ) -> None:
     initial_reset_count = state.reset_count
+    start_time = previous_due_time = time.monotonic()
     while True:
         due_time, chunk = await queue.get()
+        if start_time < state.idle_drop_time and due_time > previous_due_time + MIN_IDLE_S:
+            while chunk:
+                _, chunk = await queue.get()
+        previous_due_time = due_time
         if (remaining_s := due_time - time.monotonic()) > 0:
             await asyncio.sleep(remaining_s)
         if not chunk:

@@ -40,6 +40,7 @@ pub struct Endpoint {
     pub peer_blocked_duration: Duration,
     pub peer_backlog_percent: u16,
     is_peer_disk_full: bool,
+    pub has_peer_unreadable_origin: bool,
     /// What the peer reported up to its first heartbeat as a ready replica.
     pub reported_when_ready: Option<VersionVector>,
     reported: VersionVector,
@@ -330,10 +331,14 @@ impl Simulation {
                 process.apply_delays.record_message(&message, &process.watermark, self.now);
                 match &message {
                     Message::Heartbeat(heartbeat) => {
-                        end.peer_state = Some(heartbeat.state);
+                        if end.peer_state.replace(heartbeat.state).is_none() {
+                            let target = process.peer_targets.entry(peer).or_default();
+                            target.record_first_heartbeat(&heartbeat.durable, self.now);
+                        }
                         end.peer_blocked_duration = heartbeat.blocked_duration;
                         end.peer_backlog_percent = heartbeat.index_backlog_percent;
                         end.is_peer_disk_full = heartbeat.is_disk_full;
+                        end.has_peer_unreadable_origin = !heartbeat.unreadable_origins.is_empty();
                         end.reported.extend(heartbeat.durable.iter().copied());
                         if heartbeat.state == ReplicaState::Ready {
                             end.reported_when_ready.get_or_insert_with(|| end.reported.clone());

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use recallstore_model::{Incarnation, Origin, VersionVector};
+use recallstore_model::{Incarnation, Origin, ReplicaName, VersionVector};
 use recallstore_replica::{Link, Member, Replica, ReplicaConfig, StorageError};
 
-use crate::checkers::{ApplyDelays, Arrivals, ClockHistory};
+use crate::checkers::{ApplyDelays, Arrivals, ClockHistory, PeerTarget};
 use crate::disk::{DiskState, ProcessDisk};
 use crate::host::{Output, SimulatedHost};
 use crate::model::EntryId;
@@ -90,6 +90,7 @@ pub struct Process {
     pub host: Arc<SimulatedHost>,
     pub threads: Threads,
     pub links: BTreeSet<Link>,
+    pub peer_targets: BTreeMap<ReplicaName, PeerTarget>,
     pub pause: Option<Pause>,
     pub pause_ends_at: Duration,
     pub has_paused_since_ready: bool,
@@ -156,6 +157,7 @@ impl Simulation {
                     host,
                     threads: Threads::default(),
                     links: BTreeSet::new(),
+                    peer_targets: BTreeMap::new(),
                     pause: None,
                     pause_ends_at: Duration::ZERO,
                     has_paused_since_ready: false,

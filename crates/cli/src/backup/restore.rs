@@ -13,7 +13,9 @@ use recallstore_server::{
     STAGING_NAME, ServerConfig, generate_random_bytes, mark_restored_log, plan_cluster,
     remove_staged_restore,
 };
-use recallstore_storage::{CachePolicy, Directory, Disk, LogWriter, SystemDisk, Volume};
+use recallstore_storage::{
+    CachePolicy, Directory, Disk, FillingMarker, LogWriter, SystemDisk, Volume,
+};
 use tempfile::TempDir;
 
 use super::archive::{ArchiveKind, ArchiveReader};
@@ -85,7 +87,7 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     let mut log = StagedLog::create(directory, cluster_id)?;
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
     // The backup lacks writes that the lost disk confirmed, so it must not count toward a majority.
-    log.volume.set_filling_marker(true)?;
+    log.volume.set_filling_marker(FillingMarker::Filling, true)?;
     log.publish_log(config.parse_marked_restore()?)?;
     print_summary(&backup.header.source, &contents, false)?;
     let (name, config_path) = (config.name, quote_path(config_path));

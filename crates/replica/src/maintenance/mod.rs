@@ -43,6 +43,8 @@ pub(crate) struct Maintenance {
     /// These wait for the next maintenance interval. A job wakes the other threads of its kind
     /// when it starts, so jobs that keep failing would otherwise repeat without a pause.
     pub failed_workers: Mutex<BTreeSet<Worker>>,
+    /// Whether the latest attempt to flush a tail failed.
+    pub has_failed_flush: AtomicBool,
     damage: Mutex<damage::DamageRegistry>,
     /// The log segments that wait for peers' copies. Used by one worker alone, also during I/O.
     repairs: Mutex<Vec<repair::SegmentRepair>>,
@@ -82,6 +84,7 @@ impl Maintenance {
             busy_index_ranges: Mutex::default(),
             full_merge: Mutex::default(),
             failed_workers: Mutex::default(),
+            has_failed_flush: AtomicBool::default(),
             damage: Mutex::new(damage::DamageRegistry::new(pending_count)),
             scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),
             salvage: Mutex::new(salvage),

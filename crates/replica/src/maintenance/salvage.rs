@@ -79,6 +79,9 @@ impl SalvageState {
             core.replicator.list_links().is_empty() && !core.replicator.is_in_contact_with_all()
         }));
         let needs_unreadable_entries = self.count_pending(0, &watermark) > 0;
+        replica.update_core(|core, _| {
+            core.replicator.set_lacks_synced_entries(Some(needs_unreadable_entries));
+        });
         catalog.remove_finished_files(volume, is_finished, is_missing, needs_unreadable_entries)?;
         let pending_count = self.count_pending(catalog.file_count(), &watermark);
         replica.maintenance.damage.lock().pending_salvage_count = pending_count;

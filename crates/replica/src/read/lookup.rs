@@ -26,6 +26,7 @@ impl Replica {
         check_assistant(assistant)?;
         check_id(id)?;
         let mut response = self.execute_read(token, |attempt| {
+            attempt.snapshot.check_parents(assistant)?;
             let memory = attempt.find_memory(assistant, id, mode)?;
             if memory.is_live() {
                 self.cache.record_lookup(assistant, self.config.dimension);

@@ -100,6 +100,7 @@ impl Replica {
             let is_last = attempt_count == MAX_ATTEMPT_COUNT;
             let snapshot = self.load_ready_snapshot()?;
             check_token(&snapshot, token)?;
+            snapshot.check_readable()?;
             let (newest, unread_time, reads) = Default::default();
             match read(ReadAttempt {
                 snapshot: &snapshot,
@@ -176,6 +177,7 @@ pub(crate) fn check_token(snapshot: &Snapshot, token: &Token) -> Result<(), Stor
 /// An update also waits for what its session read, since it must build on that state.
 pub(crate) fn check_token_for_update(snapshot: &Snapshot, token: &Token) -> Result<(), StoreError> {
     check_token(snapshot, token)?;
+    snapshot.check_readable()?;
     if !snapshot.cluster.holds_omitted_reads(token) {
         let message = format!(
             "Recall-Token has read from over {MAX_TOKEN_READ_COUNT} origins that some member may \

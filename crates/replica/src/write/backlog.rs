@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use recallstore_model::{ErrorCode, ReplicaName, StoreError};
-use recallstore_replication::HIGH_INDEX_BACKLOG;
+use recallstore_model::{ErrorCode, KEY_ASSISTANT, MEMBER_ID_PREFIX, ReplicaName, StoreError};
+use recallstore_replication::{FrameSpan, HIGH_INDEX_BACKLOG};
 
-use crate::Settings;
+use crate::keys::{KeyTable, parse_revoked_id};
+use crate::membership::is_member_change;
 use crate::snapshot::Snapshot;
+use crate::{Operation, Settings, WriteAction, WriteRequest};
 
 const MAX_UNFLUSHED_TAIL_COUNT: u64 = 4;
 const MAX_RUN_COUNT: usize = 64;
@@ -74,4 +76,21 @@ impl IndexBacklog {
         );
         Err(StoreError::new(ErrorCode::IndexBacklog, message))
     }
+}
+
+/// Whether `request` passes every backlog, because it may be what ends one: a member change, or the
+/// first revocation of a key. Repeats would let a tenant's admin key fill the tails.
+pub(super) fn is_exempt_request(request: &WriteRequest, keys: &KeyTable) -> bool {
+    let WriteAction::Batch(operations) = &request.action else { return false };
+    let [Operation::Put { id, .. }] = &operations[..] else { return false };
+    is_member_change(request)
+        || parse_revoked_id(&request.assistant, id).is_some_and(|id| !keys.has_revocation(id))
+}
+
+/// Whether `span` passes every backlog, because it has only revocations and member changes.
+pub(super) fn is_exempt_span(span: &FrameSpan) -> bool {
+    span.frames().iter().all(|entry| {
+        parse_revoked_id(entry.assistant(), entry.id()).is_some()
+            || entry.assistant() == KEY_ASSISTANT && entry.id().starts_with(MEMBER_ID_PREFIX)
+    })
 }

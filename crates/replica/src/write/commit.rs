@@ -10,8 +10,9 @@ use recallstore_model::{
     VersionVector,
 };
 use recallstore_replication::{Durability, FrameSpan};
-use recallstore_storage::{LogWriter, Row, StorageError, StorageResult};
+use recallstore_storage::{FillingMarker, LogWriter, Row, StorageError, StorageResult};
 
+use super::backlog::is_exempt_request;
 use super::pending::PendingWrite;
 use super::plan::{PlanOutcome, iter_stored_reads};
 use super::prepare::Plan;
@@ -20,6 +21,7 @@ use super::{IndexBacklog, PreparedWrite};
 use crate::disk_space::may_use_reserve;
 use crate::keys::{ApiKey, KeyTable};
 use crate::membership::is_member_change;
+use crate::missing_parents::MissingParents;
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
 use crate::{Replica, Worker, WriteCallback, WriteRequest};
@@ -30,6 +32,7 @@ struct AppliedGroup {
     watermark: VersionVector,
     max_timestamp: Timestamp,
     missing: Dependencies,
+    missing_parents: MissingParents,
     new_keys: KeyTable,
 }
 
@@ -51,7 +54,11 @@ impl Replica {
             return self
                 .update_core(|core, _| core.early_writes.insert_write(timestamp, write, callback));
         }
-        let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
+        let backlog = if is_exempt_request(&write.request, &snapshot.keys) {
+            IndexBacklog(0.0)
+        } else {
+            IndexBacklog::measure(&snapshot, &self.config.settings)
+        };
         self.update_core(|core, now| {
             // No peer may block the revocation of a key, or its own removal.
             let (replica, backlog) = (core.replicator.find_limiting_backlog())
@@ -86,14 +93,15 @@ impl Replica {
         writer.record_flush(snapshot.layout.flushed_range().end);
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         let mut space = self.disk_space.measure_budget(&*self.volume.disk)?;
-        let (mut local, foreign, is_filling) = self.update_core(|core, now| {
-            core.replicator.set_index_backlog(backlog.0, now);
-            let max_bytes = self.config.settings.backlog_commit_bytes;
+        let (mut local, foreign, markers) = self.update_core(|core, now| {
+            // Fewer writes cannot help a broken index, so it limits no peer, and R5 applies to it.
+            let is_broken = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
+            core.replicator.set_index_backlog(if is_broken { 0.0 } else { backlog.0 }, now);
             let foreign = core.queue.take_foreign_spans(
                 &core.replicator,
                 backlog,
                 &mut space,
-                max_bytes,
+                &self.config.settings,
                 now,
             );
             // Between regions, unconfirmed bytes are on the link and not in a peer's queue.
@@ -103,16 +111,14 @@ impl Replica {
             (
                 core.queue.take_local_writes(unconfirmed_bytes, now),
                 foreign,
-                core.replicator.is_filling(),
+                core.list_filling_markers(),
             )
         });
         let ForeignSpans { spans: foreign, is_progress } = foreign;
         self.refuse_for_full_disk(local.extract_if(.., |local| {
             !space.try_admit_write(&local.write.request, local.write.byte_count())
         }));
-        if !is_filling {
-            self.update_filling_marker(false)?;
-        }
+        self.update_filling_markers(markers.into_iter().filter(|(_, is_set)| !is_set))?;
         if local.is_empty() && foreign.is_empty() {
             return Ok(false);
         }
@@ -120,8 +126,7 @@ impl Replica {
         let byte_count = local.iter().map(|local| local.write.byte_count()).sum::<usize>()
             + foreign.iter().map(|(span, _)| span.frames().byte_count()).sum::<usize>();
         // Before the append, so that no crash leaves a partly filled log without its marker.
-        match (self.update_filling_marker(is_filling))
-            .and_then(|()| writer.reserve_space(byte_count))
+        match (self.update_filling_markers(markers)).and_then(|()| writer.reserve_space(byte_count))
         {
             Err(StorageError::DiskFull) => {
                 self.update_core(|core, _| core.queue.restore_items(deferred, foreign));
@@ -215,10 +220,16 @@ impl Replica {
         (accepted, deferred)
     }
 
-    fn update_filling_marker(&self, is_filling: bool) -> StorageResult<()> {
-        if self.has_filling_marker.load(Ordering::Relaxed) != is_filling {
-            self.volume.set_filling_marker(is_filling)?;
-            self.has_filling_marker.store(is_filling, Ordering::Relaxed);
+    fn update_filling_markers(
+        &self,
+        markers: impl IntoIterator<Item = (FillingMarker, bool)>,
+    ) -> StorageResult<()> {
+        for (marker, is_set) in markers {
+            let has_marker = &self.has_filling_marker[marker as usize];
+            if has_marker.load(Ordering::Relaxed) != is_set {
+                self.volume.set_filling_marker(marker, is_set)?;
+                has_marker.store(is_set, Ordering::Relaxed);
+            }
         }
         Ok(())
     }
@@ -301,7 +312,8 @@ impl Replica {
 
     /// Makes a synced and applied group visible, together with the watermark.
     fn publish_group(&self, group: AppliedGroup, previous: &Snapshot, writer: &LogWriter) {
-        let AppliedGroup { end, watermark, max_timestamp, missing, new_keys } = group;
+        let AppliedGroup { end, watermark, max_timestamp, missing, missing_parents, new_keys } =
+            group;
         // First, so that no snapshot holds a timestamp that is ahead of the clock.
         self.advance_version_clock(max_timestamp);
         let is_tail_full =
@@ -310,6 +322,7 @@ impl Replica {
             writer.extend_reader(&mut next.log);
             next.watermark = watermark;
             next.missing_dependencies = missing;
+            next.missing_parents = missing_parents;
             next.keys.merge_table(new_keys);
             if is_tail_full {
                 Arc::make_mut(&mut next.layout).start_tail(end, &self.config);
@@ -331,6 +344,7 @@ fn apply_group(
     let mut position = previous.log.end();
     let mut watermark = previous.watermark.clone();
     let mut missing = previous.missing_dependencies.clone();
+    let mut missing_parents = previous.missing_parents.clone();
     let mut new_keys = KeyTable::default();
     let mut max_timestamp = Timestamp(0);
     for (span, derived) in spans.iter().zip(batches) {
@@ -339,14 +353,16 @@ fn apply_group(
         previous.layout.append_batch(derived, span.frames(), position);
         position = position + span.frames().byte_count();
         watermark.advance_to(span.origin(), span.last());
+        missing_parents.remove_applied(span.origin().incarnation, span.last());
         for entry in span.frames().iter() {
+            missing_parents.record_entry(entry, &watermark);
             new_keys.apply_entry(entry);
             max_timestamp = max_timestamp.max(entry.timestamp());
             missing.extend(entry.iter_dependencies());
         }
     }
     missing.remove_satisfied(&watermark);
-    AppliedGroup { end: position, watermark, max_timestamp, missing, new_keys }
+    AppliedGroup { end: position, watermark, max_timestamp, missing, missing_parents, new_keys }
 }
 
 fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), StoreError> {

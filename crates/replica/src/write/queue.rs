@@ -6,11 +6,12 @@ use std::time::Duration;
 use recallstore_model::{ErrorCode, Origin, StoreError};
 use recallstore_replication::{FrameSpan, Replicator};
 
+use super::backlog::is_exempt_span;
 use super::{IndexBacklog, PreparedWrite};
-use crate::WriteCallback;
 use crate::clock::STALL_THRESHOLD;
 use crate::disk_space::SpaceBudget;
 use crate::snapshot::DerivedBatch;
+use crate::{Settings, WriteCallback};
 
 /// A commit costs far more CPU than an entry, so concurrent writes wait for each other: this long
 /// for each further request or message in the previous group (journal/main-job-cost.md).
@@ -26,6 +27,8 @@ const PRIORITY_DURATION: Duration = Duration::from_millis(200);
 /// While the index backlog holds back a replay, one message is still committed
 /// at this interval. A replica that applied none during a long flush would go out of service.
 const THROTTLED_SPAN_INTERVAL: Duration = Duration::from_secs(1);
+/// The remainder of a backlog counts as recent writes if this many times its size fits in one tail.
+const REMAINDERS_PER_TAIL: u64 = 16;
 
 pub(crate) struct LocalWrite {
     pub write: PreparedWrite,
@@ -210,9 +213,10 @@ impl CommitQueue {
         replicator: &Replicator,
         backlog: IndexBacklog,
         space: &mut SpaceBudget,
-        max_bytes: usize,
+        settings: &Settings,
         now: Duration,
     ) -> ForeignSpans {
+        let max_bytes = settings.backlog_commit_bytes;
         let get_budget = |is_allowed: bool| if is_allowed { max_bytes as u64 } else { 0 };
         let is_throttled = !backlog.allows_background_work();
         let is_throttled_span_due = now >= self.next_throttled_span_at
@@ -229,14 +233,20 @@ impl CommitQueue {
         for (&origin, queue) in queues {
             let is_urgent = replicator.is_urgent(origin);
             // The throttle holds back only backlogs, so that searches still see recent writes.
-            let is_exempt = is_urgent || is_throttled && replicator.is_live(origin);
-            has_excluded_origin |= !is_exempt && excludes_others;
+            let is_small_remainder = backlog.delays_writes()
+                && !replicator.is_behind(origin)
+                && queue.iter().map(|(span, _)| span.byte_count()).sum::<u64>()
+                    <= settings.tail_bytes / REMAINDERS_PER_TAIL;
+            let is_exempt =
+                is_urgent || is_small_remainder || is_throttled && replicator.is_live(origin);
+            has_excluded_origin |=
+                !backlog.allows_replicated_writes() || !is_exempt && excludes_others;
             let budget = match (is_urgent, is_exempt) {
                 (true, _) => &mut urgent_bytes,
                 (_, true) => &mut live_bytes,
                 _ => &mut other_bytes,
             };
-            while *budget > 0 && !queue.is_empty() {
+            while queue.front().is_some_and(|(span, _)| *budget > 0 || is_exempt_span(span)) {
                 let Some(item) = queue.pop_front_if(|(span, _)| {
                     space.try_admit_span(span) || replicator.may_catch_up_in_reserve()
                 }) else {

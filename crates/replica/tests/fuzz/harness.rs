@@ -103,6 +103,7 @@ impl Harness {
             state: ReplicaState::Ready,
             clock: ClockReport { wall_time: self.host.get_wall_time(), ..ClockReport::default() },
             is_filling: false,
+            is_refilling: false,
             is_salvaging: false,
             is_disk_full: false,
             index_backlog_percent: 0,
@@ -119,6 +120,8 @@ impl Harness {
             durable: self.replica.get_status().watermark.iter().collect(),
             finished: vec![get_origin(3).incarnation],
             version_clock: None,
+            unreadable_origins: Vec::new(),
+            absent_since_addition: Vec::new(),
         }
     }
 

@@ -24,6 +24,8 @@ pub(super) struct Connector {
     resolve_addresses: Arc<dyn Fn() -> LookupResult + Send + Sync>,
     addresses: Vec<SocketAddr>,
     last_connected_address: Option<SocketAddr>,
+    /// The addresses at which a handshake has failed, the latest one last.
+    failed_addresses: Vec<SocketAddr>,
     lookup: Option<JoinHandle<LookupResult>>,
     next_lookup_at: Instant,
 }
@@ -38,6 +40,7 @@ impl Connector {
             resolve_addresses: Arc::new(resolve_addresses),
             addresses: Vec::new(),
             last_connected_address: None,
+            failed_addresses: Vec::new(),
             lookup: None,
             next_lookup_at: Instant::now(),
         }
@@ -61,6 +64,15 @@ impl Connector {
         Err(failure)
     }
 
+    /// Tries the address of the latest sockets last from now on, because a proxy without a backend
+    /// accepts connections too.
+    pub fn record_handshake_failure(&mut self) {
+        let latest = self.last_connected_address.take();
+        self.failed_addresses
+            .retain(|address| Some(*address) != latest && self.addresses.contains(address));
+        self.failed_addresses.extend(latest);
+    }
+
     /// Waits for the lookup, and fails with it, only if no earlier one has succeeded.
     async fn refresh_addresses(&mut self) -> Result<()> {
         let must_wait = self.addresses.is_empty();
@@ -79,7 +91,10 @@ impl Connector {
                 Err(_) => {}
             }
         }
-        self.addresses.sort_by_key(|address| Some(*address) != self.last_connected_address);
+        self.addresses.sort_by_key(|address| {
+            let failure_index = self.failed_addresses.iter().position(|failed| failed == address);
+            (Some(*address) != self.last_connected_address, failure_index)
+        });
         Ok(())
     }
 }
@@ -123,6 +138,17 @@ mod tests {
                 tokio::task::yield_now().await;
             }
             assert_eq!(connect_once(&mut connector).await, expected);
+        }
+    }
+
+    #[tokio::test]
+    async fn failed_handshakes_rotate_through_all_addresses() {
+        let listeners = [(); 3].map(|()| bind_listener());
+        let addresses = listeners.each_ref().map(|(_, address)| *address);
+        let mut connector = Connector::with_resolver(move || Ok(addresses.to_vec()));
+        for expected in addresses.repeat(2) {
+            assert_eq!(connect_once(&mut connector).await, expected);
+            connector.record_handshake_failure();
         }
     }
 

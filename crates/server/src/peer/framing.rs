@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::{BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use tokio::time::timeout;
 
 /// Smaller parts are coalesced into one write. Larger ones are not copied.
 const COALESCING_BYTES: usize = 64 << 10;
@@ -33,12 +34,14 @@ impl<W: AsyncWrite + Unpin> MessageWriter<W> {
 
 /// Each message gets its own allocation, so that one that is kept does not retain others.
 /// `report_progress` is called when a part of the message arrives, at most once per interval.
+/// It fails with `TimedOut` if no byte arrives for `idle_timeout`.
 pub(super) async fn read_message(
     reader: &mut (impl AsyncRead + Unpin),
     max_bytes: usize,
+    idle_timeout: Duration,
     mut report_progress: impl FnMut(),
 ) -> io::Result<Bytes> {
-    let byte_count = reader.read_u32_le().await? as usize;
+    let byte_count = timeout(idle_timeout, reader.read_u32_le()).await?? as usize;
     if byte_count > max_bytes {
         let message = format!("message has {byte_count} bytes, but the limit is {max_bytes}");
         return Err(io::Error::new(io::ErrorKind::InvalidData, message));
@@ -50,7 +53,7 @@ pub(super) async fn read_message(
             reported_at = Instant::now();
             report_progress();
         }
-        if reader.read_buf(&mut buffer).await? == 0 {
+        if timeout(idle_timeout, reader.read_buf(&mut buffer)).await?? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
@@ -70,10 +73,13 @@ mod tests {
         writer.flush().await.unwrap();
 
         let mut reader = &stream[..];
-        assert_eq!(read_message(&mut reader, 3, || {}).await.unwrap(), "abc");
-        assert_eq!(read_message(&mut reader, payload.len(), || {}).await.unwrap(), payload);
-        assert!(read_message(&mut &stream[..], 2, || {}).await.is_err());
-        assert!(read_message(&mut &stream[..6], 3, || {}).await.is_err());
+        assert_eq!(read_message(&mut reader, 3, Duration::MAX, || {}).await.unwrap(), "abc");
+        assert_eq!(
+            read_message(&mut reader, payload.len(), Duration::MAX, || {}).await.unwrap(),
+            payload
+        );
+        assert!(read_message(&mut &stream[..], 2, Duration::MAX, || {}).await.is_err());
+        assert!(read_message(&mut &stream[..6], 3, Duration::MAX, || {}).await.is_err());
     }
 
     #[tokio::test]
@@ -88,7 +94,11 @@ mod tests {
             Ok(())
         };
         let mut has_reported = false;
-        tokio::try_join!(send, read_message(&mut receiver, 3, || has_reported = true)).unwrap();
+        tokio::try_join!(
+            send,
+            read_message(&mut receiver, 3, Duration::MAX, || has_reported = true)
+        )
+        .unwrap();
         assert!(has_reported);
     }
 }

@@ -18,7 +18,8 @@ use super::framing::{MessageWriter, read_message};
 use super::wire_version::WireVersions;
 use crate::tls::CurrentTls;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A handshake takes three round trips, each of which may be almost as long as the peer timeout.
+pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELLO_BYTES: usize = 4096;
 /// By itself, rustls reads as little as 4 KiB in each system call.
 const READ_BUFFER_BYTES: usize = 128 << 10;
@@ -199,7 +200,7 @@ impl Handshaker {
 }
 
 async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
-    let bytes = read_message(stream, MAX_HELLO_BYTES, || {}).await?;
+    let bytes = read_message(stream, MAX_HELLO_BYTES, HANDSHAKE_TIMEOUT, || {}).await?;
     let (versions, hello) = WireVersions::decode(&bytes)?;
     let wire_version = WireVersions::OWN.negotiate_version(versions)?;
     Ok(Hello { wire_version, ..postcard::from_bytes(hello)? })

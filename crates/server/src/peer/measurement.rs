@@ -60,7 +60,7 @@ async fn transfer_messages(
         writer.flush().await.map(|()| (writer, read_thread_cpu_seconds() - cpu_start))
     });
     for _ in 0..MESSAGE_COUNT {
-        read_message(&mut receiver, MESSAGE_BYTES, || {}).await?;
+        read_message(&mut receiver, MESSAGE_BYTES, Duration::MAX, || {}).await?;
     }
     let receiver_seconds = read_thread_cpu_seconds() - cpu_start;
     let [wall, sender, receiver] =

@@ -14,6 +14,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::future::try_join_all;
 use parking_lot::Mutex;
 use recallstore_model::{Member, ReplicaName, TokenKey};
 use recallstore_replica::{Channel, Replica};
@@ -21,7 +22,7 @@ use recallstore_replica::{Channel, Replica};
 pub(crate) use link::LinkTable;
 
 use self::connector::Connector;
-use self::handshake::{Connection, Handshaker};
+use self::handshake::{Connection, HANDSHAKE_TIMEOUT, Handshaker};
 use self::link::run_link;
 use crate::host::ProcessHost;
 use crate::listener::Listener;
@@ -111,16 +112,33 @@ impl Transport {
 
     /// Returns when the link has ended.
     async fn dial_link(&self, peer: ReplicaName, connector: &mut Connector) -> anyhow::Result<()> {
-        let link_id = u64::from_le_bytes(generate_random_bytes());
-        let [control, bulk] = connector.open_sockets().await?;
-        let dial_channel =
-            |socket, channel| self.handshaker.dial_channel(socket, peer, link_id, channel);
-        let connections = tokio::try_join!(
-            dial_channel(control, Channel::Control),
-            dial_channel(bulk, Channel::Bulk)
-        )?;
-        run_link(&self.replica, &self.host, connections.into()).await;
+        let connections =
+            self.dial_channels(peer, connector, [Channel::Control, Channel::Bulk]).await?;
+        run_link(&self.replica, &self.host, connections).await;
         Ok(())
+    }
+
+    /// Readiness waits for the attempt, which can take longer than the contact timeout.
+    async fn dial_channels<const N: usize>(
+        &self,
+        peer: ReplicaName,
+        connector: &mut Connector,
+        channels: [Channel; N],
+    ) -> anyhow::Result<[Connection; N]> {
+        let (link_id, started_at) = (u64::from_le_bytes(generate_random_bytes()), Instant::now());
+        self.replica.expect_contact(peer, HANDSHAKE_TIMEOUT);
+        let sockets = (connector.open_sockets::<N>().await)
+            .inspect_err(|_| self.replica.expect_contact(peer, Duration::ZERO))?;
+        let mut handshakes = Vec::new();
+        for (socket, channel) in sockets.into_iter().zip(channels) {
+            handshakes.push(self.handshaker.dial_channel(socket, peer, link_id, channel));
+        }
+        let connections = try_join_all(handshakes).await.inspect_err(|_| {
+            connector.record_handshake_failure();
+            // After a reset, a distant peer gets the time for another attempt.
+            self.replica.expect_contact(peer, started_at.elapsed());
+        })?;
+        Ok(connections.try_into().unwrap_or_else(|_| unreachable!("there are N connections")))
     }
 
     /// A member that does not dial may not know of this replica, or may have removed it.
@@ -130,9 +148,7 @@ impl Transport {
         connector: &mut Connector,
     ) -> anyhow::Result<()> {
         if self.replica.list_links().iter().all(|link| link.peer != peer) {
-            let link_id = u64::from_le_bytes(generate_random_bytes());
-            let [socket] = connector.open_sockets().await?;
-            self.handshaker.dial_channel(socket, peer, link_id, Channel::Control).await?;
+            self.dial_channels(peer, connector, [Channel::Control]).await?;
         }
         Ok(())
     }

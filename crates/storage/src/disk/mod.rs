@@ -83,6 +83,15 @@ pub trait Disk: Send + Sync {
     fn sync_directory(&self, directory: Directory) -> io::Result<()>;
     fn get_free_bytes(&self) -> io::Result<u64>;
 
+    /// Returns the inode number and the birth time of a file, or `None` if this disk has neither.
+    fn get_file_identity(
+        &self,
+        _directory: Directory,
+        _name: &str,
+    ) -> io::Result<Option<[u64; 2]>> {
+        Ok(None)
+    }
+
     /// The smallest part of a file that a power loss leaves unwritten, or that becomes unreadable.
     fn sector_bytes(&self) -> usize {
         512

@@ -2,10 +2,10 @@
 
 use std::fs;
 use std::io::{self, IoSlice};
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 #[cfg(target_os = "linux")]
 use super::direct::{DirectFile, disable_access_times, read_sectors_at};
@@ -106,6 +106,14 @@ impl Disk for SystemDisk {
     fn get_free_bytes(&self) -> io::Result<u64> {
         let statistics = rustix::fs::fstatvfs(&self.locked_root)?;
         Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+
+    fn get_file_identity(&self, directory: Directory, name: &str) -> io::Result<Option<[u64; 2]>> {
+        let metadata = fs::metadata(self.build_path(directory, name))?;
+        // Some file systems store no birth time.
+        let birth_time =
+            metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+        Ok(Some([metadata.ino(), birth_time.unwrap_or_default().as_nanos() as u64]))
     }
 }
 

@@ -1,22 +1,38 @@
 //! Marks a log that replaced a lost one, until its replica has caught up.
 //!
-//! The empty file is beside the segments, so that a copy of the log includes it.
+//! The empty files are beside the segments, so that a copy of the log includes them.
 
 use crate::{Directory, StorageError, StorageResult, Volume};
 
-const FILE_NAME: &str = "filling";
+/// A condition of the log that holds while its file exists.
+#[derive(Clone, Copy)]
+pub enum FillingMarker {
+    /// No process has been ready on the log.
+    Filling,
+    /// No process has caught up with all members on the log. `Filling` implies it.
+    Refilling,
+}
+
+impl FillingMarker {
+    fn as_file_name(self) -> &'static str {
+        match self {
+            Self::Filling => "filling",
+            Self::Refilling => "refilling",
+        }
+    }
+}
 
 impl Volume {
-    pub fn has_filling_marker(&self) -> StorageResult<bool> {
-        Ok(self.disk.list_files(Directory::Log)?.iter().any(|name| name == FILE_NAME))
+    pub fn has_filling_marker(&self, marker: FillingMarker) -> StorageResult<bool> {
+        Ok(self.disk.list_files(Directory::Log)?.iter().any(|name| name == marker.as_file_name()))
     }
 
-    /// Durably creates or removes the marker. After `DiskFull` nothing has changed.
-    pub fn set_filling_marker(&self, is_filling: bool) -> StorageResult<()> {
-        if is_filling {
-            self.disk.create_file(Directory::Log, FILE_NAME)?;
+    /// Durably creates or removes `marker`. After `DiskFull` nothing has changed.
+    pub fn set_filling_marker(&self, marker: FillingMarker, is_set: bool) -> StorageResult<()> {
+        if is_set {
+            self.disk.create_file(Directory::Log, marker.as_file_name())?;
         } else {
-            self.disk.remove_file(Directory::Log, FILE_NAME)?;
+            self.disk.remove_file(Directory::Log, marker.as_file_name())?;
         }
         self.disk.sync_directory(Directory::Log).map_err(StorageError::Io)
     }

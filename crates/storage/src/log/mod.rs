@@ -2,6 +2,7 @@
 
 mod filling;
 mod format;
+mod identity;
 mod map;
 mod marker;
 mod page;
@@ -15,6 +16,7 @@ mod summary;
 mod synced;
 mod writer;
 
+pub use filling::FillingMarker;
 pub use map::StoredForm;
 pub use marker::Marker;
 pub use page::StoredPage;

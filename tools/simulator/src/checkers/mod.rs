@@ -59,6 +59,7 @@ pub use ages::Arrivals;
 pub use c6_clocks::{ClockHistory, check_clock};
 use commit::{Commit, ExecutionWindow};
 pub use e2_erasure::check_erasure_deadline;
+pub use r4_catch_up::PeerTarget;
 pub use r5_staleness::ApplyDelays;
 pub use s1_exact_reads::check_log_page;
 pub use s3_read_your_writes::{check_session_loss, check_session_writes};
@@ -336,6 +337,9 @@ pub fn observe_read(simulation: &mut Simulation, read: &Read, response: &ReadRes
             );
         }
         query => {
+            for entry in answer.entries.iter().map(OwnedEntry::as_entry) {
+                w3_atomic_batches::check_served_parents(simulation, read.node, entry, watermark);
+            }
             let Simulation { model, observations, parameters, .. } = simulation;
             let expected =
                 s1_exact_reads::evaluate_query(model, parameters.dimension, query, watermark);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use recallstore_model::{ErrorCode, KeyId, Origin, Sequence};
 use recallstore_replica::ReplicaState;
 
 use super::m1_agreement::{ExpectedMembership, derive_membership};
@@ -10,6 +11,22 @@ use crate::Simulation;
 use crate::model::holds_all;
 
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The documented time for which a target outlasts its link.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What one peer reported in the first heartbeat of its latest link, which may have closed.
+#[derive(Default)]
+pub struct PeerTarget {
+    entries: Vec<(Origin, Sequence)>,
+    first_contact_at: Option<Duration>,
+}
+
+impl PeerTarget {
+    pub fn record_first_heartbeat(&mut self, durable: &[(Origin, Sequence)], now: Duration) {
+        self.entries = durable.to_vec();
+        self.first_contact_at.get_or_insert(now);
+    }
+}
 
 /// Whether the replica has passed `check_catch_up` since its start and its last long pause.
 pub fn may_serve(simulation: &Simulation, node: usize) -> bool {
@@ -48,6 +65,7 @@ pub fn check_readiness_change(simulation: &mut Simulation, node: usize) -> bool 
     let Some(started_at) = started_at else { return false };
     let incarnation = process.incarnation;
     check_catch_up(simulation, node, started_at);
+    check_recent_targets(simulation, node);
     simulation.observations.empty_processes.remove(&incarnation);
     simulation.nodes[node].disk.lock().image.is_filling = false;
     true
@@ -64,7 +82,7 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
         for target in own.reported_when_ready.iter().chain([&peer.watermark_at_open]) {
             require!(
                 "R4",
-                holds_all(watermark, target),
+                holds_all(watermark, target) || is_awaiting_repair(simulation, node),
                 "node {node} is ready at {watermark:?}, but {} held {target:?}",
                 link.peer
             );
@@ -96,5 +114,34 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
             "node {node} is ready with the contacts {contacts:?}, none of them ready"
         );
         tracing::debug!("readiness: heard from a majority of the region");
+    }
+}
+
+/// Whether a corrupt peer has reported that it cannot ship an entry, and the replica refuses reads.
+fn is_awaiting_repair(simulation: &Simulation, node: usize) -> bool {
+    let has_corrupt_source = simulation.get_process(node).links.iter().any(|&link| {
+        let (own, peer) = simulation.network.get_endpoints(node, link);
+        own.has_peer_unreadable_origin && simulation.nodes[peer.node].has_had_bit_flip
+    });
+    let lookup = simulation.get_replica(node).find_key(KeyId { number: 0, checksum: 0 });
+    has_corrupt_source && lookup.is_err_and(|error| error.code == ErrorCode::Repairing)
+}
+
+fn check_recent_targets(simulation: &Simulation, node: usize) {
+    let process = simulation.get_process(node);
+    for member in simulation.get_replica(node).list_members() {
+        let Some(target) = process.peer_targets.get(&member.name) else { continue };
+        let is_recent =
+            target.first_contact_at.is_some_and(|time| simulation.now < time + RECONNECT_TIMEOUT);
+        let is_met = (target.entries.iter())
+            .all(|&(origin, last)| process.watermark.contains(origin.incarnation, last));
+        require!(
+            "R4",
+            is_met || !is_recent || is_awaiting_repair(simulation, node),
+            "node {node} is ready at {:?}, but {} reported {:?}",
+            process.watermark,
+            member.name,
+            target.entries
+        );
     }
 }

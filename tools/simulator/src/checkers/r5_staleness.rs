@@ -1,5 +1,5 @@
 //! R5: a replica that has stopped applying its peers' entries stops serving, unless the cause is
-//! an index backlog of its whole region. W5 then requires that it serves.
+//! an index backlog of its whole region. W5 then requires that it serves, but not beyond 60 s.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +14,8 @@ use crate::disk::scan_entries;
 const MAX_HEALTHY_DELAY: Duration = Duration::from_secs(1);
 /// The documented 3 s beyond such a peer's delay, and some ticks.
 const MAX_STALE_DURATION: Duration = Duration::from_millis(4300);
+/// The documented time for which the index backlog of a region excuses a replica.
+const MAX_EXCUSED_DURATION: Duration = Duration::from_secs(50);
 /// A shorter wait for the next entry of an origin is no cause to stop serving.
 const MIN_BLOCKED_DURATION: Duration = Duration::from_secs(2);
 
@@ -30,6 +32,8 @@ pub struct ApplyDelays {
     waiting_since: BTreeMap<Incarnation, Duration>,
     /// Since when received entries have waited while no foreign origin's watermark moved.
     blocked_since: Option<Duration>,
+    /// Like `blocked_since`, but an index backlog does not reset it.
+    stalled_since: Option<Duration>,
     has_waited_since_serving: bool,
     /// The index backlog in the last heartbeat that the process sent, which slows its peers.
     pub announced_backlog_percent: u16,
@@ -71,7 +75,7 @@ impl ApplyDelays {
             .iter()
             .any(|(origin, _)| origin.incarnation != own)
         {
-            self.blocked_since = None;
+            (self.blocked_since, self.stalled_since) = (None, None);
         }
         self.waiting_since.retain(|&origin, since| {
             self.has_waited_since_serving |= now - *since >= MIN_BLOCKED_DURATION;
@@ -107,13 +111,15 @@ pub fn check_serving_state(simulation: &mut Simulation, node: usize) {
     let is_region_behind = is_region_behind(simulation, node);
     let process = simulation.get_process_mut(node);
     let delays = &mut process.apply_delays;
-    delays.blocked_since.take_if(|_| is_region_behind);
+    let is_excusable = delays.stalled_since.is_none_or(|since| now < since + MAX_EXCUSED_DURATION);
+    delays.blocked_since.take_if(|_| is_region_behind && is_excusable);
     delays.has_waited_since_serving &= !is_serving;
     let has_unapplied_entries = (delays.waiting_since.keys())
         .any(|&origin| delays.received.get(origin) > process.watermark.get(origin));
     if !has_unapplied_entries {
         return;
     }
+    delays.stalled_since.get_or_insert(now);
     let duration = now - *delays.blocked_since.get_or_insert(now);
     let has_healthy_peer = simulation.get_process(node).links.iter().any(|link| {
         let (own, _) = simulation.network.get_endpoints(node, *link);

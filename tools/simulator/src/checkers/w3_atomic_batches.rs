@@ -20,6 +20,38 @@ pub fn check_watermark(simulation: &Simulation, watermark: &VersionVector) {
     }
 }
 
+/// A served update carries the state of its parent, so the parent's whole frame must be visible. A
+/// running origin still holds that frame. A replica forgets missing parents when it restarts.
+pub fn check_served_parents(
+    simulation: &Simulation,
+    node: usize,
+    entry: Entry<'_>,
+    watermark: &VersionVector,
+) {
+    let recovered = &simulation.get_process(node).watermark_at_start;
+    let parents = (entry.iter_source_versions())
+        .filter(|version| {
+            version.is_update() && !recovered.contains(version.incarnation, version.sequence)
+        })
+        .filter_map(|version| {
+            simulation.model.find_entry(version.entry_id())?.iter_parents().next()
+        });
+    for (origin, sequence) in
+        parents.filter(|&(origin, sequence)| !watermark.contains(origin, sequence))
+    {
+        let members = simulation.get_replica(node).list_members();
+        let is_origin_running = simulation.nodes.iter().any(|machine| {
+            members.contains(&machine.member)
+                && machine.process.as_ref().is_some_and(|process| process.incarnation == origin)
+        });
+        require!(
+            "W3",
+            !is_origin_running,
+            "node {node} serves {entry:?} without {origin}:{sequence}"
+        );
+    }
+}
+
 /// Returns the values that `input` has for the entry at `index` of its frame.
 pub fn find_changes(input: &WriteInput, index: usize, entry: Entry<'_>) -> MemoryChanges {
     let (kind, id, changes) = match &input.action {

@@ -190,3 +190,38 @@ fn send_contending_updates(style: RetryStyle) {
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
 }
+
+/// The region served without a limit, although it applied nothing.
+#[test]
+fn a_starved_region_stops_serving_once_a_backlog_has_waited_for_a_minute() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.check_starved_regions(&[2, 3], 0);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    put_memories(&mut cluster, 0, 100);
+    cluster.heal_network();
+    cluster.run_for(60 * SECOND);
+    assert_eq!(cluster.get_text(2, "m99"), Err(CatchingUp));
+    assert_eq!(cluster.put_memory(0, "drink", "tea"), Ok(()));
+    cluster.check_recovery();
+}
+
+/// No entry waited for the hung index, so its replica stayed ready and refused all writes for good.
+#[test]
+fn a_hung_index_limits_other_regions_for_two_minutes() {
+    let mut cluster = Simulation::start_cluster(&[2, 1]);
+    cluster.check_starved_regions(&[2], 0);
+    cluster.run_for(120 * SECOND);
+    put_memories(&mut cluster, 0, 100);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text(2, "m99"), Err(CatchingUp));
+    cluster.check_recovery();
+}
+
+#[test]
+fn a_member_change_passes_a_full_backlog() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.check_starved_regions(&[0, 1], 0);
+    crate::membership::add_node(&mut cluster, 0, "a");
+    cluster.check_recovery();
+}

@@ -387,3 +387,27 @@ fn compaction_keeps_every_repeat_of_a_change() {
     cluster.compact_nodes(0..3);
     assert!(get_count("compaction: removed an entry") > 0);
 }
+
+/// A removal relied on the second copies of a ready member, although that one had lost its disk.
+#[test]
+fn only_the_first_disk_of_a_new_member_permits_removing_a_dead_one() {
+    for (is_wiped, expected) in [(false, Ok(())), (true, Err(PreconditionFailed))] {
+        let mut cluster = Simulation::start_cluster(&[3]);
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        cluster.retire_node(2);
+        cluster.run_for(3 * SECOND);
+        let added = add_node(&mut cluster, 0, "a");
+        if !is_wiped {
+            cluster.starve_worker(added, Worker::Commit, 3 * SECOND);
+        }
+        cluster.run_for(2 * SECOND);
+        [0, added].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
+        if is_wiped {
+            cluster.wipe_disk(added);
+        }
+        [0, added].into_iter().for_each(|node| cluster.start_process(node));
+        cluster.run_for(3 * SECOND);
+        assert_eq!(cluster.get_text(added, "drink").unwrap(), "tea");
+        assert_eq!(execute_request(&mut cluster, RemoveUnreachable, 2, 0), expected);
+    }
+}

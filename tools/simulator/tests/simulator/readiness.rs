@@ -1,7 +1,7 @@
 //! R4: whom a starting replica must hear from, and what it must fetch, before it serves.
 
 use recallstore_model::ErrorCode::{CatchingUp, NoPeer};
-use recallstore_replica::Directory;
+use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::{Crash, Parameters, Simulation};
 
 use crate::{SECOND, UNTIL_HEALED};
@@ -115,7 +115,7 @@ fn a_peer_that_becomes_ready_raises_the_target() {
     }
     (0..2).for_each(|node| cluster.start_process(node));
     cluster.run_for(3 * SECOND);
-    cluster.starve_worker(0, recallstore_replica::Worker::Commit, UNTIL_HEALED);
+    cluster.starve_worker(0, Worker::Commit, UNTIL_HEALED);
     cluster.heal_network();
     for node in 2..4 {
         cluster.block_traffic(0, node, UNTIL_HEALED);
@@ -124,5 +124,44 @@ fn a_peer_that_becomes_ready_raises_the_target() {
     cluster.run_for(3 * SECOND);
     assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
     assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+    cluster.check_recovery();
+}
+
+/// Region b has restarted and lacks a write, which region a reports but does not ship.
+fn start_blocked_catch_up() -> Simulation {
+    let mut parameters = Parameters::for_script(&[2, 2]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    (2..4).for_each(|node| cluster.crash_process(node, Crash::Kill));
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    (0..2).for_each(|node| cluster.starve_worker(node, Worker::Ship, UNTIL_HEALED));
+    (2..4).for_each(|node| cluster.start_process(node));
+    cluster.run_for(2 * SECOND);
+    cluster
+}
+
+/// The target was stored in the link, so the replica was ready as soon as that closed.
+#[test]
+fn a_target_outlasts_its_link_until_the_region_counts_as_cut_off() {
+    let mut cluster = start_blocked_catch_up();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.run_for(11 * SECOND);
+    assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.put_memory(2, "food", "rice"), Ok(()));
+    cluster.check_recovery();
+}
+
+#[test]
+fn links_that_keep_failing_do_not_prolong_a_catch_up() {
+    let mut cluster = start_blocked_catch_up();
+    for _ in 0..5 {
+        cluster.partition_nodes(&[2, 3], 3 * SECOND);
+        cluster.run_for(4 * SECOND);
+    }
+    assert_eq!(cluster.put_memory(2, "food", "rice"), Ok(()));
     cluster.check_recovery();
 }

@@ -132,3 +132,28 @@ fn a_write_in_flight_when_all_disks_fill_blocks_no_later_erase() {
     cluster.complete_write(erase, 0).unwrap();
     cluster.check_recovery();
 }
+
+/// The replica served again once it had made progress for as long as it had been blocked.
+#[test]
+fn a_stale_replica_serves_only_once_it_has_caught_up_or_is_cut_off() {
+    for is_cut_off in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        cluster.put_memory(2, "drink", "tea").unwrap();
+        cluster.wait_for_convergence();
+        (0..2).for_each(|node| cluster.fill_disk(node, 0));
+        put_memories(&mut cluster, 2, 300);
+        cluster.put_memory(2, "drink", "coffee").unwrap();
+        cluster.run_for(4 * SECOND);
+        cluster.limit_bandwidth(1000, UNTIL_HEALED);
+        (0..2).for_each(|node| cluster.set_disk_faults(node, DiskFaults::default()));
+        cluster.run_for(20 * SECOND);
+        assert!(cluster.get_replica(0).get_status().lag > 0);
+        assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
+        if is_cut_off {
+            cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+            cluster.run_for(15 * SECOND);
+            assert_eq!(cluster.put_memory(0, "food", "rice"), Ok(()));
+        }
+        cluster.check_recovery();
+    }
+}
