@@ -1,6 +1,6 @@
 //! Measures one TLS connection's throughput. journal/http-and-transport.md has the results.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::io::BufReader;
