@@ -1,4 +1,7 @@
-"""Simulator seeds with an open violation. Any change of the product can change their schedules."""
+"""Simulator seeds with an open violation, each of which fails on commit a001039.
+
+Any change of the product can change their schedules, so a pass does not show a fix.
+"""
 
 import subprocess
 
