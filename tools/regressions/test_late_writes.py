@@ -5,7 +5,13 @@ import uuid
 
 from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.known_issues import check_promise, mark_known_issue
-from tools.regressions.support import ApiClient, format_timestamped_key, purge_replicas, run_cluster
+from tools.regressions.support import (
+    DIMENSION,
+    ApiClient,
+    format_timestamped_key,
+    purge_replicas,
+    run_cluster,
+)
 
 
 async def update_text(client, replica, memory_id, text):
@@ -246,3 +252,58 @@ async def test_expired_add_of_a_deleted_memory_is_refused(tmp_path):
             return response.code == "idempotency_conflict"
 
         await cluster.wait_until("the expiry of the key", is_repeat_refused)
+
+
+async def test_late_put_without_embedding_is_refused_despite_a_later_patch(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        body = {"text": "first", "embedding": [1.0] * DIMENSION}
+        await client.commit_write(replica, "PUT", "memories/m", body)
+        key = await client.create_timestamped_key(replica)
+        await client.patch_memory(replica, "m", {"metadata_patch": {"pinned": True}})
+        response = await client.send_until_final(
+            replica, "PUT", "memories/m", {"text": "late"}, idempotency_key=key
+        )
+        assert response.code == "embedding_mismatch"
+
+
+@mark_known_issue("A late put keeps an embedding only with a later text.")
+async def test_late_put_of_the_same_text_keeps_a_later_embedding(tmp_path):
+    embedding = [1.0] * DIMENSION
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        etag = (await client.put_memory(replica, "m", "first"))["etag"]
+        key = await client.create_timestamped_key(replica)
+        await client.patch_memory(replica, "m", {"embedding": embedding}, if_match=etag)
+        await client.put_memory(replica, "m", "first", idempotency_key=key)
+        memory = await client.get_memory(replica, "m?include_embedding=true")
+        with check_promise():
+            assert memory["embedding"] == embedding
+
+
+async def test_kept_update_that_a_session_replaces_knowingly_is_not_reported(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(local, "m", "first")
+        key = await client.create_timestamped_key(local)
+        update = await client.patch_memory(local, "m", {"metadata_patch": {"pinned": True}})
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            put = await client.put_memory(local, "m", "late", idempotency_key=key)
+            await client.put_memory(remote, "m", "last", token=update["token"])
+        await cluster.wait_until_replicated()
+        assert {lost for lost, _ in await list_conflicts(client, local)} == {put["sequence"]}
+
+
+@mark_known_issue("The report names the merging update in which a late put kept the update.")
+async def test_kept_update_that_a_late_delete_removes_is_named_as_the_loser(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(replica, "m", "first")
+        put_key, delete_key = [await client.create_timestamped_key(replica) for _ in range(2)]
+        update = await update_text(client, replica, "m", "later")
+        await client.put_memory(replica, "m", "late", idempotency_key=put_key)
+        delete = await client.delete_memory(replica, "m", idempotency_key=delete_key)
+        conflicts = await list_conflicts(client, replica)
+        with check_promise():
+            assert (update["sequence"], delete["sequence"]) in conflicts

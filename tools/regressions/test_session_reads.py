@@ -94,3 +94,46 @@ async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_
             )
         with check_promise():
             assert code in ("behind_token", "embedding_mismatch")
+
+
+async def test_delete_by_filter_waits_for_the_put_that_kept_a_memory_out_of_its_list(tmp_path):
+    body = {"filter": {"kind": "draft"}}
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(local, "m", "first", {"kind": "draft"})
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            await client.put_memory(local, "m", "second", {"kind": "final"})
+            token = (await client.send_until_ok(local, "POST", "list", body))["token"]
+            code = await send_until_ready(client, remote, "POST", "delete", body, token=token)
+        assert code == "behind_token"
+
+
+async def test_update_after_a_prefix_scan_waits_for_no_other_assistant(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(local, "m", "first")
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            await ApiClient(cluster, "other").put_memory(local, "m", "first")
+            assert await patch_after_prefix_scan(client, local, remote) == "ok"
+
+
+@mark_known_issue("A prefix scan skips a compacted, erased assistant.", is_deterministic=False)
+async def test_update_waits_for_a_compacted_erase_that_a_prefix_scan_showed(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(local, "m", "first")
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            await client.erase_assistant(local)
+            await cluster.compact_log(local)
+            code = await patch_after_prefix_scan(client, local, remote)
+        with check_promise():
+            assert code == "behind_token"
+
+
+async def patch_after_prefix_scan(client, reader, writer):
+    body = {"assistant_prefix": client.assistant}
+    token = (await client.send_until_ok(reader, "POST", "/v1/list", body))["token"]
+    return await send_until_ready(client, writer, *PATCH, token=token)

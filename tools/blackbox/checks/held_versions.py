@@ -8,11 +8,12 @@ from collections.abc import Iterator
 import numpy as np
 
 from tools.blackbox.checks.events import Attempt, Entry, Sequences
+from tools.blackbox.checks.fields import State
 from tools.blackbox.checks.history import TenantHistory
 from tools.blackbox.checks.inference import get_expected_body, get_held_watermark
 from tools.blackbox.checks.model import build_models, get_recorded_watermark, list_entries_at
 from tools.blackbox.checks.ordering import find_erase_survivors, verify_supersession
-from tools.blackbox.checks.positions import list_written_fields
+from tools.blackbox.checks.positions import KEY_PREFIX, list_written_fields
 from tools.blackbox.recording import Outcome
 
 
@@ -75,7 +76,9 @@ def verify_kept_updates(history: TenantHistory, attempt: Attempt, held: Sequence
         starts = [
             each.version[0]
             for each in versions + erases
-            if each.op != "update" and each.attempt is not attempt
+            if each.op != "update"
+            and each.attempt is not attempt
+            and each.earliest_time < put.latest_time
         ]
         states = [
             state
@@ -83,18 +86,26 @@ def verify_kept_updates(history: TenantHistory, attempt: Attempt, held: Sequence
             if each.kept_updates
             for state in each.states
         ]
-        latest = max(
-            (each.timestamp for state in states for each in state.get_changes()), default=0
-        )
         for update in versions:
             if (
                 max(starts, default=0) <= update.version[0] < put.timestamp
                 and update.op == "update"
-                and update.write_timestamp > max(put.timestamp, latest)
+                and update.write_timestamp > put.timestamp
+                and not any(includes_update(state, update) for state in states)
                 and list_written_fields(update) - {"embedding"}
                 and history.origins.is_covered(update.entry_id, held)
             ):
                 yield f"{attempt}: {put} undoes the later {update}, which its process held"
+
+
+def includes_update(state: State, update: Entry) -> bool:
+    """Whether the text and metadata that `update` wrote are at least as late in `state`."""
+    changes = {KEY_PREFIX + key: change for key, change in state.metadata_keys}
+    changes["text"] = state.text
+    return all(
+        changes.get(field, state.metadata).timestamp >= update.write_timestamp
+        for field in list_written_fields(update) - {"embedding"}
+    )
 
 
 def get_arrival_watermark(history: TenantHistory, entry: Entry) -> Sequences:

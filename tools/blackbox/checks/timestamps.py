@@ -130,7 +130,9 @@ def can_refuse(history: TenantHistory, attempt: Attempt, entries: list[Entry]) -
     if not minimum <= timestamp <= times.start + CLOCK_BOUND_NS:
         return True
     others = (entry for entry in entries if entry.write_key != attempt.fields["key"])
-    if any(entry.op != "update" and entry.timestamp == timestamp for entry in others):
+    if any(
+        entry.op not in ("update", "erase") and entry.timestamp == timestamp for entry in others
+    ):
         return True
     must_be_latest = not attempt.is_retry or "base" in attempt.fields
     return must_be_latest and any(entry.timestamp >= timestamp for entry in entries)

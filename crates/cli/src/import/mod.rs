@@ -167,14 +167,14 @@ struct Importer {
 }
 
 impl Importer {
-    /// After an error in the input, it still writes all lines that precede the error.
+    /// After an error in the input, it still writes the preceding lines that are not deferred.
     async fn import_chunks(
         &mut self,
         writer: &Arc<BatchWriter>,
         chunks: impl Stream<Item = Result<ParsedChunk>>,
     ) -> Result<()> {
         let (mut chunks, mut requests) = (pin!(chunks), JoinSet::new());
-        let mut input_result = None;
+        let mut input_result: Option<Result<()>> = None;
         loop {
             while let Some(batch) = self.scheduler.start_batch() {
                 requests.spawn(write_batch(writer.clone(), batch));
@@ -197,8 +197,9 @@ impl Importer {
                 else => break,
             }
         }
-        writer.write_deferred_lines().await?;
-        input_result.expect("an idle scheduler has capacity")
+        // The unread lines can include later ones for the ids of the deferred lines.
+        input_result.expect("an idle scheduler has capacity")?;
+        writer.write_deferred_lines().await
     }
 
     fn queue_chunk(&mut self, (byte_count, lines): ParsedChunk) -> Result<()> {

@@ -49,6 +49,8 @@ pub struct AssistantView {
     dropped_entries: Dependencies,
     /// The last delete or erase of each origin.
     removals: Dependencies,
+    /// The last put or update of each origin.
+    replacements: Dependencies,
     is_last_part: bool,
     /// Dangling unless the view is cached.
     owner: Weak<CachedAssistant>,
@@ -96,6 +98,7 @@ impl AssistantView {
             newest,
             dropped_entries,
             removals: Dependencies::default(),
+            replacements: Dependencies::default(),
             is_last_part: true,
             owner,
         }
@@ -147,6 +150,11 @@ impl AssistantView {
     /// Yields the last delete or erase of each origin.
     pub fn iter_removal_ids(&self) -> impl Iterator<Item = (Incarnation, Sequence)> {
         self.removals.iter()
+    }
+
+    /// Yields the last put or update of each origin.
+    pub fn iter_replacement_ids(&self) -> impl Iterator<Item = (Incarnation, Sequence)> {
+        self.replacements.iter()
     }
 
     pub(crate) fn iter_live_records(&self) -> impl Iterator<Item = Record<'_>> {
@@ -221,10 +229,16 @@ impl AssistantView {
             self.content_end = self.content_end.max(slot.position + 1);
             if slot.has_content == 0 && slot.is_bare == 0 {
                 self.removals.extend([slot.version.entry_id()]);
+            } else if slot.version.revision_time() > Timestamp(0) {
+                self.replacements.extend([slot.version.entry_id()]);
             }
             if slot.timestamp() > self.newest.0 {
                 self.newest = (slot.timestamp(), slot.version);
             }
+        }
+        let records = added.chunks.iter().flat_map(ViewChunk::iter_winners);
+        for record in records.filter(|record| record.slot.is_merged()) {
+            self.replacements.extend(record.iter_entry_ids());
         }
         let merged =
             self.segments.iter_mut().flat_map(|segment| segment.resolve_conflicts(&mut added));

@@ -188,6 +188,11 @@ impl<'a> Entry<'a> {
         self.iter_lost_fields().any(|field| field != FieldId::UPDATED_AT)
     }
 
+    /// Whether this add, put or delete arrived superseded as a whole, and so changed nothing.
+    pub fn is_wholly_superseded(self) -> bool {
+        self.iter_lost_fields().any(|field| field == FieldId::ROOT)
+    }
+
     /// Whether this write lost to, or overrode, a later write that its replica held.
     #[inline]
     pub fn is_late_write(self) -> bool {

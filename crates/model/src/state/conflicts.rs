@@ -201,7 +201,11 @@ impl<'a> FieldHistory<'a> {
             let is_replaced =
                 |each: &&WriteSummary| replaced == Some(each.get_position(self.field));
             // A session that has read an update has also seen the values which that one kept.
-            let has_value = |seen: &WriteSummary| seen.get_position(self.field) == position;
+            let is_kept = matches!(write.id, WriteId::KeptFields(_));
+            let has_value = |seen: &WriteSummary| {
+                let other = seen.get_position(self.field);
+                other == position || is_kept && other.has_same_rank(position)
+            };
             replaced >= Some(position)
                 || attempts.iter().filter(|each| !each.is_late(self.field)).any(is_replaced)
                 || self.may_list(winner, attempts)

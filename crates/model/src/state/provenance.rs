@@ -64,6 +64,11 @@ impl Position {
         self.rank.1.timestamp.max(self.generation)
     }
 
+    /// Whether both values come from one update, which a late put can have kept in its generation.
+    pub fn has_same_rank(self, other: Self) -> bool {
+        self.rank == other.rank
+    }
+
     /// Whether this only bounds the position of a value that was unreadable.
     pub fn is_upper_bound(self) -> bool {
         self.rank.1 == Revision::get_greatest_at(self.rank.1.timestamp)

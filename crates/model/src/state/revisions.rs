@@ -8,6 +8,10 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::Timestamp;
 use crate::limits::MAX_BATCH_OPERATIONS;
 
+/// Set in the timestamp of an imported text for which an update has written an embedding. That text
+/// then ranks above every unprotected import, and below every update of the text.
+const PROTECTED_IMPORT_BIT: u64 = 1 << 31;
+
 /// Names a part of a memory that updates write as a unit. The values are stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
 #[repr(transparent)]
@@ -82,11 +86,6 @@ pub struct Revision {
 }
 
 impl Revision {
-    /// The revision of an imported text for which an update has written an embedding. No import
-    /// replaces that text, and every update of the text does.
-    pub const ABOVE_IMPORTS: Self =
-        Self { timestamp: Timestamp(u32::MAX as u64), writer: WriterId(0) };
-
     pub fn get_greatest_at(timestamp: Timestamp) -> Self {
         Self { timestamp, writer: WriterId(u64::MAX) }
     }
@@ -183,12 +182,13 @@ impl<'a> FieldRevisions<'a> {
         *self = kept.chain(fields.iter().map(|field| (*field, revision))).collect();
     }
 
-    /// Raises an imported text to `Revision::ABOVE_IMPORTS`, and keeps the revision of its embedding.
+    /// Sets `PROTECTED_IMPORT_BIT` for an imported text, and keeps the revision of its embedding.
     pub fn protect_imported_text(&mut self) {
-        let source = self.get_revision(self.find_listed_field(FieldId::TEXT));
+        let mut source = self.get_revision(self.find_listed_field(FieldId::TEXT));
         if source != Revision::default() && source.is_from_import() {
             let others = self.iter().filter(|(field, _)| *field != FieldId::TEXT);
-            *self = others.chain([(FieldId::TEXT, Revision::ABOVE_IMPORTS)]).collect();
+            source.timestamp.0 |= PROTECTED_IMPORT_BIT;
+            *self = others.chain([(FieldId::TEXT, source)]).collect();
         }
     }
 

@@ -8,13 +8,14 @@ use recallstore_index::{
     AssistantSelection, AssistantView, CacheMiss, ListOrder, ListPage, Listing, Search,
     SearchResults,
 };
+use recallstore_model::filter::Filter;
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_K, MAX_LIST_LIMIT, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
     check_assistant, check_embedding, check_range,
 };
 use recallstore_model::{
-    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, LogPosition, Origin, StoreError, Timestamp,
-    Token, Version,
+    EmbeddingKind, Entry, ErrorCode, KEY_ASSISTANT, LogPosition, StoreError, Timestamp, Token,
+    Version,
 };
 use recallstore_storage::{ReadMode, StorageResult, reduce_memory_charge};
 use recallstore_vector::{Query, embed_text};
@@ -73,6 +74,7 @@ impl Replica {
             let mut search =
                 Search::new(&query, kind, *k, filter.as_ref(), *min_score, attempt.snapshot, mode);
             self.visit_views(attempt, scope, None, mode, |_, view| {
+                record_filter_reads(attempt, filter.as_ref(), view);
                 search.scan_view(view).map(ControlFlow::Continue)
             })?;
             let results = search.finish();
@@ -159,6 +161,7 @@ impl Replica {
         let mut listing =
             Listing::new(*order, cursor.as_ref(), *limit, filter.as_ref(), attempt.snapshot, mode);
         self.visit_views(attempt, scope, start, mode, |_, view| {
+            record_filter_reads(attempt, filter.as_ref(), view);
             listing.scan_view(view)?;
             Ok(stop_if(is_by_id && listing.is_full()))
         })?;
@@ -252,11 +255,7 @@ impl Replica {
             Scope::Prefix(prefix) => {
                 require_blocking(mode)?;
                 // The scan skips assistants without memories, and must follow their erases too.
-                let time = self.read_version_clock();
-                attempt.observe_time(time);
-                for &Origin { incarnation, .. } in &snapshot.cluster.active_origins {
-                    attempt.record_read((incarnation, snapshot.watermark.get(incarnation)), time);
-                }
+                attempt.observe_time(self.read_version_clock());
                 for name in iter_assistants(snapshot, prefix, start)? {
                     if visit_assistant(&name)?.is_break() {
                         break;
@@ -265,6 +264,14 @@ impl Replica {
             }
         }
         Ok(())
+    }
+}
+
+/// Any put or update of the assistant can be the reason why a memory does not match `filter`.
+fn record_filter_reads(attempt: ReadAttempt<'_>, filter: Option<&Filter>, view: &AssistantView) {
+    if filter.is_some() {
+        let (timestamp, _) = view.get_newest_version();
+        view.iter_replacement_ids().for_each(|entry_id| attempt.record_read(entry_id, timestamp));
     }
 }
 

@@ -56,6 +56,7 @@ impl PendingWrite {
             sequence: entry.sequence(),
             entity_tag: entry.entity_tag(),
             is_superseded: entry.is_superseded(),
+            is_wholly_superseded: entry.is_wholly_superseded(),
         });
         let response = WriteResponse {
             receipts: receipts.collect(),

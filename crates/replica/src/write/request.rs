@@ -115,6 +115,8 @@ pub struct Receipt {
     pub entity_tag: EntityTag,
     /// Whether the replica already held a later write of one of the operation's fields.
     pub is_superseded: bool,
+    /// Whether that write left an add, put or delete without any effect.
+    pub is_wholly_superseded: bool,
 }
 
 /// An acknowledged write.

@@ -65,7 +65,7 @@ impl Api {
         // With `overwrite`, the write was a batch of puts, which has no outcomes.
         if is_import && response.import_outcomes.is_empty() {
             response.import_outcomes.extend(response.receipts.iter().map(|receipt| {
-                if receipt.is_superseded {
+                if receipt.is_wholly_superseded {
                     ImportOutcome::Different
                 } else {
                     ImportOutcome::Replaced

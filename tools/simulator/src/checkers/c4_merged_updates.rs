@@ -14,7 +14,7 @@ use super::commit::{Change, Commit, ExecutionWindow};
 use crate::Simulation;
 use crate::clients::{Answer, WriteInput};
 use crate::model::fields::{
-    ABOVE_IMPORTS, Fields, KEY_FIELDS, METADATA, TEXT, TEXT_ALONE, UPDATED_AT, get_key_name,
+    Fields, KEY_FIELDS, METADATA, PROTECTED_IMPORTS, TEXT, TEXT_ALONE, UPDATED_AT, get_key_name,
 };
 use crate::model::{EntryId, Memory, Record};
 
@@ -141,7 +141,9 @@ pub fn check_field_writers(
 fn has_same_value(writer: &Record, source: &Record, field: usize) -> bool {
     let [written, current] = [writer, source].map(|record| record.fields.get_rank(field));
     // An update of the embedding has raised the rank of an imported text.
-    let is_raised = field == TEXT_ALONE && current.0 == ABOVE_IMPORTS && written < current;
+    let is_raised = field == TEXT_ALONE
+        && PROTECTED_IMPORTS.contains(&current.0.timestamp)
+        && written < current;
     written == current
         || is_raised && writer.fields.get_text_values().text == source.fields.get_text_values().text
 }

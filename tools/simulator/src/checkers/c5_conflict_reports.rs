@@ -9,7 +9,7 @@ use recallstore_model::{FieldId, OperationKind, OwnedEntry, Timestamp, VersionVe
 use recallstore_replica::{Conflict, WriteResponse};
 
 use super::ages::{has_arrived_before_retention, is_aged};
-use super::provenance::{Provenance, Provenances};
+use super::provenance::{Provenance, Provenances, WriteId};
 use crate::Simulation;
 use crate::model::fields::{
     CREATED_AT, KEY_FIELDS, METADATA, REPORTED_FIELDS, TEXT, TEXT_ALONE, get_key_name,
@@ -283,6 +283,7 @@ impl<'a> History<'a> {
         let has_value = |other: &&Attempt<'_>| {
             let other = other.record.get_position(field);
             other >= position
+                || matches!(lost.provenance.write, WriteId::KeptUpdates(_)) && other.1 == position.1
                 || attempts.iter().any(|each| each.record.get_position(field) == other)
         };
         let is_certain = winners.iter().all(|winner| {

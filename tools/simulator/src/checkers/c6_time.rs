@@ -72,7 +72,17 @@ pub fn check_refusal(
     };
     let is_time_taken = |record: &Record| {
         let entry = record.entry.as_entry();
-        (entry.assistant(), record.creation) == (assistant.as_str(), timestamp)
+        let replaces_entry = |operation: &Operation| match operation {
+            Operation::Put { id, .. } => id == entry.id(),
+            Operation::Delete { id } => id == entry.id() && entry.operation().has_content(),
+            Operation::Add { .. } | Operation::Update { .. } => false,
+        };
+        let is_replaced = match action {
+            WriteAction::Batch(operations) => operations.iter().any(replaces_entry),
+            _ => entry.operation().has_content(),
+        };
+        is_replaced
+            && (entry.assistant(), record.creation) == (assistant.as_str(), timestamp)
             && entry.request().map(|request| request.key) != Some(RequestKey::new(assistant, key))
             && window.watermarks.iter().any(|watermark| holds_entry(watermark, entry))
     };

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::rc::Rc;
 
-use recallstore_model::{DateTime, EmbeddingKind, Entry, Revision, Timestamp, WriterId};
+use recallstore_model::{DateTime, EmbeddingKind, Entry, Timestamp, WriterId};
 use recallstore_replica::{EmbeddingInput, MemoryChanges};
 
 /// The only metadata keys that clients patch, in ascending order. Their values are integers.
@@ -31,11 +31,8 @@ pub struct UpdateOrder {
     pub tie_breaker: WriterId,
 }
 
-/// The order of an imported text for which an update has written an embedding.
-pub const ABOVE_IMPORTS: UpdateOrder = UpdateOrder {
-    timestamp: Revision::ABOVE_IMPORTS.timestamp,
-    tie_breaker: Revision::ABOVE_IMPORTS.writer,
-};
+/// The timestamps of the imported texts for which an update has written an embedding.
+pub const PROTECTED_IMPORTS: Range<Timestamp> = Timestamp(1 << 31)..Timestamp(1 << 32);
 
 /// The update that a value depends on, and the one that wrote it. They differ only for an embedding
 /// that was written later than its text.
@@ -114,9 +111,15 @@ impl Fields {
         }
     }
 
-    /// Ranks the text, which must come from an import, above every import.
-    pub fn protect_imported_text(&mut self) {
-        self.0[TEXT].0.0 = ABOVE_IMPORTS;
+    /// Ranks an imported text above every unprotected one. `root` identifies the first import.
+    pub fn protect_imported_text(&mut self, root: WriterId) {
+        let order = &mut self.0[TEXT].0.0;
+        if *order == UpdateOrder::default() {
+            order.tie_breaker = root;
+        }
+        if order.timestamp < PROTECTED_IMPORTS.start {
+            order.timestamp.0 += PROTECTED_IMPORTS.start.0;
+        }
     }
 
     pub fn get_rank(&self, field: usize) -> FieldRank {

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use recallstore_model::{Entry, FieldId, OperationKind, OwnedEntry, Revision, Timestamp, WriterId};
 use recallstore_replica::MemoryChanges;
 
-use super::fields::{ABOVE_IMPORTS, FieldRank, Fields, TEXT, UPDATED_AT, UpdateOrder, Values};
+use super::fields::{FieldRank, Fields, UPDATED_AT, UpdateOrder, Values};
 use super::{EntryId, get_entry_id};
 
 /// Orders the values of one field across generations.
@@ -68,12 +68,8 @@ impl Record {
             fields.apply_update(changes, values, order);
             let root = self.entry.as_entry().field_revisions().get_revision(FieldId::ROOT);
             let is_imported = root != Revision::default() && root.is_from_import();
-            if is_imported
-                && fields.get_rank(TEXT).0 < ABOVE_IMPORTS
-                && changes.text.is_none()
-                && changes.embedding.is_some()
-            {
-                fields.protect_imported_text();
+            if is_imported && changes.text.is_none() && changes.embedding.is_some() {
+                fields.protect_imported_text(root.writer);
             }
         }
         Self {

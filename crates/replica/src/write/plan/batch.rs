@@ -6,9 +6,9 @@ use std::collections::btree_map::Entry as MapEntry;
 
 use recallstore_model::limits::{MAX_FRAME_BYTES, check_range};
 use recallstore_model::{
-    Ancestor, EntityTag, EntryDraft, EntryHistory, ErrorCode, FieldWriter, Fields, FrameBuilder,
-    OperationKind, OwnedEntry, Provenance, ReplacedState, Revision, StoreError, Timestamp,
-    WriterId, hash_parts, merge_entries,
+    Ancestor, EntityTag, EntryDraft, EntryHistory, ErrorCode, FieldId, FieldWriter, Fields,
+    FrameBuilder, OperationKind, OwnedEntry, Provenance, ReplacedState, Revision, StoreError,
+    Timestamp, WriterId, hash_parts, merge_entries,
 };
 use recallstore_storage::Row;
 
@@ -133,7 +133,12 @@ impl<'a> Planner<'a> {
             // The client embedding of a later write is no reason to refuse a put.
             let is_late_put = operation.kind == OperationKind::Put
                 && stored.is_some_and(|memory| self.has_later_update(memory));
-            let previous = previous.filter(|record| !is_late_put || record.entity_tag.is_none());
+            let has_later_embedding = |record: &Record<'_>| {
+                let revisions = &record.fields.revisions;
+                let field = revisions.find_listed_field(FieldId::EMBEDDING);
+                revisions.get_revision(field).timestamp > revision.timestamp
+            };
+            let previous = previous.filter(|record| !(is_late_put && has_later_embedding(record)));
             let mut record = (self.apply_operation(operation, revision, previous))
                 .map_err(|error| add_operation_index(error, index, operations.len()))?;
             if operation.kind != OperationKind::Update {
