@@ -228,9 +228,10 @@ fn a_lost_erase_is_written_again_with_its_own_timestamp() {
     let replica = &cluster["r1-1"];
     let status = replica.build_request("GET", "/v1/status").send();
     let time = status.get_header("recall-time").unwrap();
-    for (method, path, body) in [
-        ("PUT", "/v1/assistants/ada/memories/m0", json!({"text": "note-00"})),
-        ("POST", "/v1/assistants/ada/erase", json!({"assistant": "ada"})),
+    // An erase is refused if it has the time of a held put, so the put arrives second.
+    for (replica, method, path, body) in [
+        (replica, "POST", "/v1/assistants/ada/erase", json!({"assistant": "ada"})),
+        (&cluster["r2-1"], "PUT", "/v1/assistants/ada/memories/m0", json!({"text": "note-00"})),
     ] {
         let key = format!("recallstore-v2.{time}.{method}");
         let request = replica.build_request(method, path).with_header("idempotency-key", &key);
