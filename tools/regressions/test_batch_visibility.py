@@ -29,7 +29,7 @@ async def test_later_update_does_not_expose_half_of_batch(tmp_path, is_restarted
         async def assert_texts_are_equal():
             response = await client.send_once(reader, "POST", "list", {})
             with check_promise():
-                if response.code != "catching_up":
+                if not response.is_retryable:
                     assert len({memory["text"] for memory in response.body["memories"]}) == 1
 
         # The batch waits behind a backlog of its origin, which the update overtakes.
