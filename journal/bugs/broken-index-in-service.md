@@ -7,7 +7,7 @@
 **Cause.** A region whose index was behind was exempt from staleness without a limit, and a broken index counted as a slow one. After any reconnection, even two entries counted as a backlog to postpone.
 
 **Fix.** The small remainder of a backlog is applied like recent writes. The exemption ends when an origin has not advanced for 50 s.
-A replica announces no backlog while its flushes fail, or once its full backlog has not fallen for 2 minutes, so it limits no peer and becomes stale.
+A replica announces no backlog while its flushes fail, or once its full backlog has not fallen for 2 minutes, so it limits no peer and becomes stale. It still limits an only peer, which could otherwise revoke no key.
 Deleting the exemption was rejected, because one short silence at a full backlog would then stop a region.
 
 **Cost.** A region whose indexes are all broken stops serving.

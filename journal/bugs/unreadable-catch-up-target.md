@@ -7,8 +7,11 @@
 **Cause.** The target included an entry that was corrupt on the peer, whose repair waited for the third member.
 
 **Fix.** Heartbeats name the origins whose next entry the sender cannot read. If all holders say so and a member is unreachable, the replica becomes ready without that origin, and refuses reads as during a salvage.
+A stale replica returns to service in the same way. A first version ended the refusal of reads when the stalled link was closed, which a tester found.
 A timeout was rejected, because it cannot distinguish a corrupt entry from a slow link.
 
 **Cost.** The replica refuses reads, updates and created keys until it has caught up, or the holder has been unreachable for 10 s.
 
-**Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/test_damage_with_member_down.py`.
+**Open.** If the entry belongs to the holder's running origin, its later writes get no second copy, so created keys can write on neither replica.
+
+**Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/test_damage_with_member_down.py`, and the simulator's `readiness.rs`.

@@ -107,3 +107,32 @@ async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
         assert (await client.send_once(restarted, "GET", "memories/corrupt")).status == 503
         absent.start()
         assert await client.get_memory(restarted, "corrupt")
+
+
+@mark_known_issue("a corrupt entry blocks the later writes of its origin", is_deterministic=False)
+async def test_corrupt_entry_of_running_origin_does_not_stop_created_keys(
+    tmp_path, wait_for_promise
+):
+    async with run_cluster(tmp_path) as cluster:
+        holder, restarted, absent = cluster.replicas
+        root = ApiClient(cluster)
+        key = await root.create_api_key(holder, "write")
+        await purge_replicas(cluster)
+        await restarted.kill()
+        for text in ("replaced text", "corrupt text"):
+            await root.put_memory(holder, "corrupt", text)
+        # After a rewrite of its log, `holder` has the entry only in its files.
+        await cluster.compact_log(holder)
+        await absent.kill()
+        with holder.pause_process():
+            corrupt_entries([holder], "corrupt text")
+        restarted.start()
+        await cluster.wait_for_peer_state(restarted, holder, "ready")
+
+        async def assert_write_succeeds():
+            tenant = ApiClient(cluster, "bob", key["key"])
+            request = ("PUT", "memories/drink", {"text": "tea"})
+            responses = [await tenant.send_once(each, *request) for each in (holder, restarted)]
+            assert "ok" in [response.code for response in responses]
+
+        await wait_for_promise(assert_write_succeeds)

@@ -63,23 +63,29 @@ async def test_start_waits_for_slow_handshakes(tmp_path):
         await cluster.wait_until_replicated()
 
 
-async def test_refill_waits_for_the_holder_of_the_last_copy(tmp_path):
+@pytest.mark.parametrize("is_copied", [False, True], ids=["empty", "copied"])
+async def test_refill_waits_for_the_holder_of_the_last_copy(tmp_path, is_copied):
     async with run_cluster(tmp_path, **TWO_PAIRS) as cluster:
         wiped, holder, *others = cluster.replicas
         client = ApiClient(cluster)
         await client.put_memory(wiped, "drink", "tea")
         await cluster.wait_until_replicated()
+        await wiped.kill()
+        await wiped.save_copy()
+        wiped.start()
         cluster.network.reset_links(cluster.get_boundary_links(others))
         await client.put_memory(wiped, "phone", "555-0100")
         await kill_replicas([wiped, holder])
-        await wiped.delete_data()
+        await (wiped.restore_copy() if is_copied else wiped.delete_data())
         cluster.network.heal_links()
         # The second start has a log on which a process has been ready.
         for _ in range(2):
             await cluster.restart_replica(wiped)
-            await client.put_memory(wiped, "food", "rice")
             await cluster.wait_until_replicated([wiped, *others])
             assert (await cluster.wait_until_ready(wiped))["lag"] > 0
+            await cluster.wait_until(
+                "removal of the marker", lambda: not (wiped.data_directory / "log/filling").exists()
+            )
 
         async def is_removal_refused_for_refill():
             path, body = f"/v1/cluster/members/{holder.name}/remove", {"name": holder.name}

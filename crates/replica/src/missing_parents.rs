@@ -58,6 +58,21 @@ impl MissingParents {
         }
     }
 
+    /// Returns an origin whose missing parents no member holds. They must be removed, or they would
+    /// be awaited again whenever a member is unreachable.
+    pub fn find_lost_origin(&self, cluster: &ClusterView) -> Option<Incarnation> {
+        let mut origin = self.by_sequence.get_min()?.0;
+        while cluster.may_receive_entries(origin) {
+            let start = (Incarnation(origin.0.checked_add(1)?), Sequence(0), ParentKey::default());
+            origin = self.by_sequence.range(start..).next()?.0;
+        }
+        Some(origin)
+    }
+
+    pub fn remove_origin(&mut self, origin: Incarnation) {
+        self.remove_applied(origin, Sequence(u64::MAX));
+    }
+
     /// Fails while `assistant` lacks a parent that some member may still supply.
     pub fn check_assistant(
         &self,

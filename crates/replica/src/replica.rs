@@ -77,11 +77,12 @@ pub(crate) struct Core {
 }
 
 impl Core {
-    /// Lists each marker with whether the log must have it.
+    /// Lists each marker with whether the log must have it. In this order, `Refilling` is created
+    /// before `Filling` is removed.
     pub fn list_filling_markers(&self) -> [(FillingMarker, bool); 2] {
         [
-            (FillingMarker::Filling, self.replicator.is_filling()),
             (FillingMarker::Refilling, self.replicator.is_refilling()),
+            (FillingMarker::Filling, self.replicator.is_filling()),
         ]
     }
 }
@@ -185,6 +186,10 @@ impl Replica {
             core.replicator.set_complete(self.snapshot.load().is_complete());
             core.replicator.set_disk_full(self.disk_space.is_full());
             core.replicator.handle_tick(now, self.host.get_wall_time());
+            let snapshot = self.snapshot.load();
+            if let Some(origin) = snapshot.missing_parents.find_lost_origin(&snapshot.cluster) {
+                self.publish_snapshot(|next| next.missing_parents.remove_origin(origin));
+            }
             self.is_replaying.store(core.replicator.is_replaying(), Ordering::Relaxed);
             core.queue.refuse_expired_writes(now);
             core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);

@@ -24,6 +24,7 @@ pub(crate) struct BacklogMeasurement {
     measured_at: Duration,
     /// When the backlog last fell, or was not full.
     progressed_at: Duration,
+    has_failed_flush: bool,
 }
 
 /// This replica or a connected peer.
@@ -53,22 +54,27 @@ impl<'a> MemberBacklog<'a> {
 
 impl Replicator {
     /// Call before each commit, and periodically from the commit thread while there is none.
-    pub fn set_index_backlog(&mut self, backlog: f64, now: Duration) {
+    pub fn set_index_backlog(&mut self, backlog: f64, has_failed_flush: bool, now: Duration) {
         let percent = (backlog * 100.0) as u16;
         // The peers learn at the next tick that they must refuse writes, or may take them again.
         self.is_view_stale |= (percent >= 100) != (self.index_backlog.percent >= 100);
         let is_stuck = (100..=percent).contains(&self.index_backlog.percent);
         let progressed_at = if is_stuck { self.index_backlog.progressed_at } else { now };
-        self.index_backlog = BacklogMeasurement { percent, measured_at: now, progressed_at };
+        self.index_backlog =
+            BacklogMeasurement { percent, measured_at: now, progressed_at, has_failed_flush };
     }
 
     /// Returns zero while the commit thread hangs, because the index is then not the obstacle.
-    /// It does so too while the index hangs, because fewer writes would not help.
+    /// It does so too while the index fails or hangs, because fewer writes would not help, unless
+    /// its only ready peer needs this replica for second copies.
     pub(crate) fn get_index_backlog_percent(&self) -> u16 {
-        let BacklogMeasurement { percent, measured_at, progressed_at } = self.index_backlog;
+        let BacklogMeasurement { percent, measured_at, progressed_at, has_failed_flush } =
+            self.index_backlog;
         let is_current =
             self.clock.get_monotonic_time() < measured_at + self.settings.stale_timeout;
-        if is_current && measured_at < progressed_at + HUNG_INDEX_TIMEOUT { percent } else { 0 }
+        let is_broken = has_failed_flush || measured_at >= progressed_at + HUNG_INDEX_TIMEOUT;
+        let is_only_copy = self.peers.iter().filter(|peer| peer.is_ready()).count() < 2;
+        if is_current && (!is_broken || is_only_copy) { percent } else { 0 }
     }
 
     /// Returns the greatest backlog of a peer that must slow this replica's writes: one that its

@@ -86,9 +86,17 @@ impl Replicator {
     }
 
     pub(crate) fn update_readiness(&mut self, now: Duration) {
+        // No connection is attempted while the remainder of a slow start runs.
+        if !std::mem::replace(&mut self.has_ticked, true) {
+            self.catch_up_started_at = now;
+        }
         for peer in &mut self.peers {
             let is_in_contact = peer.is_in_contact();
             peer.catch_up_target.update_progress(&self.durable, is_in_contact, now);
+            // The link works, although it is closed whenever the stream of that origin stalls.
+            if peer.report().is_some_and(|report| !report.unreadable_origins.is_empty()) {
+                peer.catch_up_target.reconnect_deadline = None;
+            }
         }
         let holds_targets = self.iter_awaited_origins(now).next().is_none();
         if holds_targets {
@@ -96,6 +104,7 @@ impl Replicator {
         }
         if self.state == ReplicaState::CatchingUp
             && self.is_complete
+            && self.lacks_synced_entries.is_some()
             && !self.staleness.is_stale()
             && self.iter_awaited_origins(now).all(|origin| self.is_unobtainable(origin))
             && self.has_enough_contacts(now)
@@ -110,6 +119,14 @@ impl Replicator {
         }
     }
 
+    /// Refuses reads until this replica holds all that its connected peers have reported.
+    pub(crate) fn await_unreadable_entries(&mut self) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_in_contact()) {
+            peer.catch_up_target.entries = peer.durable.iter().collect();
+        }
+        self.lacks_unreadable_entries = true;
+    }
+
     /// Yields the origins of the unmet targets of the peers that are connected or may reconnect.
     fn iter_awaited_origins(&self, now: Duration) -> impl Iterator<Item = Origin> {
         let is_awaited = move |peer: &&Peer| {
@@ -121,7 +138,7 @@ impl Replicator {
 
     /// Whether the next entry of `origin` is corrupt on all its holders, whose repairs wait for an
     /// unreachable member. Waiting for it would leave them without a second copy for new writes.
-    fn is_unobtainable(&self, origin: Origin) -> bool {
+    pub(crate) fn is_unobtainable(&self, origin: Origin) -> bool {
         let mut reports = self.iter_holders(origin).filter_map(Peer::report).peekable();
         !self.is_in_contact_with_all()
             && reports.peek().is_some()

@@ -57,6 +57,7 @@ pub struct Replicator {
     pub(crate) round: u64,
     pub(crate) state: ReplicaState,
     pub(crate) catch_up_started_at: Duration,
+    pub(crate) has_ticked: bool,
     /// See `Self::is_filling`.
     pub(crate) is_filling: bool,
     pub(crate) refill: Refill,
@@ -114,6 +115,7 @@ impl Replicator {
             round: 0,
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
+            has_ticked: false,
             is_filling: durable.is_empty(),
             refill: Refill::default(),
             is_complete: true,

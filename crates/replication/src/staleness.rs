@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use recallstore_model::{Incarnation, Origin, Sequence};
+use recallstore_model::{Origin, Sequence};
 
 use crate::catch_up::RECONNECT_TIMEOUT;
 use crate::receiver::Inbound;
@@ -42,7 +42,7 @@ enum State {
     /// The replica applies entries again, and serves once it holds `target`. The `deadline` passes
     /// only while no connected peer offers the remainder, so that a cut-off region takes writes.
     Recovering {
-        target: Vec<(Incarnation, Sequence)>,
+        target: Vec<(Origin, Sequence)>,
         deadline: Duration,
     },
 }
@@ -76,8 +76,8 @@ impl Replicator {
                 && duration.saturating_sub(report.blocked_duration) >= timeout
         });
         if let State::Recovering { target, .. } = &self.staleness.state
-            && target.iter().any(|&(origin, last)| {
-                self.durable.get(origin) < last.min(self.find_offered_sequence(origin))
+            && target.iter().any(|&(Origin { incarnation, .. }, last)| {
+                self.durable.get(incarnation) < last.min(self.find_offered_sequence(incarnation))
             })
             && let State::Recovering { deadline, .. } = &mut self.staleness.state
         {
@@ -95,10 +95,16 @@ impl Replicator {
             State::Blocked if duration < timeout => {
                 State::Recovering { target: self.list_offered(), deadline: now + RECONNECT_TIMEOUT }
             }
-            State::Recovering { target, deadline }
-                if (now >= *deadline && duration < timeout)
-                    || target.iter().all(|&(origin, last)| self.durable.contains(origin, last)) =>
-            {
+            State::Recovering { target, deadline } => {
+                let is_cut_off = now >= *deadline && duration < timeout;
+                let mut missing = target.clone();
+                missing.retain(|&(origin, last)| !self.durable.contains(origin.incarnation, last));
+                if !is_cut_off && !missing.is_empty() {
+                    if !missing.iter().all(|&(origin, _)| self.is_unobtainable(origin)) {
+                        return;
+                    }
+                    self.await_unreadable_entries();
+                }
                 tracing::info!("in service again: entries from peers are being applied");
                 State::Current
             }
@@ -136,10 +142,13 @@ impl Replicator {
     }
 
     /// Lists the last sequence of each active origin that a peer has reported.
-    fn list_offered(&self) -> Vec<(Incarnation, Sequence)> {
-        let find_last = |origin: Incarnation| {
-            Some((origin, self.peers.iter().map(|peer| peer.durable.get(origin)).max()?))
+    fn list_offered(&self) -> Vec<(Origin, Sequence)> {
+        let find_last = |origin: &Origin| {
+            Some((
+                *origin,
+                self.peers.iter().map(|peer| peer.durable.get(origin.incarnation)).max()?,
+            ))
         };
-        self.active_origins.iter().filter_map(|origin| find_last(origin.incarnation)).collect()
+        self.active_origins.iter().filter_map(find_last).collect()
     }
 }

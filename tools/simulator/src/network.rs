@@ -40,7 +40,7 @@ pub struct Endpoint {
     pub peer_blocked_duration: Duration,
     pub peer_backlog_percent: u16,
     is_peer_disk_full: bool,
-    pub has_peer_unreadable_origin: bool,
+    pub peer_unreadable_origins: Vec<Incarnation>,
     /// What the peer reported up to its first heartbeat as a ready replica.
     pub reported_when_ready: Option<VersionVector>,
     reported: VersionVector,
@@ -338,7 +338,7 @@ impl Simulation {
                         end.peer_blocked_duration = heartbeat.blocked_duration;
                         end.peer_backlog_percent = heartbeat.index_backlog_percent;
                         end.is_peer_disk_full = heartbeat.is_disk_full;
-                        end.has_peer_unreadable_origin = !heartbeat.unreadable_origins.is_empty();
+                        end.peer_unreadable_origins.clone_from(&heartbeat.unreadable_origins);
                         end.reported.extend(heartbeat.durable.iter().copied());
                         if heartbeat.state == ReplicaState::Ready {
                             end.reported_when_ready.get_or_insert_with(|| end.reported.clone());

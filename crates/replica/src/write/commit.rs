@@ -94,9 +94,8 @@ impl Replica {
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         let mut space = self.disk_space.measure_budget(&*self.volume.disk)?;
         let (mut local, foreign, markers) = self.update_core(|core, now| {
-            // Fewer writes cannot help a broken index, so it limits no peer, and R5 applies to it.
-            let is_broken = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
-            core.replicator.set_index_backlog(if is_broken { 0.0 } else { backlog.0 }, now);
+            let has_failed_flush = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
+            core.replicator.set_index_backlog(backlog.0, has_failed_flush, now);
             let foreign = core.queue.take_foreign_spans(
                 &core.replicator,
                 backlog,
@@ -118,7 +117,12 @@ impl Replica {
         self.refuse_for_full_disk(local.extract_if(.., |local| {
             !space.try_admit_write(&local.write.request, local.write.byte_count())
         }));
-        self.update_filling_markers(markers.into_iter().filter(|(_, is_set)| !is_set))?;
+        if markers.contains(&(FillingMarker::Filling, false)) {
+            match self.update_filling_markers(markers) {
+                Err(StorageError::DiskFull) => {}
+                result => result?,
+            }
+        }
         if local.is_empty() && foreign.is_empty() {
             return Ok(false);
         }

@@ -5,7 +5,7 @@
 use crate::{Directory, StorageError, StorageResult, Volume};
 
 /// A condition of the log that holds while its file exists.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FillingMarker {
     /// No process has been ready on the log.
     Filling,

@@ -20,17 +20,18 @@ impl Volume {
         Ok(false)
     }
 
-    /// Makes this log the original. A copy is marked as filling first.
+    /// Makes this log the original. A copy is marked as filling first. The file is always a new
+    /// one, so that an earlier copy is also recognized if it is copied over this log.
     pub fn record_log_identity(&self) -> StorageResult<()> {
         let names = self.list_identity_files()?;
         if self.is_log_copied()? {
             self.set_filling_marker(FillingMarker::Filling, true)?;
-            names.iter().try_for_each(|name| self.disk.remove_file(Directory::Log, name))?;
-        } else if !names.is_empty() || self.disk.get_file_identity(Directory::Log, ".")?.is_none() {
+        } else if self.disk.get_file_identity(Directory::Log, ".")?.is_none() {
             return Ok(());
         }
         let temporary_name = format!("new{SUFFIX}{TEMPORARY_SUFFIX}");
         self.disk.create_file(Directory::Log, &temporary_name)?;
+        names.iter().try_for_each(|name| self.disk.remove_file(Directory::Log, name))?;
         if let Some([inode, birth_time]) =
             self.disk.get_file_identity(Directory::Log, &temporary_name)?
         {

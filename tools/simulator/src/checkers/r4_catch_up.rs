@@ -8,7 +8,6 @@ use recallstore_replica::ReplicaState;
 
 use super::m1_agreement::{ExpectedMembership, derive_membership};
 use crate::Simulation;
-use crate::model::holds_all;
 
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 /// The documented time for which a target outlasts its link.
@@ -82,7 +81,7 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
         for target in own.reported_when_ready.iter().chain([&peer.watermark_at_open]) {
             require!(
                 "R4",
-                holds_all(watermark, target) || is_awaiting_repair(simulation, node),
+                target.iter().all(|entry| is_held_or_unreadable(simulation, node, entry)),
                 "node {node} is ready at {watermark:?}, but {} held {target:?}",
                 link.peer
             );
@@ -117,11 +116,19 @@ fn check_catch_up(simulation: &Simulation, node: usize, started_at: Duration) {
     }
 }
 
-/// Whether a corrupt peer has reported that it cannot ship an entry, and the replica refuses reads.
-fn is_awaiting_repair(simulation: &Simulation, node: usize) -> bool {
+/// Whether `node` holds the entry, or refuses reads because a corrupt peer cannot ship its origin.
+fn is_held_or_unreadable(
+    simulation: &Simulation,
+    node: usize,
+    (origin, last): (Origin, Sequence),
+) -> bool {
+    if simulation.get_process(node).watermark.contains(origin.incarnation, last) {
+        return true;
+    }
     let has_corrupt_source = simulation.get_process(node).links.iter().any(|&link| {
         let (own, peer) = simulation.network.get_endpoints(node, link);
-        own.has_peer_unreadable_origin && simulation.nodes[peer.node].has_had_bit_flip
+        own.peer_unreadable_origins.contains(&origin.incarnation)
+            && simulation.nodes[peer.node].has_had_bit_flip
     });
     let lookup = simulation.get_replica(node).find_key(KeyId { number: 0, checksum: 0 });
     has_corrupt_source && lookup.is_err_and(|error| error.code == ErrorCode::Repairing)
@@ -133,11 +140,11 @@ fn check_recent_targets(simulation: &Simulation, node: usize) {
         let Some(target) = process.peer_targets.get(&member.name) else { continue };
         let is_recent =
             target.first_contact_at.is_some_and(|time| simulation.now < time + RECONNECT_TIMEOUT);
-        let is_met = (target.entries.iter())
-            .all(|&(origin, last)| process.watermark.contains(origin.incarnation, last));
+        let is_met =
+            (target.entries.iter()).all(|&entry| is_held_or_unreadable(simulation, node, entry));
         require!(
             "R4",
-            is_met || !is_recent || is_awaiting_repair(simulation, node),
+            is_met || !is_recent,
             "node {node} is ready at {:?}, but {} reported {:?}",
             process.watermark,
             member.name,
