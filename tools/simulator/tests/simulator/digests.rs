@@ -45,6 +45,20 @@ fn run_random_step(cluster: &mut Simulation, node: usize, rng: &mut fastrand::Rn
     }
 }
 
+/// The random steps rarely update one memory on both sides of a partition.
+fn merge_concurrent_updates(cluster: &mut Simulation, reader: usize) {
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "m0", "likes tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
+    execute_operation(cluster, 0, build_patch("m0", r#"{"level":1}"#));
+    execute_operation(cluster, 2, build_text_update("m0", "likes milk"));
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.get_text(reader, "m0").unwrap(), "likes milk");
+}
+
 #[test]
 fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused() {
     let (mut equal_count, mut refusal_count, mut merge_count) = (0, 0, 0);
@@ -52,9 +66,13 @@ fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused(
         let (mut cluster, mut rng) =
             (start_without_history(&[2, 2]), fastrand::Rng::with_seed(seed));
         let mut audits = Vec::new();
-        for _ in 0..60 {
+        for step in 0..70 {
             let node = rng.usize(..4);
-            run_random_step(&mut cluster, node, &mut rng);
+            if step == 60 {
+                merge_concurrent_updates(&mut cluster, node);
+            } else {
+                run_random_step(&mut cluster, node, &mut rng);
+            }
             audits.push(cluster.call_replica(node, |replica| replica.run_audit()).unwrap());
             for audit in audits.iter().rev().take(12) {
                 match compute_digests(&mut cluster, node, &audit.watermark, rng.u64(1..)) {
