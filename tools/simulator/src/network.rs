@@ -314,7 +314,8 @@ impl Simulation {
 
     fn receive_packet(&mut self, address: Address, packet: Packet) {
         let ends = self.network.connections.get_mut(&address.connection_id).expect("it is open");
-        let peer = self.nodes[ends[1 - address.side].node].member.name;
+        let sender = &self.nodes[ends[1 - address.side].node];
+        let (peer, is_peer_corrupt) = (sender.member.name, sender.has_had_bit_flip);
         let (link, end) = (Link { peer, id: address.connection_id }, &mut ends[address.side]);
         let node = end.node;
         match packet {
@@ -339,6 +340,8 @@ impl Simulation {
                         end.peer_backlog_percent = heartbeat.index_backlog_percent;
                         end.is_peer_disk_full = heartbeat.is_disk_full;
                         end.peer_unreadable_origins.clone_from(&heartbeat.unreadable_origins);
+                        process.has_had_corrupt_source |=
+                            is_peer_corrupt && !heartbeat.unreadable_origins.is_empty();
                         end.reported.extend(heartbeat.durable.iter().copied());
                         if heartbeat.state == ReplicaState::Ready {
                             end.reported_when_ready.get_or_insert_with(|| end.reported.clone());

@@ -91,6 +91,8 @@ pub struct Process {
     pub threads: Threads,
     pub links: BTreeSet<Link>,
     pub peer_targets: BTreeMap<ReplicaName, PeerTarget>,
+    /// Whether a peer with a corrupt disk has reported that it cannot ship an entry to this process.
+    pub has_had_corrupt_source: bool,
     pub pause: Option<Pause>,
     pub pause_ends_at: Duration,
     pub has_paused_since_ready: bool,
@@ -158,6 +160,7 @@ impl Simulation {
                     threads: Threads::default(),
                     links: BTreeSet::new(),
                     peer_targets: BTreeMap::new(),
+                    has_had_corrupt_source: false,
                     pause: None,
                     pause_ends_at: Duration::ZERO,
                     has_paused_since_ready: false,

@@ -20,7 +20,11 @@ pub fn check_served_entry(simulation: &Simulation, entry: Entry<'_>) {
 }
 
 pub fn check_refusal_cause(simulation: &Simulation, node: usize, error: &StoreError) {
-    let has_cause = error.code != ErrorCode::Repairing || simulation.nodes[node].has_had_bit_flip;
+    let machine = &simulation.nodes[node];
+    let is_behind_corrupt_entry = error.message.starts_with("this replica lacks log entries")
+        && machine.process.as_ref().is_some_and(|process| process.has_had_corrupt_source);
+    let has_cause =
+        error.code != ErrorCode::Repairing || machine.has_had_bit_flip || is_behind_corrupt_entry;
     require!("S6", has_cause, "node {node} has an intact disk, but answered: {error}");
 }
 
