@@ -143,7 +143,9 @@ async def test_replica_with_salvaged_delete_refuses_reads_and_takes_puts(tmp_pat
         revoked_client = ApiClient(cluster, api_key=key["key"])
         responses = [
             await client.send_once(damaged, "GET", "memories/phone"),
-            await client.send_once(damaged, "PATCH", "memories/phone", {"text": "0"}, if_match="*"),
+            await client.send_once(
+                damaged, "PATCH", "memories/phone", {"metadata_patch": {"a": 1}}
+            ),
             await revoked_client.send_once(damaged, "PUT", "memories/food", {"text": "rice"}),
         ]
         assert [response.status for response in responses] == [503] * 3
