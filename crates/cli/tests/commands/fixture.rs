@@ -39,6 +39,23 @@ fn check_answers(cluster: &Cluster, fixture: &Path) {
     );
 }
 
+/// A periodic purge would be due at once, and its merging updates would race with the checks.
+fn start_without_purge(cluster: &Cluster) {
+    // The latest timestamp in the fixture of format 2, which has the merged memories.
+    const PURGE_MARKER: &str = "2edad90000000000.erased";
+    for replica in cluster.replicas() {
+        replica.set_tuning("erasure_deadline_seconds", Some(1 << 30));
+        let directory = replica.directory.join("data/log");
+        fs::create_dir_all(&directory).unwrap();
+        let mut paths = directory.read_dir().unwrap().map(|file| file.unwrap().path());
+        if let Some(path) = paths.find(|path| path.extension() == Some("erased".as_ref())) {
+            fs::remove_file(path).unwrap();
+        }
+        fs::write(directory.join(PURGE_MARKER), "").unwrap();
+    }
+    cluster.start_replicas().unwrap();
+}
+
 /// Starts `r1-1` with the data directory of `fixture`, and `r2-1` with an empty one.
 fn start_upgraded_pair(fixture: &Path) -> Cluster {
     let cluster = build_pair().with_dimension(16).create_stopped().unwrap();
@@ -53,7 +70,7 @@ fn start_upgraded_pair(fixture: &Path) -> Cluster {
             fs::copy(file.path(), target.join(file.file_name())).unwrap();
         }
     }
-    cluster.start_replicas().unwrap();
+    start_without_purge(&cluster);
     cluster
 }
 
@@ -90,7 +107,7 @@ fn check_data_directory(version: u32) {
 fn the_backup_and_its_deletions_restore_to_the_same_answers() {
     for fixture in &FORMAT_VERSIONS.map(locate_fixture) {
         let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");
-        cluster.start_replicas().unwrap();
+        start_without_purge(&cluster);
         check_answers(&cluster, fixture);
     }
 }
