@@ -9,6 +9,7 @@ Release 0.2.0 writes no merging updates, and the command did not check the relea
 
 **Fix.** The members go through the steps together. All hold the first target, then all hold what any held at that point, and then all purge.
 The command starts again after a restart or an addition, and confirms no release before 0.3.0. One failed member leaves all unconfirmed. `serve` removes `restore.partial` while it holds the lock of the directory.
+At first a removed replica among the URLs made all members wait for it, which a second tester found. The command now skips removed names.
 
 **Cost.** A cut-off member delays the purge of the others until `--wait-timeout`. `compact` without `--wait` still purges at once. A restart of one member makes all purge again.
 

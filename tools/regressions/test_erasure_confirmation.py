@@ -66,6 +66,20 @@ async def test_the_temporary_files_of_failed_jobs_are_erased(tmp_path):
         assert find_secret(cluster) == []
 
 
+async def test_a_removed_replica_among_the_urls_delays_no_erasure(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        (replica, _, removed), client = cluster.replicas, ApiClient(cluster)
+        path = f"/v1/cluster/members/{removed.name}/remove"
+        await client.send_until_ok(replica, "POST", path, {"name": removed.name, "mode": "drain"})
+        await client.put_memory(replica, "door", SECRET)
+        await client.erase_assistant(replica)
+        url = f"--url={cluster.transport.endpoints.urls[removed.name]}"
+        result = await run_cli(cluster, replica, "compact", "--wait", "--wait-timeout=60", url)
+        assert result.returncode == 0, result.stderr
+        assert f"{removed.name} was removed" in result.stderr
+        assert find_secret(cluster) == []
+
+
 class MockMembers:
     """Members with scripted statuses. The compaction of r1-2 ends after that of r1-1."""
 
@@ -83,7 +97,7 @@ class MockMembers:
     def build_response(self, name, path):
         if path != "/v1/status":
             self.compaction_counts[name] += path == "/v1/compact"
-            return {"ok": True, "losses": []}
+            return {"ok": True, "losses": [], "members": [], "removed": []}
         peers = [self.peer_template | {"name": each, "url": self.urls[each]} for each in self.names]
         status = self.statuses[name] | {"peers": [each for each in peers if each["name"] != name]}
         if self.compaction_counts[name] and not self.has_first_finished:

@@ -199,6 +199,16 @@ async fn list_members(arguments: &ClientArguments) -> Result<Vec<Member>> {
     if let Some(error) = last_error.filter(|_| urls.is_empty()) {
         return Err(error);
     }
+    // Without this answer, a removed replica only prevents the confirmation.
+    if let Ok(membership) =
+        arguments.create_client_for(urls.values().cloned().collect())?.list_members().await
+    {
+        for name in membership.removed.into_iter().filter(|name| urls.remove(name).is_some()) {
+            print_diagnostic(&format!(
+                "warning: {name} was removed, and no erasure reaches it; delete its data directory"
+            ));
+        }
+    }
     let clients = arguments.create_client_for(urls.values().cloned().collect())?.list_replicas();
     let create_member =
         |(name, client)| Member { name, client, retry_timeout: arguments.timeout() };
