@@ -2,7 +2,10 @@
 
 import asyncio
 
-from tools.regressions.support import ApiClient, run_cli, run_cluster
+import pytest
+
+from tools.blackbox.harness.cluster import find_free_ports
+from tools.regressions.support import ApiClient, format_timestamped_key, run_cli, run_cluster
 
 # The incarnation of the restored deletions was random, and so was the result of each restore.
 RESTORE_COUNT = 3
@@ -42,10 +45,38 @@ async def test_the_delete_of_a_repeated_batch_spares_the_put_of_that_batch(tmp_p
         assert await list_restored_texts(tmp_path / str(index), backup, deletions) == ["tea"]
 
 
-async def test_an_export_after_a_heal_waits_for_an_earlier_erase(tmp_path):
+async def test_a_restore_resolves_equal_timestamps_as_the_cluster_did(tmp_path):
+    backup, deletions = tmp_path / "backup", tmp_path / "deletions"
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, statuses = ApiClient(cluster), {}
+        for replica in cluster.replicas:
+            statuses[replica] = await cluster.wait_until_ready(replica)
+        ranked = sorted(statuses, key=lambda replica: statuses[replica]["origin"].split(".")[1])
+        writer = ranked[-1]
+        deleter = next(replica for replica in ranked if replica.region != writer.region)
+        cluster.network.reset_links(cluster.get_boundary_links(cluster.get_region(writer.region)))
+        time_ns = (await client.send_until_final(writer, "GET", "/v1/status")).server_time
+        put_key, delete_key = (format_timestamped_key(time_ns) for _ in range(2))
+        await client.put_memory(writer, "drink", "tea", idempotency_key=put_key)
+        await run_backup_command(cluster, writer, "create", backup)
+        await client.delete_memory(deleter, "drink", idempotency_key=delete_key)
+        cluster.network.heal_links()
+        await cluster.wait_until_replicated()
+        assert await client.get_memory(deleter, "drink")
+        await run_backup_command(cluster, writer, "export-deletions", deletions, "--since", backup)
+    assert await list_restored_texts(tmp_path / "restored", backup, deletions) == ["tea"]
+
+
+@pytest.mark.parametrize("has_peer_urls", [True, False])
+async def test_an_export_after_a_heal_waits_for_an_earlier_erase(tmp_path, has_peer_urls):
     backup, deletions = tmp_path / "backup", tmp_path / "deletions"
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         (source, neighbour, eraser, _), client = cluster.replicas, ApiClient(cluster)
+        if not has_peer_urls:
+            with source.edit_config() as config:
+                for member in config["members"][1:]:
+                    member["url"] = f"http://127.0.0.1:{find_free_ports(1)}"
+            await cluster.restart_replica(source)
         await client.put_memory(source, "drink", "tea")
         await cluster.wait_until_replicated()
         await run_backup_command(cluster, source, "create", backup)
@@ -62,6 +93,9 @@ async def test_an_export_after_a_heal_waits_for_an_earlier_erase(tmp_path):
             command = asyncio.create_task(run_cli(cluster, source, *arguments))
             await asyncio.wait([command], timeout=2)
         result = await command
-        # On a busy machine the contact can end, which the command reports.
-        is_reported = result.returncode != 0 or "cannot reach" in result.stderr
-        assert "has 1 deletions" in result.stdout or is_reported, result
+        # A stall of the machine ends the contact with a peer, which is a partition for the command.
+        while "cannot reach" in result.stderr:
+            await cluster.wait_for_ready_peers(source)
+            result = await run_cli(cluster, source, *arguments)
+        assert result.returncode == 0, result
+        assert "has 1 deletions" in result.stdout, result

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
-    AuditResponse, ClusterAuditRequest, ClusterAuditResponse, LogResponse, OkResponse,
-    OpenBackupRequest, OpenBackupResponse, StatusResponse,
+    AuditResponse, ClusterAuditRequest, ClusterAuditResponse, ClusterResponse, LogResponse,
+    OkResponse, OpenBackupRequest, OpenBackupResponse, StatusResponse,
 };
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
@@ -52,6 +52,11 @@ impl ReplicaClient {
     }
 
     /// Returns the running or the latest audit that this replica coordinated.
+    /// Returns the reports that this replica collects from all members.
+    pub async fn get_cluster_overview(&self) -> Result<ClusterResponse, Error> {
+        self.send_with_timeout(Request::new(Method::GET, "/v1/cluster".to_owned())?).await
+    }
+
     pub async fn get_cluster_audit(&self) -> Result<ClusterAuditResponse, Error> {
         self.send_with_timeout(Request::new(Method::GET, CLUSTER_AUDIT_PATH.to_owned())?).await
     }

@@ -17,9 +17,6 @@ use super::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
 use super::download::{Download, SourceArguments};
 use crate::output::{print_json, print_line};
 
-/// Set in the copies' incarnation, so that a delete hides a version with an equal timestamp.
-const HIGH_BITS: u64 = u64::MAX << 36;
-
 #[derive(clap::Args)]
 pub struct ExportArguments {
     /// If it exists, only the later entries are fetched and added to it
@@ -31,41 +28,37 @@ pub struct ExportArguments {
     source: SourceArguments,
 }
 
-/// Encodes deletions as entries of a new origin, because their own origins would have gaps.
+/// An entry, with the timestamp and the incarnation that order its copy.
+type Deletion<'a> = (Entry<'a>, Timestamp, Incarnation);
+
+/// Encodes deletions as entries of new origins, because their own origins would have gaps.
 pub struct DeletionEncoder {
-    origin: Origin,
-    last_sequence: Sequence,
+    last_sequences: VersionVector,
     format_version: u32,
 }
 
 impl DeletionEncoder {
     pub fn new(format_version: u32) -> Self {
-        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()) | HIGH_BITS);
-        let replica = "restore".parse().expect("the name is valid");
-        Self { origin: Origin { incarnation, replica }, last_sequence: Sequence(0), format_version }
+        Self { last_sequences: VersionVector::default(), format_version }
     }
 
     pub fn entry_count(&self) -> u64 {
-        self.last_sequence.0
+        self.last_sequences.iter().map(|(_, sequence)| sequence.0).sum()
     }
 
     pub fn add_to_watermark(&self, watermark: &mut VersionVector) {
-        watermark.advance_to(self.origin, self.last_sequence);
+        watermark.extend(self.last_sequences.iter());
     }
 
-    /// Each copy keeps its timestamp, so it hides exactly the versions that the original hid.
+    /// Copies the entries of an exported file, with their timestamps and incarnations.
     pub fn copy_entries<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> Entries {
-        self.encode_deletions(entries.map(|entry| (entry, entry.timestamp())))
+        self.encode_deletions(entries.map(|entry| (entry, entry.timestamp(), entry.incarnation())))
     }
 
-    /// Copies each entry with the timestamp that it is paired with.
-    fn encode_deletions<'a>(
-        &mut self,
-        deletions: impl Iterator<Item = (Entry<'a>, Timestamp)>,
-    ) -> Entries {
-        let copy_entry = |(entry, timestamp): (Entry<'_>, Timestamp)| {
+    fn encode_deletions<'a>(&mut self, deletions: impl Iterator<Item = Deletion<'a>>) -> Entries {
+        let copy_entry = |(entry, timestamp, incarnation): Deletion<'_>| {
             let draft = build_draft(entry.operation(), entry.assistant(), entry.id());
-            self.encode_frame(draft, entry.cluster_id(), timestamp)
+            self.encode_frame(draft, entry.cluster_id(), timestamp, incarnation)
         };
         Entries::concat(&deletions.map(copy_entry).collect::<Vec<_>>())
     }
@@ -76,9 +69,15 @@ impl DeletionEncoder {
         cluster_id: ClusterId,
         now: Timestamp,
     ) -> Entries {
+        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let revoke_key = |id| {
             let id = format!("{id}{REVOCATION_SUFFIX}");
-            self.encode_frame(build_draft(OperationKind::Put, KEY_ASSISTANT, &id), cluster_id, now)
+            self.encode_frame(
+                build_draft(OperationKind::Put, KEY_ASSISTANT, &id),
+                cluster_id,
+                now,
+                incarnation,
+            )
         };
         Entries::concat(&ids.iter().map(revoke_key).collect::<Vec<_>>())
     }
@@ -88,15 +87,14 @@ impl DeletionEncoder {
         draft: EntryDraft<'_>,
         cluster_id: ClusterId,
         timestamp: Timestamp,
+        incarnation: Incarnation,
     ) -> Entries {
-        let mut builder = FrameBuilder::new(self.origin, None);
+        let origin = Origin { incarnation, replica: "restore".parse().expect("the name is valid") };
+        let mut builder = FrameBuilder::new(origin, None);
         builder.push_entry(draft);
-        self.last_sequence = self.last_sequence.next();
-        let frame = builder.finish_frame(Stamp {
-            cluster_id,
-            first_sequence: self.last_sequence,
-            timestamp,
-        });
+        let first_sequence = self.last_sequences.get(incarnation).next();
+        self.last_sequences.advance_to(origin, first_sequence);
+        let frame = builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
         // The entry has no sections, so only format 1 encodes it differently.
         if self.format_version == 1 { frame.to_format_1_deletion() } else { frame }
     }
@@ -140,15 +138,17 @@ fn find_replaced_deletes(frames: &Entries) -> HashSet<(Incarnation, Sequence)> {
     replaced
 }
 
-/// Yields the deletions of `frames`, each with the timestamp of its copy.
+/// Yields the deletions of `frames`. The incarnation of a copy directly follows the original's, so
+/// the copy hides the same versions, even among those with an equal timestamp.
 ///
 /// The backup may hold another attempt of a batch that deletes a memory and puts it again. That put
 /// has the delete's timestamp, so the copy is one nanosecond earlier and hides only older versions.
-fn iter_timed_deletions(frames: &Entries) -> impl Iterator<Item = (Entry<'_>, Timestamp)> {
+fn iter_timed_deletions(frames: &Entries) -> impl Iterator<Item = Deletion<'_>> {
     let replaced = find_replaced_deletes(frames);
     iter_deletions(frames).map(move |entry| {
         let is_replaced = replaced.contains(&entry.version().entry_id());
-        (entry, Timestamp(entry.timestamp().0.saturating_sub(is_replaced.into())))
+        let timestamp = Timestamp(entry.timestamp().0.saturating_sub(is_replaced.into()));
+        (entry, timestamp, Incarnation(entry.incarnation().0.wrapping_add(1)))
     })
 }
 
@@ -203,7 +203,7 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     let is_new = |entry: &Entry<'_>| !exported.contains(entry.incarnation(), entry.sequence());
     download
         .read_frames(|frames| {
-            let deletions = iter_timed_deletions(frames).filter(|(entry, _)| is_new(entry));
+            let deletions = iter_timed_deletions(frames).filter(|(entry, ..)| is_new(entry));
             writer.write_frames(&encoder.encode_deletions(deletions))
         })
         .await?;

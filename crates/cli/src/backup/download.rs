@@ -15,7 +15,7 @@ use recallstore_model::{Entries, ErrorCode, ReplicaName};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::archive::{FrameParser, check_format_version};
-use super::catch_up::{fetch_peer_statuses, wait_for_peer_entries, warn_about_lag};
+use super::catch_up::PeerWatermarks;
 use super::create_progress_bar;
 use crate::output::print_diagnostic;
 use crate::read::warn_about_unreached;
@@ -112,13 +112,13 @@ impl Download {
         let mut replicas = replicas.into_iter();
         loop {
             let (replica, status) = replicas.next().expect("a client has at least one URL");
-            let peers = match &status {
-                Some(status) => fetch_peer_statuses(client, status).await,
-                None => Vec::new(),
+            let mut peers = match &status {
+                Some(status) => PeerWatermarks::fetch_from_peers(client, status).await,
+                None => PeerWatermarks::default(),
             };
             // After a heal, a replica is ready and reaches its peers long before it has their writes.
-            if !arguments.allow_stale && !peers.is_empty() {
-                wait_for_peer_entries(client, &replica, &peers).await?;
+            if !arguments.allow_stale && status.is_some() {
+                peers.wait_for_entries(&replica, client.timeout()).await?;
             }
             let result = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await;
             match result.unwrap_or(Err(Error::Unavailable(Failure::Timeout(CONTROL_TIMEOUT)))) {
@@ -126,7 +126,7 @@ impl Download {
                     check_format_version(backup.source.format_version)?;
                     if let Some(status) = &status {
                         warn_about_unreached(status.name, &list_unreached_peers(status));
-                        warn_about_lag(status, &peers, &backup.source.watermark);
+                        peers.warn_about_lag(status, &backup.source.watermark);
                     }
                     return Ok(Self { backup, replica });
                 }
