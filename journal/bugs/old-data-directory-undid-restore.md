@@ -6,7 +6,8 @@
 
 **Cause.** `restored_at` was only in `replica.toml` and in the handshake. Data files have only the cluster id, which a restore keeps.
 
-**Fix.** A marker in `log/` records `restored_at`, and `serve` refuses a log without the right one. Until the first start the marker also has the number of restored files, which reveals a restored log that was copied over an old one.
+**Fix.** The header of each data file mixes `restored_at` into the cluster id, so `serve` refuses any file of the earlier cluster.
+The first attempt was a marker file in `log/`. A second tester defeated it by copying a restored directory that had already run over an old one, and a replica that lost the marker could not start.
 Judging entries by their timestamps would have refused valid logs on hosts with slow clocks.
 
 **Cost.** `replica.toml` has the new key `has_restore_marker`. Clusters that earlier releases restored have neither, and are not protected.

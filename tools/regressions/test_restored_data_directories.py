@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from tools.blackbox.tests.scenario import get_binary
-from tools.regressions.support import ApiClient, run_cli, run_cluster
+from tools.regressions.support import ApiClient, run_cluster
 
 
 async def read_start_outcome(cluster, replica):
@@ -37,12 +37,9 @@ async def test_a_restored_cluster_refuses_old_data(tmp_path, has_restored_log):
     (directory := tmp_path / "restored").mkdir()
     async with run_cluster(directory, replicas_per_region=2, backup=backup) as cluster:
         replica = cluster.replicas[1]
-        await cluster.run_until_success(replica, "backup", "create", directory / "backup")
         await replica.kill()
-        await replica.delete_data()
-        if has_restored_log:
-            arguments = "restore", "replica", directory / "backup", "--config", replica.config_path
-            (await run_cli(cluster, None, *arguments)).check_returncode()
+        if not has_restored_log:
+            await replica.delete_data()
         shutil.copytree(old_data, replica.data_directory, dirs_exist_ok=True)
         assert "another restored_at" in await read_start_outcome(cluster, replica)
 

@@ -15,6 +15,8 @@ pub struct ReplicaConfig {
     pub members: Vec<Member>,
     /// Distinguishes a restored cluster from the one whose log it continues.
     pub restored_at: Option<DateTime>,
+    /// See `Volume::restore_marker`.
+    pub restore_marker: u64,
     /// What the restore wrote, deletions included. The replica serves only if it holds all of it.
     pub restored_watermark: VersionVector,
     pub dimension: usize,

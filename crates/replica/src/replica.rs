@@ -94,7 +94,8 @@ impl Replica {
         disk: Arc<dyn Disk>,
         host: Arc<dyn Host>,
     ) -> StorageResult<Self> {
-        let volume = Volume { disk, cluster_id: config.cluster_id };
+        let volume =
+            Volume { disk, cluster_id: config.cluster_id, restore_marker: config.restore_marker };
         let mut snapshot = recover_snapshot(&volume, &config)?;
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();

@@ -22,7 +22,7 @@ pub struct ServerConfig {
     pub(crate) cluster_id: String,
     /// Set by `restore cluster`, in RFC 3339. Session tokens from before it are ignored.
     pub(crate) restored_at: Option<String>,
-    /// Whether each data directory records `restored_at`. Restores before 0.4.0 did not.
+    /// Whether the header of each data file records `restored_at`. Restores before 0.4.0 did not.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) has_restore_marker: bool,
     pub(crate) restored_watermark: Option<Watermark>,
@@ -151,9 +151,10 @@ impl ServerConfig {
         id.with_context(|| format!("cluster_id {:?} is not 16 hexadecimal digits", self.cluster_id))
     }
 
-    /// Returns the `restored_at` that the data directory must record.
-    pub fn parse_marked_restore(&self) -> Result<Option<DateTime>> {
-        Ok(self.parse_restored_at()?.filter(|_| self.has_restore_marker))
+    /// Returns the value for `Volume::restore_marker`.
+    pub fn parse_restore_marker(&self) -> Result<u64> {
+        let restored_at = self.parse_restored_at()?.filter(|_| self.has_restore_marker);
+        Ok(restored_at.map_or(0, |time| time.0.cast_unsigned()))
     }
 
     pub fn parse_restored_at(&self) -> Result<Option<DateTime>> {

@@ -20,7 +20,6 @@ mod peer_calls;
 mod queue_delay;
 mod random;
 mod resources;
-mod restore_marker;
 mod server;
 mod staged_restore;
 mod tenant;
@@ -36,6 +35,5 @@ pub use init::{
 };
 pub use random::generate_random_bytes;
 pub use resources::{compute_default_memory_budget, reserve_file_descriptors};
-pub use restore_marker::mark_restored_log;
 pub use server::run_server;
 pub use staged_restore::{STAGING_NAME, remove_staged_restore};

@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{Incarnation, Origin};
 use recallstore_replica::{Replica, ReplicaConfig, SystemDisk};
-use recallstore_storage::{Disk, Volume};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -21,7 +20,6 @@ use crate::memory_limit::{ReleaseFreeMemory, enforce_memory_limit};
 use crate::peer::{MAX_CONCURRENT_HANDSHAKES, Transport};
 use crate::random::generate_random_bytes;
 use crate::resources::Resources;
-use crate::restore_marker::check_restore_marker;
 use crate::staged_restore::remove_staged_restore;
 use crate::throttle::ThrottledDisk;
 use crate::tls::watch_certificates;
@@ -145,23 +143,19 @@ fn open_replica(
     let replica_config = ReplicaConfig {
         cluster_id: config.parse_cluster_id()?,
         origin: Origin { incarnation, replica: config.name },
+        restore_marker: config.parse_restore_marker()?,
         restored_at: config.parse_restored_at()?,
         restored_watermark: config.restored_watermark.as_ref().map(Into::into).unwrap_or_default(),
         members: config.members.clone(),
         dimension: config.dimension,
         settings: resources.build_settings(config),
     };
-    let open_on_disk = |disk: Arc<dyn Disk>| -> Result<Replica> {
-        let volume = Volume { disk: disk.clone(), cluster_id: replica_config.cluster_id };
-        check_restore_marker(&volume, config.parse_marked_restore()?)?;
-        Ok(Replica::open(replica_config, disk, host)?)
-    };
     let result = match config.tuning.compaction_bytes_per_second {
         Some(rate) => {
             let disk = Arc::new(ThrottledDisk::new(disk, rate));
-            open_on_disk(disk.clone()).inspect(|_| disk.enable_limit())
+            Replica::open(replica_config, disk.clone(), host).inspect(|_| disk.enable_limit())
         }
-        None => open_on_disk(Arc::new(disk)),
+        None => Replica::open(replica_config, Arc::new(disk), host),
     };
     result.with_context(describe_failure)
 }

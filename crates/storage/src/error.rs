@@ -33,6 +33,11 @@ pub enum StorageError {
     UnknownFormat { file: String, found: u32 },
     #[error("{file} belongs to cluster {found}, but this replica is in cluster {expected}")]
     WrongCluster { file: String, found: ClusterId, expected: ClusterId },
+    #[error(
+        "{file} belongs to another cluster, or to one with another restored_at; move the data \
+         directory away, and start with an empty one or with only this cluster's data"
+    )]
+    WrongRestore { file: String },
     #[error("disk I/O failed: {0}")]
     Io(io::Error),
 }

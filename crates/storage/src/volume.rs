@@ -41,9 +41,16 @@ impl Directory {
 pub struct Volume {
     pub disk: Arc<dyn Disk>,
     pub cluster_id: ClusterId,
+    /// The microseconds of `restored_at`, or zero. A restore keeps `cluster_id`, and the earlier
+    /// cluster's files would undo it, so file headers must differ by this value.
+    pub restore_marker: u64,
 }
 
 impl Volume {
+    fn get_header_id(&self) -> ClusterId {
+        ClusterId(self.cluster_id.0 ^ self.restore_marker)
+    }
+
     /// Writes the header of a log file.
     pub(crate) fn write_header(&self, file: &dyn File) -> StorageResult<()> {
         self.write_header_in(Directory::Log, file)
@@ -54,14 +61,14 @@ impl Volume {
         directory: Directory,
         file: &dyn File,
     ) -> StorageResult<()> {
-        let header = FileHeader::new(self.cluster_id, directory.format_version());
+        let header = FileHeader::new(self.get_header_id(), directory.format_version());
         Ok(file.write_all_at(&[bytemuck::bytes_of(&header)], 0)?)
     }
 
     /// Returns whether the header of a file that this replica uses is intact on the device.
     pub(crate) fn verify_stored_header(&self, file: &dyn File) -> bool {
         file.evict_range(0, FILE_HEADER_BYTES);
-        read_header(file).is_some_and(|header| header.cluster_id == self.cluster_id)
+        read_header(file).is_some_and(|header| header.cluster_id == self.get_header_id())
     }
 
     /// Returns the file's format version, or `None` if its header is corrupt. An intact header of
@@ -77,7 +84,10 @@ impl Volume {
         if directory == Directory::Log && header.format_version > DISK_FORMAT_VERSION {
             return Err(StorageError::UnknownFormat { file, found: header.format_version });
         }
-        if header.cluster_id != self.cluster_id {
+        if header.cluster_id != self.get_header_id() {
+            if self.restore_marker != 0 {
+                return Err(StorageError::WrongRestore { file });
+            }
             let (found, expected) = (header.cluster_id, self.cluster_id);
             return Err(StorageError::WrongCluster { file, found, expected });
         }

@@ -137,6 +137,7 @@ impl Simulation {
             origin: Origin { incarnation, replica: member.name },
             members: self.nodes[node].configured_members.clone(),
             restored_at: None,
+            restore_marker: 0,
             restored_watermark: Default::default(),
             dimension: self.parameters.dimension,
             settings: self.parameters.settings.clone(),

@@ -10,8 +10,7 @@ use recallstore_model::{
     ClusterId, DateTime, Entries, Incarnation, LogPosition, Timestamp, VersionVector,
 };
 use recallstore_server::{
-    STAGING_NAME, ServerConfig, generate_random_bytes, mark_restored_log, plan_cluster,
-    remove_staged_restore,
+    STAGING_NAME, ServerConfig, generate_random_bytes, plan_cluster, remove_staged_restore,
 };
 use recallstore_storage::{
     CachePolicy, Directory, Disk, FillingMarker, LogWriter, SystemDisk, Volume,
@@ -84,11 +83,11 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
         config_path.display()
     );
     let directory = &config.data_directory;
-    let mut log = StagedLog::create(directory, cluster_id)?;
+    let mut log = StagedLog::create(directory, cluster_id, config.parse_restore_marker()?)?;
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
     // The backup lacks writes that the lost disk confirmed, so it must not count toward a majority.
     log.volume.set_filling_marker(FillingMarker::Filling, true)?;
-    log.publish_log(config.parse_marked_restore()?)?;
+    log.publish_log()?;
     print_summary(&backup.header.source, &contents, false)?;
     let (name, config_path) = (config.name, quote_path(config_path));
     print_diagnostic(&format!(
@@ -118,7 +117,7 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
     fs::create_dir_all(&options.directory)?;
     let replica_directory = create_staging_directory(&options.directory)?;
     let directory = &replica_directory.path().join("data");
-    let mut log = StagedLog::create(directory, cluster_id)?;
+    let mut log = StagedLog::create(directory, cluster_id, DateTime::from(now).0.cast_unsigned())?;
     let mut encoder = DeletionEncoder::new(source.format_version);
     if let Some(mut deletions) = deletions {
         deletions
@@ -130,7 +129,7 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
         log.append_frames(&encoder.revoke_keys(&source.active_key_ids, cluster_id, now))?;
     }
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
-    log.publish_log(Some(now.into()))?;
+    log.publish_log()?;
     let mut watermark = VersionVector::from(&source.watermark);
     encoder.add_to_watermark(&mut watermark);
     let plan = plan_files(watermark.iter().collect())?;
@@ -169,7 +168,7 @@ struct StagedLog {
 }
 
 impl StagedLog {
-    fn create(data_directory: &Path, cluster_id: ClusterId) -> Result<Self> {
+    fn create(data_directory: &Path, cluster_id: ClusterId, restore_marker: u64) -> Result<Self> {
         let locked_disk = SystemDisk::open(data_directory)
             .with_context(|| format!("cannot open {}", data_directory.display()))?;
         for directory in Directory::ALL {
@@ -181,7 +180,11 @@ impl StagedLog {
         }
         remove_staged_restore(data_directory)?;
         let staging = create_staging_directory(data_directory)?;
-        let volume = Volume { disk: Arc::new(SystemDisk::open(staging.path())?), cluster_id };
+        let volume = Volume {
+            disk: Arc::new(SystemDisk::open(staging.path())?),
+            cluster_id,
+            restore_marker,
+        };
         let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
         let writer = LogWriter::new(volume.clone(), LogPosition(0), incarnation, SEGMENT_BYTES);
         let data_directory = data_directory.to_owned();
@@ -197,10 +200,7 @@ impl StagedLog {
             .with_context(|| format!("cannot write to {}", self.data_directory.display()))
     }
 
-    fn publish_log(self, restored_at: Option<DateTime>) -> Result<()> {
-        if let Some(restored_at) = restored_at {
-            mark_restored_log(&self.volume, restored_at)?;
-        }
+    fn publish_log(self) -> Result<()> {
         let name = Directory::Log.as_str();
         // A rename replaces only an empty directory.
         fs::rename(self.staging.path().join(name), self.data_directory.join(name))?;

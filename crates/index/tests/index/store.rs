@@ -54,7 +54,7 @@ pub struct Store {
 
 impl Store {
     pub fn new(disk: impl Disk + 'static, dimension: usize) -> Self {
-        let volume = Volume { disk: Arc::new(disk), cluster_id: ClusterId(1) };
+        let volume = Volume { disk: Arc::new(disk), cluster_id: ClusterId(1), restore_marker: 0 };
         let (log, runs, end, read_count) = Default::default();
         let tails = vec![Arc::new(IndexTail::new(end, dimension, 0))];
         Self { volume, log, runs, tails, end, read_count, read_limit: usize::MAX }

@@ -228,6 +228,7 @@ impl Harness {
             origin,
             members,
             restored_at: None,
+            restore_marker: 0,
             restored_watermark: Default::default(),
             dimension: DIMENSION,
             settings,

@@ -77,7 +77,7 @@ fn append_origins(cluster: &Cluster, replica: &ReplicaProcess, origin_count: usi
         frames.push(builder.finish_frame(stamp));
     }
     let disk = Arc::new(SystemDisk::open(&replica.directory.join("data"))?);
-    let volume = Volume { disk, cluster_id };
+    let volume = Volume { disk, cluster_id, restore_marker: 0 };
     let (log, incarnation) = (open_log(&volume)?, Incarnation(fastrand::u64(..)));
     let byte_count: usize = frames.iter().map(|frame| frame.byte_count()).sum();
     let mut writer = LogWriter::new(volume, log.end(), incarnation, byte_count as u64);
