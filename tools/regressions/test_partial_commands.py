@@ -27,3 +27,19 @@ async def test_a_refused_round_of_a_filter_delete(tmp_path, round_count, expecte
             result = await run_cli(cluster, None, *arguments, "--timeout=60")
         assert f"failed after {round_count} deletes" in result.stderr
         assert result.returncode == expected_status
+
+
+async def test_a_refused_batch_of_an_import(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica, memory = cluster.replicas[0], {"id": "note", "text": "tea"}
+        body = {"memories": [memory]}
+        stored = await ApiClient(cluster).commit_write(replica, "POST", "import", body)
+        status = await cluster.wait_until_ready(replica)
+        responses = {"/v1/status": status, f"/v1/assistants/{ASSISTANT}/import": stored}
+        lines = "\n".join(json.dumps(memory | {"assistant": name}) for name in (ASSISTANT, "bob"))
+        async with serve_mock_replica(lambda path: responses.get(path, REFUSAL)) as url:
+            arguments = "import", "-", f"--url={url}", "--timeout=5"
+            result = await run_cli(cluster, None, *arguments, stdin=lines)
+        assert "the import is incomplete" in result.stderr
+        # If the timeout interrupts an attempt, its outcome is unknown.
+        assert result.returncode == (1 if "refused: no peer" in result.stderr else 4), result

@@ -10,6 +10,8 @@ from tools.regressions.support import ASSISTANT, ApiClient, format_timestamped_k
 
 OPTIONS = {"replicas_per_region": 2, "tuning": {"memory_budget_mb": 64}}
 OVERSIZED_BODY_BYTES = 8_000_000
+# T1 covers only a ready replica, and a stall of the machine ends the readiness.
+REPEAT_CODES = {"ok", "replication_timeout", "catching_up"}
 
 
 @contextlib.asynccontextmanager
@@ -56,6 +58,8 @@ async def test_waiting_requests_of_a_revoked_key_miss_later_writes(tmp_path):
         responses = await asyncio.gather(*requests)
         assert [each.body for each in responses if each.body.get("memories")] == []
         assert await admin.get_memory(replica, "note")
+        # Only a stall of the test lets the wait for memory expire.
+        assert all(each.code == "unauthorized" or each.is_retryable for each in responses)
 
 
 async def test_a_submitted_write_does_not_commit_after_its_key_is_revoked(tmp_path):
@@ -74,7 +78,10 @@ async def test_a_submitted_write_does_not_commit_after_its_key_is_revoked(tmp_pa
             await admin.revoke_api_key(replica, key["id"])
             later = await admin.put_memory(replica, "later", "coffee")
             response = await put
-            assert response.code != "ok" or response.body["sequence"] < later["sequence"]
+            if response.code == "ok":
+                assert response.body["sequence"] < later["sequence"]
+            else:
+                assert response.code == "unauthorized" or response.is_retryable
 
 
 async def test_a_scoped_admin_can_retry_the_revocation_of_an_unreplicated_key(tmp_path):
@@ -106,7 +113,7 @@ async def test_a_rate_limit_refuses_only_a_write_without_a_stored_attempt(tmp_pa
             ("POST", "/v1/keys", {"role": "read"}),
         ):
             await client.commit_write(replica, *request, idempotency_key="stored")
-            assert "rate_limited" not in await send_burst(request, ["stored"] * 50)
+            assert await send_burst(request, ["stored"] * 50) <= REPEAT_CODES
             assert "rate_limited" in await send_burst(request, map(str, range(50)))
 
 
@@ -117,6 +124,6 @@ async def test_an_overload_does_not_refuse_a_committed_write(tmp_path):
         receipt = await client.commit_write(replica, *request, idempotency_key="stored")
         async with block_oversized_requests(cluster, replica, cluster.transport.endpoints.api_key):
             response = await client.send_once(replica, *request, idempotency_key="stored")
-        assert response.code != "overloaded"
+        assert response.code in REPEAT_CODES
         repeat = await client.commit_write(replica, *request, idempotency_key="stored")
         assert (repeat["id"], repeat["replayed"]) == (receipt["id"], True)
