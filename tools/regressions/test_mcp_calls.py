@@ -16,6 +16,9 @@ class McpHost:
     def send_message(self, **fields):
         self._process.stdin.write(json.dumps({"jsonrpc": "2.0", **fields}).encode() + b"\n")
 
+    def close_input(self):
+        self._process.stdin.close()
+
     def start_request(self, method, **parameters):
         self._last_request_id += 1
         self.send_message(id=self._last_request_id, method=method, params=parameters)
@@ -57,7 +60,8 @@ async def start_mcp_server(cluster):
         host.send_message(method="notifications/initialized")
         yield host
     finally:
-        process.kill()
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
         await process.communicate()
 
 
@@ -71,6 +75,17 @@ async def test_pipelined_call_sees_the_earlier_one(tmp_path):
         for request_id in request_ids:
             result = await host.receive_result(request_id)
             assert not result["isError"], result
+
+
+async def test_queued_calls_finish_after_the_end_of_the_input(tmp_path):
+    async with run_cluster(tmp_path) as cluster, start_mcp_server(cluster) as host:
+        with cluster.replicas[0].pause_process():
+            request_ids = [host.start_call("list_memories") for _ in range(100)]
+            host.close_input()
+            # `rmcp` waits for 5 s after the end of its input.
+            await asyncio.sleep(6)
+        for request_id in request_ids:
+            assert "content" in await host.receive_result(request_id)
 
 
 async def test_cancelled_write_is_not_sent_afterwards(tmp_path):

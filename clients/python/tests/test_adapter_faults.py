@@ -111,6 +111,37 @@ def test_cancelled_call_sends_no_further_attempt(
     assert len(writes) == 1
 
 
+async def test_async_add_uses_the_methods_of_a_subclass(client, assistant):
+    class RedactingStore(RecallVectorStore):
+        def add_documents(self, documents, **kwargs):
+            return super().add_documents([Document("redacted")], **kwargs)
+
+        async def aadd_documents(self, documents, **kwargs):
+            return await super().aadd_documents(documents, **kwargs)
+
+    store = RedactingStore(EMBEDDINGS, client=client, assistant=assistant)
+    (document,) = store.get_by_ids(await store.aadd_documents([Document("secret")]))
+    assert document.page_content == "redacted"
+
+
+def test_mem0_retry_does_not_restore_a_deleted_memory(client, other_client, assistant, mem0_config):
+    other_store = RecallMem0Store(other_client, assistant)
+
+    def delete_stored_memories(attempt):
+        (records,) = other_store.list()
+        if deleted_ids or not records:
+            return False
+        deleted_ids.append(records[0].id)
+        other_store.delete(records[0].id)
+        return True
+
+    deleted_ids = []
+    with refuse_writes(client, delete_stored_memories):
+        Memory.from_config(mem0_config).add("Tea in Oslo", user_id="ada")
+    ((record,),) = other_store.list()
+    assert record.id not in deleted_ids
+
+
 def test_each_write_of_an_adapter_fetches_the_time(vector_store, sent_attempts):
     for _ in range(5):
         vector_store.delete(["id"])
@@ -205,6 +236,16 @@ def test_item_with_many_vectors_is_replaced(client, assistant):
     for text_count in (501, 502):
         store.put(NAMESPACE, "key", {"texts": list(map(str, range(text_count)))})
         assert len(list(client.list_memories(Prefix(assistant)))) == text_count
+        assert len(store.get(NAMESPACE, "key").value["texts"]) == text_count
+    # Concurrent puts can leave further vectors of the key.
+    metadata = list(client.list_memories(Prefix(assistant), limit=2))[1].metadata
+    orphans = [
+        recallstore.Put(f"{index}/old", "", metadata=metadata, embedding=VECTOR)
+        for index in range(1, 600)
+    ]
+    client.write_batch(f"{assistant}.users.ada.", orphans)
+    store.delete(NAMESPACE, "key")
+    assert list(client.list_memories(Prefix(assistant))) == []
 
 
 def test_item_with_a_zero_vector_has_no_score(client, assistant):

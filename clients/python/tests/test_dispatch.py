@@ -10,7 +10,14 @@ from pathlib import Path
 
 import pytest
 
-from recallstore import RefusedError, SessionWriteLostError, UnavailableError, UnknownOutcomeError
+from recallstore import (
+    Delete,
+    Put,
+    RefusedError,
+    SessionWriteLostError,
+    UnavailableError,
+    UnknownOutcomeError,
+)
 from recallstore._dispatch import Dispatcher
 from recallstore._session import Session
 from recallstore._settings import load_settings
@@ -45,6 +52,10 @@ class Simulation:
 
     def run_write(self, results, assistant="a", **options):
         return self.run_steps(self.session.delete_memory(assistant, "m", **options), results)
+
+    def run_put(self, results, **options):
+        steps = self.session.put_memory("a", "m", "text", durability="region", **options)
+        return self.run_steps(steps, results)
 
     def run_update(self, results, id="m"):
         return self.run_steps(self.session.put_memory("a", id, "text", if_match="*"), results)
@@ -210,7 +221,7 @@ def test_erase_delete_by_filter_and_new_key_fetch_the_time():
 def test_update_follows_a_successful_repeat_of_an_unknown_write(key):
     simulation = Simulation()
     with pytest.raises(UnknownOutcomeError):
-        simulation.run_write(itertools.repeat("lost"), idempotency_key=key)
+        simulation.run_put(itertools.repeat("lost"), idempotency_key=key)
     original = simulation.attempts[-1]
     simulation.run_update(["ok"], "other-id")
     with pytest.raises(UnavailableError, match="the update was not sent"):
@@ -220,18 +231,29 @@ def test_update_follows_a_successful_repeat_of_an_unknown_write(key):
     repeat, update = simulation.attempts
     for name in ("Idempotency-Key", "Recall-Key-Time", "Recall-Token", "Recall-First-Attempt"):
         assert repeat.get(name) == original.get(name)
+    assert "Recall-Durability" not in repeat
     assert "If-Match" in update
     simulation.run_update(["ok"])
+
+
+def test_unknown_write_with_a_delete_is_not_repeated():
+    simulation = Simulation()
+    batch = simulation.session.write_batch("a", [Put("m", "text"), Delete("other-id")])
+    for steps in (simulation.session.delete_memory("a", "m"), batch):
+        with pytest.raises(UnknownOutcomeError):
+            simulation.run_steps(steps, itertools.repeat("lost"))
+        simulation.run_update(["ok", "ok"])
+        assert "If-Match" in simulation.attempts[0]
 
 
 def test_refused_superseded_or_expired_write_is_not_repeated():
     simulation = Simulation()
     with pytest.raises(UnavailableError):
-        simulation.run_write(itertools.repeat("no_peer"))
+        simulation.run_put(itertools.repeat("no_peer"))
     simulation.run_update(["ok"])
     for is_expired in (False, True):
         with pytest.raises(UnknownOutcomeError):
-            simulation.run_write(itertools.repeat("lost"))
+            simulation.run_put(itertools.repeat("lost"))
         if is_expired:
             simulation.time += 3601
         else:

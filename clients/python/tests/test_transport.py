@@ -73,8 +73,11 @@ def test_forked_process_does_not_wait_for_the_locks_of_its_parent(url):
 
 
 def test_timeout_ends_a_call_whose_response_arrives_slowly(url):
+    started_at = time.monotonic()
     with Client(url, "key", timeout=0.5) as client, pytest.raises(UnavailableError):
         client.get_memory("a", "slow")
+    # The whole response takes over 10 s.
+    assert time.monotonic() - started_at < 10
 
 
 @pytest.mark.parametrize("status", ["413", "431"])

@@ -130,7 +130,8 @@ impl Request {
             session_token: self.session_token.clone(),
             attempts: (self.attempts.as_ref()).map(|attempts| attempts.lock().to_repeat().into()),
             write_set: self.write_set.clone(),
-            durability: self.durability.clone(),
+            // A cut-off region could not confirm a copy in another region.
+            durability: None,
             if_match: self.if_match.clone(),
             ..*self
         }

@@ -131,7 +131,8 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_memory_request(Method::DELETE, assistant, id)?;
-        let request = request.with_write_set(WriteSet::for_replacement(assistant, id));
+        let write_set = WriteSet { has_delete: true, ..WriteSet::for_replacement(assistant, id) };
+        let request = request.with_write_set(write_set);
         self.send_request(request.into_write(options)?).await
     }
 
@@ -144,6 +145,7 @@ impl Session {
     ) -> Result<BatchResponse<'static>, Error> {
         let mut write_set = WriteSet::new(assistant);
         for operation in &batch.operations {
+            write_set.has_delete |= matches!(operation.op, BatchOperationKind::Delete);
             let ids = match operation.op {
                 BatchOperationKind::Add => continue,
                 BatchOperationKind::Put | BatchOperationKind::Delete => &mut write_set.replaced_ids,
@@ -330,7 +332,7 @@ impl Session {
         }
     }
 
-    /// Repeats the client's unresolved puts and deletes of the ids that `write_set` updates.
+    /// Repeats the client's unresolved puts of the ids that `write_set` updates.
     async fn resolve_writes(&self, write_set: &WriteSet, started_at: Instant) -> Result<(), Error> {
         let writes = &self.client.cluster.unresolved_writes;
         let find_write = || writes.lock().find_write(write_set);

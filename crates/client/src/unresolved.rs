@@ -1,7 +1,8 @@
-//! The puts and deletes whose calls ended with an attempt in doubt.
+//! The puts whose calls ended with an attempt in doubt.
 //!
 //! Such an attempt starts a generation of its id, which overrides every update of the previous one,
 //! even a later update. So the client repeats the write before it updates that id.
+//! It never repeats a delete, which would remove the updates that others have made since.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub(crate) struct WriteSet {
     pub replaced_ids: Vec<String>,
     pub updated_ids: Vec<String>,
     pub is_erase: bool,
+    pub has_delete: bool,
 }
 
 impl WriteSet {
@@ -146,7 +148,7 @@ impl Drop for OutcomeGuard<'_> {
         if self.is_acknowledged && (replaces_ids || write_set.is_erase) {
             let timestamp = self.request.get_key_timestamp();
             self.writes.lock().remove_matches(write_set, |write| write.timestamp <= timestamp);
-        } else if replaces_ids && self.request.is_in_doubt() {
+        } else if replaces_ids && !write_set.has_delete && self.request.is_in_doubt() {
             self.writes.lock().record_write(self.request);
         }
     }

@@ -31,13 +31,16 @@ class Request(msgspec.Struct):
     """The ids of its puts and deletes."""
     updated_ids: Sequence[str] = ()
     is_erase: bool = False
+    has_delete: bool = False
     min_watermark: dict[str, int] | None = None
     """A successful response without one of these entries counts as a refusal."""
 
     def build_repeat(self) -> "Request":
         """Returns the same write, with its key, timestamp and token, for another call."""
         assert self.write
-        return msgspec.structs.replace(self, write=self.write.build_repeat())
+        # A cut-off region could not confirm a copy in another region.
+        headers = [header for header in self.headers if header[0] != b"Recall-Durability"]
+        return msgspec.structs.replace(self, headers=headers, write=self.write.build_repeat())
 
     def get_class(self) -> RequestClass:
         # Replicas before 0.4.0 ignore the time of an opaque key, so a stall must not copy it.

@@ -176,7 +176,7 @@ class Session:
     ) -> Steps[Receipt]:
         """Deletes the memory `id`. Succeeds also if it is absent."""
         request = build_request(b"DELETE", assistant, MEMORY_PATH, id=id)
-        request.replaced_ids = [id]
+        request.replaced_ids, request.has_delete = [id], True
         return self._send_write(request, Receipt, **options)
 
     def write_batch(
@@ -188,6 +188,7 @@ class Session:
         request = build_request(b"POST", assistant, "/batch", {"operations": encoded})
         request.replaced_ids = select_ids(encoded, "put", "delete")
         request.updated_ids = select_ids(encoded, "update")
+        request.has_delete = bool(select_ids(encoded, "delete"))
         return (yield from self._send_write(request, BatchResponse, **options)).receipts
 
     def delete_matching(
@@ -359,7 +360,7 @@ class Session:
         except RefusedError:
             raise
         except BaseException:
-            if request.replaced_ids and request.is_in_doubt():
+            if request.replaced_ids and not request.has_delete and request.is_in_doubt():
                 unresolved_writes.record_write(request, self.token)
             raise
         unresolved_writes.record_acknowledgement(request)
@@ -373,7 +374,7 @@ class Session:
             envelope, _ = yield from self.dispatcher.dispatch_request(repeat, started_at)
         except (UnavailableError, UnknownOutcomeError) as error:
             raise UnavailableError(
-                "the update was not sent, because an earlier put or delete of its id has an "
+                "the update was not sent, because an earlier put of its id has an "
                 f"unknown outcome, and its repeat failed: {error}",
                 error.code if isinstance(error, UnavailableError) else UNAVAILABLE,
             ) from error

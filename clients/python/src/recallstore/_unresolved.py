@@ -1,7 +1,8 @@
-"""The puts and deletes whose calls ended with an attempt in doubt.
+"""The puts whose calls ended with an attempt in doubt.
 
 Such an attempt starts a generation of its id, which overrides every update of the previous one,
 even a later update. So the client repeats the write before it updates that id.
+It never repeats a delete, which would remove the updates that others have made since.
 """
 
 from collections import deque

@@ -29,14 +29,13 @@ class RecallVectorStore(VectorStore):
     Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines.
     """
 
-    # `aadd_documents` calls `aadd_texts`.
-    aadd_texts = propagate_cancellation(VectorStore.aadd_texts)
-    adelete = propagate_cancellation(VectorStore.adelete)
-
     def __init__(self, embedding: Embeddings, *, client: Client, assistant: str) -> None:
         self._embedding = embedding
         self._client = client
         self._assistant = assistant
+        # LangChain routes between these methods by which of them a class overrides.
+        for name in ("aadd_texts", "aadd_documents", "adelete"):
+            setattr(self, name, propagate_cancellation(getattr(self, name)))
 
     @property
     def embeddings(self) -> Embeddings:

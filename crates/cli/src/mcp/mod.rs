@@ -42,13 +42,13 @@ pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result
     check_assistant(&assistant)?;
     let (session, call_lock) = (client.create_session()?, Arc::new(Mutex::new(())));
     let server = MemoryServer { assistant, session, call_lock: Arc::clone(&call_lock) };
-    let (mut request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
+    let (request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
     let (response_writer, response_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
-    tokio::spawn(async move {
-        let result = transport::forward_requests(&mut request_writer).await;
-        // `rmcp` cancels the queued calls a few seconds after `request_writer` is dropped.
-        drop(call_lock.lock().await);
-        result
+    tokio::spawn(transport::forward_requests(request_writer));
+    // `rmcp` cancels the queued calls a few seconds after the end of its input.
+    let request_reader = transport::delay_end_of_input(request_reader, async move {
+        // This task starts after those of all calls.
+        let _ = tokio::spawn(async move { drop(call_lock.lock().await) }).await;
     });
     let serve = async {
         let service = server.serve((request_reader, response_writer)).await;

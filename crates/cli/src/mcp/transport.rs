@@ -5,11 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
+use futures_util::future::{MaybeDone, maybe_done};
 use rmcp::transport::async_rw::DEFAULT_MAX_LINE_LENGTH;
 use serde_json::Value;
 use serde_json::value::{RawValue, to_raw_value};
-use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::io::{
+    AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader, ReadBuf,
+};
 
 /// The arguments of type `JsonObject`.
 const OBJECT_ARGUMENTS: [&str; 3] = ["filter", "metadata", "metadata_patch"];
@@ -30,6 +35,26 @@ pub async fn forward_requests(server: impl AsyncWrite + Unpin) -> io::Result<()>
 /// Copies `server` to standard output until either closes.
 pub async fn forward_responses(server: impl AsyncRead + Unpin) -> io::Result<()> {
     forward_lines(server, tokio::io::stdout(), u64::MAX, &["result"], fill_structured_content).await
+}
+
+/// Runs `barrier` once all of `input` has been read, and reports the end only after that.
+pub fn delay_end_of_input(
+    input: impl AsyncRead + Unpin,
+    barrier: impl Future<Output = ()>,
+) -> impl AsyncRead + Unpin {
+    input.chain(DelayedEnd(Box::pin(maybe_done(barrier))))
+}
+
+struct DelayedEnd<F: Future>(Pin<Box<MaybeDone<F>>>);
+
+impl<F: Future> AsyncRead for DelayedEnd<F> {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        _: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.0.as_mut().poll(context).map(Ok)
+    }
 }
 
 fn normalize_arguments(arguments: &mut Members) -> Option<()> {

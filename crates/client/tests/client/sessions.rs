@@ -99,3 +99,33 @@ async fn token_of_each_of_seven_concurrent_writes_is_kept() {
         assert!(session.token().export().contains(&token), "the session dropped the token {token}");
     }
 }
+
+/// A known issue: the session's next read is then told of the same loss again.
+#[tokio::test]
+#[should_panic(expected = "the token names the lost write again")]
+async fn concurrent_write_does_not_restore_a_lost_write_in_the_token() {
+    let (mut replica, key) = (MockReplica::start(None), TokenKey([7; 32]));
+    let mut lost = Token::default();
+    lost.record_write(Incarnation(1), Sequence(1));
+    let client = Client::new([&replica.url], "key", build_untimed_options()).unwrap();
+    let session = client.resume_session(SessionToken::import(&lost.encode(&key)).unwrap());
+    let write = spawn_write(&session);
+    let write_request = replica.receive_request().await;
+
+    let search = spawn_search(&session);
+    let body = serde_json::json!({
+        "error": {"code": "session_write_lost", "message": "", "outcome": "refused", "retryable": false},
+        "replica": "r1-1", "token": Token::default().encode(&key), "watermark": {},
+    });
+    replica.receive_request().await.send_response(410, body);
+    search.await.unwrap().unwrap_err();
+    let names_lost_write =
+        || Token::decode(&session.token().export(), &key).unwrap().includes_token(&lost);
+    assert!(!names_lost_write());
+
+    let mut extended = lost.clone();
+    extended.record_write(Incarnation(2), Sequence(1));
+    write_request.send_success(&extended.encode(&key));
+    write.await.unwrap().unwrap();
+    assert!(!names_lost_write(), "the token names the lost write again");
+}

@@ -1,10 +1,18 @@
-//! A put or delete with an unknown outcome would override a later update of its id.
+//! A put with an unknown outcome would override a later update of its id.
 
-use recallstore_client::{ClientOptions, Error, ErrorCode, Session};
+use recallstore_client::{ClientOptions, Durability, Error, ErrorCode, Session, WriteOptions};
 use serde_json::value::RawValue;
 use tokio::task::JoinHandle;
 
 use crate::mock::*;
+
+fn spawn_put(session: &Session) -> JoinHandle<Result<(), Error>> {
+    let session = session.clone();
+    tokio::spawn(async move {
+        let options = WriteOptions { durability: Durability::Region, ..Default::default() };
+        session.put_memory("assistant", "id", &Default::default(), options).await.map(drop)
+    })
+}
 
 fn spawn_update(session: &Session, id: &'static str) -> JoinHandle<Result<(), Error>> {
     let session = session.clone();
@@ -30,7 +38,7 @@ async fn check_update_is_sent_first(
 async fn update_follows_a_successful_repeat_of_a_cancelled_write() {
     let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
     let ([mut replica], session) = start_replicas(options);
-    let write = spawn_write(&session);
+    let write = spawn_put(&session);
     let cancelled = replica.receive_request().await;
     write.abort();
     write.await.unwrap_err();
@@ -44,6 +52,7 @@ async fn update_follows_a_successful_repeat_of_a_cancelled_write() {
     let repeat = replica.receive_request().await;
     assert!(repeat.get_key() == cancelled.get_key() && !repeat.is_first_attempt());
     assert_eq!(repeat.get_header("recall-token"), None);
+    assert_eq!(repeat.get_header("recall-durability"), None);
     repeat.send_success("repeat");
     let request = replica.receive_request().await;
     assert_eq!(request.get_header("recall-token").unwrap(), "update,repeat");
@@ -57,7 +66,7 @@ async fn refused_or_superseded_write_is_not_repeated() {
     let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
     let ([mut replica], session) = start_replicas(options);
     for error_code in [Some(ErrorCode::ReplicationTimeout), None, Some(ErrorCode::NoPeer)] {
-        let write = spawn_write(&session);
+        let write = spawn_put(&session);
         let request = replica.receive_request().await;
         match error_code {
             Some(code) => request.send_error(code),
@@ -65,5 +74,15 @@ async fn refused_or_superseded_write_is_not_repeated() {
         }
         assert_eq!(write.await.unwrap().is_err(), error_code.is_some());
     }
+    check_update_is_sent_first(&mut replica, &session, "id").await;
+}
+
+#[tokio::test]
+async fn unknown_delete_is_not_repeated() {
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let ([mut replica], session) = start_replicas(options);
+    let delete = spawn_write(&session);
+    replica.receive_request().await.send_error(ErrorCode::ReplicationTimeout);
+    assert!(matches!(delete.await.unwrap(), Err(Error::Unknown(_))));
     check_update_is_sent_first(&mut replica, &session, "id").await;
 }

@@ -8,6 +8,8 @@ from recallstore import PartialWriteError, UnknownOutcomeError
 
 insert_errors: ContextVar[dict[str, Exception | None]] = ContextVar("insert_errors")
 """For each memory id of the current `Memory.add`, why its insert failed, or `None`."""
+stored_ids: ContextVar[set[str]] = ContextVar("stored_ids")
+"""The ids of its acknowledged memories. An insert can still fail after that."""
 
 
 def may_have_written(error: Exception | None) -> bool:
@@ -29,23 +31,25 @@ def record_insert(ids: Sequence[str]) -> Iterator[None]:
 @contextlib.contextmanager
 def report_failed_inserts(*args: object, **kwargs: object) -> Iterator[None]:
     errors: dict[str, Exception | None] = {}
-    context_token = insert_errors.set(errors)
+    stored: set[str] = set()
+    errors_token, stored_token = insert_errors.set(errors), stored_ids.set(stored)
     try:
         yield
     except Exception:
-        raise_partial_write(errors)
+        raise_partial_write(errors, stored)
         raise
     finally:
-        insert_errors.reset(context_token)
-    raise_partial_write(errors)
+        insert_errors.reset(errors_token)
+        stored_ids.reset(stored_token)
+    raise_partial_write(errors, stored)
 
 
-def raise_partial_write(errors: dict[str, Exception | None]) -> None:
+def raise_partial_write(errors: dict[str, Exception | None], stored: set[str]) -> None:
     """Raises if an insert has failed, unless mem0's own error is right that nothing was stored."""
     failures = {id: error for id, error in errors.items() if error}
     if failures and any(map(may_have_written, errors.values())):
         cause = next(iter(failures.values()))
         raise PartialWriteError(
-            f"the add stored the memories {[id for id in errors if id not in failures]}, "
-            f"but not certainly {list(failures)}: {cause}"
+            f"the add stored the memories {sorted(stored)}, "
+            f"but the inserts of {list(failures)} failed: {cause}"
         ) from cause

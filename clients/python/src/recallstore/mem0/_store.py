@@ -20,7 +20,7 @@ from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
 from recallstore.mem0._bulk_deletes import current_bulk_delete
-from recallstore.mem0._failed_inserts import record_insert
+from recallstore.mem0._failed_inserts import record_insert, stored_ids
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
 from recallstore.mem0._layout import (
     ENTITY_COLLECTION_SUFFIX,
@@ -120,12 +120,15 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     ) -> None:
         layout = self._open_layouts()[0]
         operations = defaultdict(list)
+        stored = stored_ids.get(set())
         for id, vector, payload in zip(ids, vectors, payloads, strict=True):
             # An add must not wait for reads from a region that is now cut off.
             check_scope(payload, self._find_memory(id, for_update=False))
             text, metadata = split_payload(payload)
             operation = Put(id, text, metadata=metadata, embedding=vector)
-            operations[layout.get_partition(payload)].append(operation)
+            # mem0 repeats a failed insert, and a second put would undo a delete of the first.
+            if id not in stored:
+                operations[layout.get_partition(payload)].append(operation)
         if len(set(ids)) < len(ids):
             raise ValueError(f"ids has {len(ids)} elements, but only {len(set(ids))} distinct ones")
         payloads_by_id = dict(zip(ids, payloads, strict=True))
@@ -133,6 +136,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         with report_partial_writes():
             for partition, puts in operations.items():
                 write_operations(self._client, partition, puts)
+                stored.update(put.id for put in puts)
             layout.write_locators(payloads_by_id)
 
     def search(
