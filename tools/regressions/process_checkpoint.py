@@ -76,8 +76,16 @@ def iter_page_addresses(process_path: Path) -> Iterator[int]:
                     yield address
 
 
-def list_files(directory: Path) -> list[Path]:
-    return [path for path in directory.rglob("*") if path.is_file()]
+def read_files(directory: Path) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def revert_files(directory: Path, files: dict[Path, bytes]) -> None:
+    """Existing files keep their inodes, as with a snapshot of the block device."""
+    for path in read_files(directory).keys() - files.keys():
+        path.unlink()
+    for path, content in files.items():
+        path.write_bytes(content)
 
 
 @contextlib.contextmanager
@@ -86,7 +94,7 @@ def revert_on_exit(process_path: Path, data_directory: Path) -> Iterator[None]:
     with stop_idle_process(process_path) as saved_threads:
         addresses = iter_page_addresses(process_path)
         pages = {address: os.pread(memory, PAGE_BYTES, address) for address in addresses}
-        files = {path: path.read_bytes() for path in list_files(data_directory)}
+        files = read_files(data_directory)
     yield
     with stop_idle_process(process_path) as threads:
         if threads.keys() != saved_threads.keys():
@@ -96,10 +104,7 @@ def revert_on_exit(process_path: Path, data_directory: Path) -> Iterator[None]:
         for thread_id, registers in saved_threads.items():
             registers[RESULT_INDEX] = -errno.EINTR
             send_ptrace_request(PTRACE_SETREGS, thread_id, registers)
-        for path in set(list_files(data_directory)) - files.keys():
-            path.unlink()
-        for path, content in files.items():
-            path.write_bytes(content)
+        revert_files(data_directory, files)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ from tools.blackbox.harness.faults import partition_links
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.member_changes import REFUSAL_TIMEOUT_S, is_acknowledged
 from tools.regressions.partitions import partition_regions
+from tools.regressions.process_checkpoint import read_files, revert_files
 from tools.regressions.support import (
     ApiClient,
     kill_replicas,
@@ -51,9 +52,10 @@ async def test_update_on_old_disks_survives_version_that_its_session_has_read(tm
         client, region, writer = ApiClient(cluster), cluster.get_region("r1"), cluster.replicas[2]
         await client.put_memory(writer, "drink", "tea")
         await cluster.wait_until_replicated()
+        snapshots = {}
         for replica in region:
             with replica.pause_process():
-                await replica.save_copy()
+                snapshots[replica] = read_files(replica.data_directory)
         await client.put_memory(writer, "drink", "coffee")
         await purge_replicas(cluster)
         token = (await client.get_memory(writer, "drink"))["token"]
@@ -65,7 +67,7 @@ async def test_update_on_old_disks_survives_version_that_its_session_has_read(tm
         async with partition_regions(cluster):
             await kill_replicas(region)
             for replica in region:
-                await replica.restore_copy()
+                revert_files(replica.data_directory, snapshots[replica])
                 replica.start()
             is_patched = await poll_until(try_patch_memory, REFUSAL_TIMEOUT_S)
         memory = await client.get_memory(writer, "drink")
