@@ -14,4 +14,4 @@ A timeout was rejected, because it cannot distinguish a corrupt entry from a slo
 
 **Open.** If the entry belongs to the holder's running origin, its later writes get no second copy, so created keys can write on neither replica.
 
-**Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/test_damage_with_member_down.py`, and the simulator's `readiness.rs`.
+**Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/test_damage_with_member_down.py`.

@@ -1,8 +1,8 @@
 //! R4: whom a starting replica must hear from, and what it must fetch, before it serves.
 
-use recallstore_model::ErrorCode::{CatchingUp, NoPeer, Repairing};
+use recallstore_model::ErrorCode::{CatchingUp, NoPeer};
 use recallstore_replica::{Directory, Worker};
-use recallstore_simulator::{Crash, DiskFaults, Parameters, Simulation};
+use recallstore_simulator::{Crash, Parameters, Simulation};
 
 use crate::{SECOND, UNTIL_HEALED, build_patch, execute_operation, put_memories};
 
@@ -164,38 +164,6 @@ fn links_that_keep_failing_do_not_prolong_a_catch_up() {
     }
     assert_eq!(cluster.put_memory(2, "food", "rice"), Ok(()));
     cluster.check_recovery();
-}
-
-/// The replica waited for a corrupt entry, so that its only peer had no second copy.
-#[test]
-fn a_replica_behind_a_corrupt_entry_takes_writes_and_keeps_refusing_reads() {
-    for is_restarted in [true, false] {
-        let mut parameters = Parameters::for_script(&[3]);
-        parameters.settings.protocol.recent_frame_bytes = 0;
-        let mut cluster = Simulation::new(parameters);
-        cluster.wait_for_convergence();
-        cluster.fill_disk(1, 0);
-        put_memories(&mut cluster, 2, 100);
-        cluster.put_memory(2, "drink", "tea").unwrap();
-        cluster.run_for(5 * SECOND);
-        cluster.crash_process(2, Crash::Kill);
-        let names = cluster.list_files(0, Directory::Log);
-        let last_segment = names.iter().rposition(|name| name.ends_with(".log")).unwrap();
-        cluster.flip_bit(0, Directory::Log, last_segment, -1);
-        cluster.set_disk_faults(1, DiskFaults::default());
-        if is_restarted {
-            cluster.crash_process(1, Crash::Kill);
-            cluster.start_process(1);
-        }
-        cluster.run_for(40 * SECOND);
-        assert_eq!(cluster.get_text(1, "drink"), Err(Repairing));
-        // The link of the stalled stream is closed and opened again every few seconds.
-        assert!((0..5).any(|_| {
-            cluster.run_for(SECOND / 2);
-            cluster.put_memory(1, "food", "rice").is_ok()
-        }));
-        cluster.check_recovery();
-    }
 }
 
 /// A lost parent was awaited again whenever a member was unreachable.
