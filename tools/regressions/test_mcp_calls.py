@@ -78,12 +78,11 @@ async def test_pipelined_call_sees_the_earlier_one(tmp_path):
 
 
 async def test_queued_calls_finish_after_the_end_of_the_input(tmp_path):
-    async with run_cluster(tmp_path) as cluster, start_mcp_server(cluster) as host:
-        with cluster.replicas[0].pause_process():
-            request_ids = [host.start_call("list_memories") for _ in range(100)]
-            host.close_input()
-            # `rmcp` waits for 5 s after the end of its input.
-            await asyncio.sleep(6)
+    # The writes take longer than the 5 s for which `rmcp` waits after the end of its input.
+    options = {"region_count": 2, "replicas_per_region": 1, "region_delay_s": 0.05}
+    async with run_cluster(tmp_path, **options) as cluster, start_mcp_server(cluster) as host:
+        request_ids = [host.start_call("add_memory", text="text") for _ in range(100)]
+        host.close_input()
         for request_id in request_ids:
             assert "content" in await host.receive_result(request_id)
 
