@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::backup::restore_pair;
 use crate::support::*;
 
-const FORMAT_VERSIONS: [u32; 2] = [1, 2];
+const FORMAT_VERSIONS: [u32; 3] = [1, 2, 3];
 
 fn locate_fixture(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
@@ -40,9 +40,9 @@ fn check_answers(cluster: &Cluster, fixture: &Path) {
 }
 
 /// A periodic purge would be due at once, and its merging updates would race with the checks.
-fn start_without_purge(cluster: &Cluster) {
-    // The latest timestamp in the fixture of format 2, which has the merged memories.
-    const PURGE_MARKER: &str = "2edad90000000000.erased";
+fn start_without_purge(cluster: &Cluster, fixture: &Path) {
+    // These are close to the latest timestamps, which in format 2 are 50 years ahead.
+    let purge_time = if fixture.ends_with("format-2") { "2edad900" } else { "190253c0" };
     for replica in cluster.replicas() {
         replica.set_tuning("erasure_deadline_seconds", Some(1 << 30));
         let directory = replica.directory.join("data/log");
@@ -51,7 +51,7 @@ fn start_without_purge(cluster: &Cluster) {
         if let Some(path) = paths.find(|path| path.extension() == Some("erased".as_ref())) {
             fs::remove_file(path).unwrap();
         }
-        fs::write(directory.join(PURGE_MARKER), "").unwrap();
+        fs::write(directory.join(format!("{purge_time}00000000.erased")), "").unwrap();
     }
     cluster.start_replicas().unwrap();
 }
@@ -70,7 +70,7 @@ fn start_upgraded_pair(fixture: &Path) -> Cluster {
             fs::copy(file.path(), target.join(file.file_name())).unwrap();
         }
     }
-    start_without_purge(&cluster);
+    start_without_purge(&cluster, fixture);
     cluster
 }
 
@@ -107,7 +107,7 @@ fn check_data_directory(version: u32) {
 fn the_backup_and_its_deletions_restore_to_the_same_answers() {
     for fixture in &FORMAT_VERSIONS.map(locate_fixture) {
         let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");
-        start_without_purge(&cluster);
+        start_without_purge(&cluster, fixture);
         check_answers(&cluster, fixture);
     }
 }
