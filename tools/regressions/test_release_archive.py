@@ -7,12 +7,9 @@ import tarfile
 import zipfile
 from pathlib import Path
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
-
 SCRIPT_PATH = Path(__file__).parents[2] / "scripts/build-release"
 
 
-@mark_known_issue("the archive lacks the changelog")
 def test_release_archive_has_the_upgrade_steps(tmp_path):
     wheel_path = tmp_path / "recallstore_server-0.whl"
     with zipfile.ZipFile(wheel_path, "w") as wheel:
@@ -32,5 +29,4 @@ def test_release_archive_has_the_upgrade_steps(tmp_path):
     with tarfile.open(archive_path) as archive:
         file_names = {Path(name).name for name in archive.getnames()}
     assert "README.md" in file_names
-    with check_promise():
-        assert "CHANGELOG.md" in file_names
+    assert "CHANGELOG.md" in file_names
