@@ -7,7 +7,14 @@ import pytest
 from tools.blackbox.harness.disk import BLOCK_BYTES
 from tools.regressions.entry_loss import corrupt_entries
 from tools.regressions.known_issues import check_promise, mark_known_issue
-from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cli, run_cluster
+from tools.regressions.support import (
+    ApiClient,
+    kill_replicas,
+    poll_until,
+    purge_replicas,
+    run_cli,
+    run_cluster,
+)
 
 
 @mark_known_issue("a salvage file stops compaction until every member has answered")
@@ -104,7 +111,12 @@ async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
             assert (await ApiClient(cluster, "bob").send_once(holder, *request)).code == "ok"
 
         await wait_for_promise(assert_write_succeeds)
-        assert (await client.send_once(restarted, "GET", "memories/corrupt")).status == 503
+
+        async def is_read_answered():
+            return not (await client.send_once(restarted, "GET", "memories/corrupt")).is_retryable
+
+        # The refusal must outlast the reconnections of the stalled link, and their timeout of 10 s.
+        assert not await poll_until(is_read_answered, 20)
         absent.start()
         assert await client.get_memory(restarted, "corrupt")
 

@@ -3,6 +3,7 @@
 import os
 
 from tools.blackbox.tests.scenario import KIB, isolate_region
+from tools.regressions.entry_loss import corrupt_entries
 from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
@@ -113,3 +114,27 @@ async def test_stalled_region_does_not_block_purge_in_other_region(tmp_path, wai
             assert [replica.find_files(SECRET.encode()) for replica in healthy] == [[], []]
 
         await wait_for_promise(assert_text_is_purged)
+
+
+async def test_stale_replica_takes_writes_despite_corrupt_entry_in_its_backlog(tmp_path):
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        holder, stale, absent = cluster.replicas
+        client, index_path = ApiClient(cluster), stale.data_directory / "index"
+        await purge_replicas(cluster)
+        with stale.pause_process():
+            moved_path = index_path.rename(index_path.with_name("moved"))
+        await fill_index_backlog(cluster, holder, stale.region)
+        await cluster.wait_for_peer_state(holder, stale, "catching_up")
+        cluster.network.reset_links(cluster.get_boundary_links([stale]))
+        for text in ("replaced text", "corrupt text"):
+            await client.put_memory(holder, "corrupt", text)
+        # After a rewrite of its log, `holder` has the entry only in its files.
+        await cluster.compact_log(holder)
+        await absent.kill()
+        with holder.pause_process():
+            corrupt_entries([holder], "corrupt text")
+        cluster.network.heal_links()
+        await cluster.wait_for_peer_state(stale, holder, "ready")
+        moved_path.rename(index_path)
+        await ApiClient(cluster, "bob").put_memory(stale, "drink", "tea")
+        assert (await client.send_once(stale, "GET", "memories/corrupt")).code != "not_found"
