@@ -56,6 +56,13 @@ fn start_without_purge(cluster: &Cluster, fixture: &Path) {
     cluster.start_replicas().unwrap();
 }
 
+/// A real upgrade or restore purges by itself, which must change no exported value.
+fn check_export_after_purge(cluster: &Cluster, fixture: &Path) {
+    run_command(cluster.directory(), &["compact", "--wait"]).expect_success();
+    let exported = run_command(cluster.directory(), &["export"]).expect_success();
+    assert_eq!(exported, read_text(fixture, "export.jsonl"));
+}
+
 /// Starts `r1-1` with the data directory of `fixture`, and `r2-1` with an empty one.
 fn start_upgraded_pair(fixture: &Path) -> Cluster {
     let cluster = build_pair().with_dimension(16).create_stopped().unwrap();
@@ -101,6 +108,7 @@ fn check_data_directory(version: u32) {
     // Older releases refuse a log in which any file with a segment's name has a newer version.
     let guard = fs::read(cluster["r1-1"].directory.join("data/log/0-0.log")).unwrap();
     assert_eq!(guard[16..20], DISK_FORMAT_VERSION.to_le_bytes());
+    check_export_after_purge(&cluster, fixture);
 }
 
 #[test]
@@ -109,6 +117,7 @@ fn the_backup_and_its_deletions_restore_to_the_same_answers() {
         let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");
         start_without_purge(&cluster, fixture);
         check_answers(&cluster, fixture);
+        check_export_after_purge(&cluster, fixture);
     }
 }
 
