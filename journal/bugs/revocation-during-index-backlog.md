@@ -8,6 +8,7 @@
 
 **Fix.** Member changes and a key's first revocation pass both. A replica also refuses a key as soon as it receives the revocation, because earlier entries of that origin may have to wait.
 Repeated revocations and deletes are not exempt, because they could fill the tails.
+At first such a replica still listed the refused key as active, which the black-box check reported once on 12 replicas. It now refuses that list until the commit.
 
 **Cost.** A revocation behind waiting entries is in force, but its outcome is `unknown` until a peer has committed them.
 

@@ -52,3 +52,5 @@ async def test_revocation_takes_effect_behind_unapplied_writes(tmp_path):
         cluster.network.heal_links()
         await wait_until_key_is_refused(tenant, stalled)
         await cluster.wait_for_status(stalled, "lag", lambda status: status["lag"] == 2)
+        listing = await root.send_once(stalled, "GET", "/v1/keys")
+        assert listing.code == "catching_up", listing.body

@@ -61,6 +61,20 @@ impl KeyState {
     pub fn revoked_at(&self) -> Option<DateTime> {
         self.revocation.map(|(_, time)| time)
     }
+
+    /// Fails if the key is already refused, but this state would list it as active.
+    fn check_revocation_committed(&self) -> Result<(), StoreError> {
+        match &self.key {
+            Some(key) if self.revocation.is_none() && key.check_not_revoked().is_err() => {
+                let message = format!(
+                    "this replica has not yet committed the revocation of key {}; try another replica",
+                    key.id
+                );
+                Err(StoreError::new(ErrorCode::CatchingUp, message))
+            }
+            _ => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -212,7 +226,9 @@ impl Replica {
             let range = (after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded);
             let states = (table.ordered_ids.range(range).map(|id| &*table.states[id]))
                 .filter(|state| state.key.as_ref().is_some_and(|key| predicate(&key.record)));
-            Ok(states.take(limit).cloned().collect())
+            let states = Vec::from_iter(states.take(limit).cloned());
+            states.iter().try_for_each(KeyState::check_revocation_committed)?;
+            Ok(states)
         })
     }
 
