@@ -1,6 +1,7 @@
 """Cancellations, refusals and concurrent calls between the requests of an adapter's call."""
 
 import asyncio
+import copy
 import dataclasses
 import threading
 
@@ -122,6 +123,19 @@ async def test_async_add_uses_the_methods_of_a_subclass(client, assistant):
     store = RedactingStore(EMBEDDINGS, client=client, assistant=assistant)
     (document,) = store.get_by_ids(await store.aadd_documents([Document("secret")]))
     assert document.page_content == "redacted"
+
+
+async def test_async_add_of_a_copied_store_uses_the_copy(client, assistant):
+    class TaggingStore(RecallVectorStore):
+        user = "ada"
+
+        def add_documents(self, documents, **kwargs):
+            return super().add_documents([Document(self.user)], **kwargs)
+
+    store = copy.copy(TaggingStore(EMBEDDINGS, client=client, assistant=assistant))
+    store.user = "bob"
+    (document,) = store.get_by_ids(await store.aadd_documents([Document("text")]))
+    assert document.page_content == "bob"
 
 
 def test_mem0_retry_does_not_restore_a_deleted_memory(client, other_client, assistant, mem0_config):

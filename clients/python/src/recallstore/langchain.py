@@ -2,6 +2,7 @@
 
 import uuid
 from collections.abc import Callable, Iterable, Sequence
+from types import MethodType
 from typing import Any, Self
 
 import numpy as np
@@ -23,19 +24,35 @@ __all__ = ["RecallVectorStore"]
 IGNORED_SEARCH_ARGUMENTS = {"verbose", "fetch_k", "lambda_mult"}
 
 
+class _CancellableMethod:
+    """Wraps an inherited method in `propagate_cancellation`, but only on access by an instance.
+
+    LangChain routes between its methods by which of them a class overrides.
+    """
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._function = function
+
+    def __get__(self, instance: object, owner: type | None = None) -> Callable[..., Any]:
+        if instance is None:
+            return self._function
+        return MethodType(propagate_cancellation(self._function), instance)
+
+
 class RecallVectorStore(VectorStore):
     """Keeps each document as a memory of `assistant`.
 
     Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines.
     """
 
+    aadd_texts = _CancellableMethod(VectorStore.aadd_texts)
+    aadd_documents = _CancellableMethod(VectorStore.aadd_documents)
+    adelete = _CancellableMethod(VectorStore.adelete)
+
     def __init__(self, embedding: Embeddings, *, client: Client, assistant: str) -> None:
         self._embedding = embedding
         self._client = client
         self._assistant = assistant
-        # LangChain routes between these methods by which of them a class overrides.
-        for name in ("aadd_texts", "aadd_documents", "adelete"):
-            setattr(self, name, propagate_cancellation(getattr(self, name)))
 
     @property
     def embeddings(self) -> Embeddings:
