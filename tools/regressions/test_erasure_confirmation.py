@@ -7,6 +7,7 @@ from collections import Counter
 
 import pytest
 
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.mock_replica import serve_mock_replica
 from tools.regressions.support import ApiClient, run_cli, run_cluster
 
@@ -78,6 +79,19 @@ async def test_a_removed_replica_among_the_urls_delays_no_erasure(tmp_path):
         assert result.returncode == 0, result.stderr
         assert f"{removed.name} was removed" in result.stderr
         assert find_secret(cluster) == []
+
+
+@mark_known_issue("only one replica is asked for the removed members", is_deterministic=False)
+async def test_a_removed_replica_that_is_cut_off_delays_no_erasure(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        (removed, replica, _), client = cluster.replicas, ApiClient(cluster)
+        cluster.network.reset_links(cluster.get_boundary_links([removed]))
+        path = f"/v1/cluster/members/{removed.name}/remove"
+        await client.send_until_ok(replica, "POST", path, {"name": removed.name, "mode": "force"})
+        url = f"--url={cluster.transport.endpoints.urls[removed.name]}"
+        result = await run_cli(cluster, replica, "compact", "--wait", "--wait-timeout=5", url)
+        with check_promise():
+            assert f"{removed.name} was removed" in result.stderr
 
 
 class MockMembers:

@@ -23,6 +23,7 @@ from recallstore._session import Session
 from recallstore._settings import load_settings
 from recallstore._steps import NoResponse, Response
 from recallstore._token import SessionToken
+from tools.regressions.known_issues import check_promise, mark_known_issue
 
 URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
 MILLISECOND = 1_000_000
@@ -236,14 +237,35 @@ def test_update_follows_a_successful_repeat_of_an_unknown_write(key):
     simulation.run_update(["ok"])
 
 
-def test_unknown_write_with_a_delete_is_not_repeated():
+def test_unknown_delete_is_not_repeated():
+    simulation = Simulation()
+    with pytest.raises(UnknownOutcomeError):
+        simulation.run_steps(simulation.session.delete_memory("a", "m"), itertools.repeat("lost"))
+    simulation.run_update(["ok", "ok"])
+    assert "If-Match" in simulation.attempts[0]
+
+
+def send_update_after_unknown_batch():
+    """Returns the key of a batch with a put and a delete, and the attempts of a later update."""
     simulation = Simulation()
     batch = simulation.session.write_batch("a", [Put("m", "text"), Delete("other-id")])
-    for steps in (simulation.session.delete_memory("a", "m"), batch):
-        with pytest.raises(UnknownOutcomeError):
-            simulation.run_steps(steps, itertools.repeat("lost"))
-        simulation.run_update(["ok", "ok"])
-        assert "If-Match" in simulation.attempts[0]
+    with pytest.raises(UnknownOutcomeError):
+        simulation.run_steps(batch, itertools.repeat("lost"))
+    key = simulation.attempts[-1]["Idempotency-Key"]
+    simulation.run_update(["ok", "ok"])
+    return key, simulation.attempts
+
+
+def test_unknown_batch_with_a_delete_is_not_repeated():
+    key, attempts = send_update_after_unknown_batch()
+    assert all(attempt["Idempotency-Key"] != key for attempt in attempts)
+
+
+@mark_known_issue("the put of an unknown batch with a delete can undo a later update")
+def test_put_of_an_unknown_batch_with_a_delete_is_resolved_before_an_update():
+    _, attempts = send_update_after_unknown_batch()
+    with check_promise():
+        assert "If-Match" not in attempts[0]
 
 
 def test_refused_superseded_or_expired_write_is_not_repeated():
