@@ -1,5 +1,6 @@
 //! R3: a backlog crosses a slow link between regions once, at the link's rate.
 
+use recallstore_replica::Worker;
 use recallstore_simulator::{Parameters, Simulation, get_count};
 
 use crate::{SECOND, UNTIL_HEALED};
@@ -42,4 +43,16 @@ fn a_relay_stays_if_the_link_between_the_regions_is_slow() {
     assert_eq!(get_count("keeping a relay that is as fast as the probed source"), 2);
     assert_eq!(get_count("replacing a slow relay"), 0);
     cluster.check_recovery();
+}
+
+#[test]
+fn the_link_of_the_only_source_is_closed_after_repeated_stalls() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.starve_worker(0, Worker::Ship, UNTIL_HEALED);
+    assert!(cluster.put_memory(0, "drink", "tea").is_err());
+    cluster.run_for(15 * SECOND);
+    assert!(get_count("closing the link of a stalled source") > 0);
 }
