@@ -78,9 +78,11 @@ async def test_refill_waits_for_the_holder_of_the_last_copy(tmp_path, is_copied)
         await kill_replicas([wiped, holder])
         await (wiped.restore_copy() if is_copied else wiped.delete_data())
         cluster.network.heal_links()
-        # The second start has a log on which a process has been ready.
-        for _ in range(2):
+        # The later starts follow a process that was ready, without and then with a commit.
+        for should_write in (False, True, False):
             await cluster.restart_replica(wiped)
+            if should_write:
+                await client.put_memory(wiped, "food", "rice")
             await cluster.wait_until_replicated([wiped, *others])
             assert (await cluster.wait_until_ready(wiped))["lag"] > 0
             await cluster.wait_until(
