@@ -87,7 +87,13 @@ async def test_a_removed_replica_that_is_cut_off_delays_no_erasure(tmp_path):
         (removed, replica, _), client = cluster.replicas, ApiClient(cluster)
         cluster.network.reset_links(cluster.get_boundary_links([removed]))
         path = f"/v1/cluster/members/{removed.name}/remove"
-        await client.send_until_ok(replica, "POST", path, {"name": removed.name, "mode": "force"})
+
+        async def is_removed():
+            body = {"name": removed.name, "mode": "force"}
+            return (await client.send_until_final(replica, "POST", path, body)).code == "ok"
+
+        # The removal is refused until all members have noticed the partition.
+        await cluster.wait_until("the forced removal", is_removed)
         url = f"--url={cluster.transport.endpoints.urls[removed.name]}"
         result = await run_cli(cluster, replica, "compact", "--wait", "--wait-timeout=5", url)
         with check_promise():
