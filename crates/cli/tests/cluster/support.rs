@@ -144,17 +144,26 @@ pub fn run_searches(replica: &ReplicaProcess) -> [Value; 2] {
 /// Checks that the running replicas converge to clean, equal audits and identical search answers.
 #[track_caller]
 pub fn assert_converged(cluster: &Cluster, row_count: usize) {
-    cluster.wait_until_converged();
-    let mut expected = None;
-    for replica in cluster.iter_running() {
-        let audit = replica.send_empty("POST /v1/audit").expect_ok();
-        assert!(
-            audit["ok"] == true && audit["violations"] == json!([]),
-            "{}: {audit}",
-            replica.name
-        );
-        assert_eq!(audit["row_count"], row_count, "{}", replica.name);
-        let actual = (audit, run_searches(replica));
-        assert_eq!(&actual, expected.get_or_insert_with(|| actual.clone()), "{}", replica.name);
+    let mut answers = Vec::new();
+    // A purge can write merging updates at any time, which change origins and sequences.
+    wait_until("no replica commits an entry during the audits and searches", || {
+        cluster.wait_until_converged();
+        answers = Vec::from_iter(cluster.iter_running().map(|replica| {
+            let audit = replica.send_empty("POST /v1/audit").expect_ok();
+            assert!(
+                audit["ok"] == true && audit["violations"] == json!([]),
+                "{}: {audit}",
+                replica.name
+            );
+            assert_eq!(audit["row_count"], row_count, "{}", replica.name);
+            (audit, run_searches(replica))
+        }));
+        let watermark = &answers[0].0["watermark"];
+        cluster.iter_running().zip(&answers).all(|(replica, (audit, _))| {
+            audit["watermark"] == *watermark && replica.get_status()["watermark"] == *watermark
+        })
+    });
+    for (replica, actual) in cluster.iter_running().zip(&answers) {
+        assert_eq!(actual, &answers[0], "{}", replica.name);
     }
 }
