@@ -2,9 +2,11 @@
 
 import json
 
+import pytest
+
 from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.known_issues import check_promise, mark_known_issue
-from tools.regressions.support import DIMENSION, ApiClient, run_cluster
+from tools.regressions.support import DIMENSION, ApiClient, purge_replicas, run_cluster
 
 PATCH = ("PATCH", "memories/m", {"metadata_patch": {"pinned": True}})
 
@@ -64,6 +66,8 @@ async def test_update_waits_for_an_exported_memory(tmp_path):
 async def test_update_waits_for_the_removal_that_a_list_showed(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         local, _, remote, _ = cluster.replicas
+        # A removal that the first purge has compacted is the known issue below.
+        await purge_replicas(cluster)
         deleted, erased = clients = [ApiClient(cluster, name) for name in ("deleted", "erased")]
         for client in clients:
             await client.put_memory(local, "m", "first")
@@ -119,14 +123,15 @@ async def test_update_after_a_prefix_scan_waits_for_no_other_assistant(tmp_path)
             assert await patch_after_prefix_scan(client, local, remote) == "ok"
 
 
-@mark_known_issue("A prefix scan skips a compacted, erased assistant.", is_deterministic=False)
-async def test_update_waits_for_a_compacted_erase_that_a_prefix_scan_showed(tmp_path):
+@mark_known_issue("A prefix scan skips a compacted, empty assistant.", is_deterministic=False)
+@pytest.mark.parametrize("is_erase", [True, False], ids=["erase", "delete"])
+async def test_update_waits_for_a_compacted_removal_that_a_prefix_scan_showed(tmp_path, is_erase):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
         await client.put_memory(local, "m", "first")
         await cluster.wait_until_replicated()
         with isolate_region(cluster, "r2"):
-            await client.erase_assistant(local)
+            await (client.erase_assistant(local) if is_erase else client.delete_memory(local, "m"))
             await cluster.compact_log(local)
             code = await patch_after_prefix_scan(client, local, remote)
         with check_promise():
