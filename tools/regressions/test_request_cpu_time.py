@@ -10,7 +10,8 @@ from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
 TUNING = {"worker_threads": 4, "memory_budget_mb": 1024}
-MAX_CPU_SECONDS = 0.3
+# Each request takes under a tenth of this, and several times as long with a quadratic algorithm.
+MAX_CPU_SECONDS = 2
 
 
 def get_cpu_seconds(replica):
@@ -47,9 +48,6 @@ def encode_two_byte_varint(number):
     return bytes([number & 0x7F | 0x80, number >> 7])
 
 
-@mark_known_issue(
-    "a token with a wrong signature is decoded in quadratic time", is_deterministic=False
-)
 async def test_long_invalid_token_is_refused_cheaply(tmp_path):
     origin_count = 7800
     writes = b"".join(encode_two_byte_varint(200 + index) + b"\1" for index in range(origin_count))
@@ -59,13 +57,12 @@ async def test_long_invalid_token_is_refused_cheaply(tmp_path):
         client, replica = ApiClient(cluster), cluster.replicas[0]
 
         async def send_requests():
-            for _ in range(2):
+            for _ in range(30):
                 response = await client.send_until_final(replica, "GET", "memories/a", token=token)
                 assert response.code == "invalid_token"
 
         cpu_seconds = await measure_cpu_seconds(replica, send_requests())
-        with check_promise():
-            assert cpu_seconds < MAX_CPU_SECONDS
+        assert cpu_seconds < MAX_CPU_SECONDS
 
 
 @mark_known_issue("alternating siblings are merged in quadratic time", is_deterministic=False)

@@ -357,7 +357,24 @@ impl Token {
         Self::decode_payload(bytes.split_last_chunk::<SIGNATURE_BYTES>()?.0)
     }
 
+    /// Returns the date of one token without checking its signature. Unlike `decode_unverified`,
+    /// it takes linear time for any `text`.
+    pub fn decode_unverified_date(text: &str) -> Option<DateTime> {
+        let bytes = URL_SAFE_NO_PAD.decode_to_vec(text).ok()?;
+        let (token, _) = Self::decode_prefix(bytes.split_last_chunk::<SIGNATURE_BYTES>()?.0)?;
+        Some(token.compute_date())
+    }
+
     fn decode_payload(payload: &[u8]) -> Option<Self> {
+        let (token, remainder) = Self::decode_prefix(payload)?;
+        let (summary, remainder) = WriteSummary::decode(remainder, &token.writes);
+        // The tokens of release 0.3.0 end here.
+        let omitted_reads_time = postcard::from_bytes(remainder).unwrap_or_default();
+        Some(Self { summary, omitted_reads_time, ..token })
+    }
+
+    /// Decodes the fields before `summary`, and returns the rest of `payload` too.
+    fn decode_prefix(payload: &[u8]) -> Option<(Self, &[u8])> {
         let ((timestamp, writes, omitted, reads), remainder): ((_, Vec<_>, _, _), _) =
             postcard::take_from_bytes(payload).ok()?;
         // The tokens of release 0.1.0 end here.
@@ -366,18 +383,16 @@ impl Token {
         // The tokens of release 0.2.0 end here.
         let (date_offset_seconds, remainder) =
             postcard::take_from_bytes(remainder).unwrap_or_default();
-        let (summary, remainder) = WriteSummary::decode(remainder, &writes);
-        Some(Self {
+        let token = Self {
             timestamp,
             date_offset_seconds,
             known_member_count,
-            summary,
             writes: writes.into(),
             omitted,
             reads,
             observations,
-            // The tokens of release 0.3.0 end before this.
-            omitted_reads_time: postcard::from_bytes(remainder).unwrap_or_default(),
-        })
+            ..Self::default()
+        };
+        Some((token, remainder))
     }
 }

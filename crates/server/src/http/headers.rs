@@ -32,9 +32,9 @@ pub(super) fn parse_token(headers: &HeaderMap, api: &Api) -> ApiResult<Token> {
 /// Such a token can name writes that the backup lacks, so it counts as a new session. Its
 /// signature needs no check, because any caller may send no token.
 fn precedes_restore(text: &str, api: &Api) -> bool {
-    let token = Token::decode_unverified(text.trim());
-    let restored_at = api.replica.config().restored_at;
-    token.zip(restored_at).is_some_and(|(token, time)| time > token.compute_date())
+    api.replica.config().restored_at.is_some_and(|restored_at| {
+        Token::decode_unverified_date(text.trim()).is_some_and(|date| restored_at > date)
+    })
 }
 
 pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {
