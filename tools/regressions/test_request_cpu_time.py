@@ -65,7 +65,6 @@ async def test_long_invalid_token_is_refused_cheaply(tmp_path):
         assert cpu_seconds < MAX_CPU_SECONDS
 
 
-@mark_known_issue("alternating siblings are merged in quadratic time", is_deterministic=False)
 async def test_search_is_cheap_after_patches_on_both_sides_of_partition(tmp_path):
     async with run_cluster(
         tmp_path, region_count=2, replicas_per_region=2, tuning=TUNING
@@ -75,15 +74,14 @@ async def test_search_is_cheap_after_patches_on_both_sides_of_partition(tmp_path
         await client.put_memory(local, "profile", "profile")
         await purge_replicas(cluster)
         with isolate_region(cluster, "r2"):
-            for value in range(140):
+            for value in range(150):
                 for replica in (local, remote):
-                    patch = {f"{replica.name}-{index}": value for index in range(100)}
+                    patch = {f"{replica.name}-{index}": value for index in range(500)}
                     await client.patch_memory(replica, "profile", {"metadata_patch": patch})
         await cluster.wait_until_replicated()
         search = client.send_until_ok(local, "POST", "search", {"text": "profile"})
         cpu_seconds = await measure_cpu_seconds(local, search)
-        with check_promise():
-            assert cpu_seconds < MAX_CPU_SECONDS
+        assert cpu_seconds < MAX_CPU_SECONDS
 
 
 @mark_known_issue("the commit thread plans an outdated batch again", is_deterministic=False)

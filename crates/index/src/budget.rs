@@ -22,6 +22,8 @@ pub(crate) enum Work {
     /// Sorting and copying records, or indexing their metadata.
     ProcessRecords(usize),
     ReadEntries(usize),
+    /// Comparing the field revisions of an update with those of its siblings.
+    MergeRevisionBytes(usize),
 }
 
 impl Work {
@@ -36,6 +38,7 @@ impl Work {
             Self::DecodeValues(count) => count * 50,
             Self::ProcessRecords(count) => count * 200,
             Self::ReadEntries(count) => count * 1500,
+            Self::MergeRevisionBytes(count) => count * 4,
         }
     }
 }

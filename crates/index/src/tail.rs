@@ -120,6 +120,9 @@ impl IndexTail {
         {
             budget.reserve_work(Work::ProcessRecords(1))?;
             if node.position < range.end {
+                budget.reserve_work(Work::MergeRevisionBytes(
+                    node.record.as_record().history.len(),
+                ))?;
                 records.push(node.record.clone());
             }
             node_index = node.previous_index;

@@ -1,5 +1,8 @@
 //! Decides which of a memory's concurrent entries supply its state, and combines them.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use smallvec::{SmallVec, smallvec};
 
 use super::revisions::find_field_source;
@@ -36,14 +39,27 @@ pub fn assign_roles(siblings: &[Sibling<'_>]) -> SmallVec<[SiblingRole; 8]> {
     let lineages = siblings.iter().map(|sibling| sibling.lineage);
     roles[Lineage::find_creation_index(lineages)] = SiblingRole::Creation;
     roles[0] = SiblingRole::Content;
+    // For each field, the best sibling that lists it and outranks the first sibling.
+    let mut candidates = BTreeMap::new();
     for (index, table) in iter_update_tables(siblings).enumerate().skip(1) {
-        // The first test nearly always decides, which keeps a long history linear.
-        let is_source = |field| {
-            table.get_rank(field) > siblings[index - 1].revisions.get_rank(field)
-                && table.get_rank(field) > siblings[0].revisions.get_rank(field)
-                && find_sibling_source(siblings, field) == index
+        for (field, _) in table.iter() {
+            let candidate = (table.get_rank(field), Reverse(index));
+            if candidate.0 > siblings[0].revisions.get_rank(field) {
+                let best = candidates.entry(field).or_insert(candidate);
+                *best = candidate.max(*best);
+            }
+        }
+    }
+    let metadata_index = find_sibling_source(siblings, FieldId::METADATA);
+    for (field, candidate @ (_, Reverse(index))) in candidates {
+        // Of the siblings that do not list a key, only the source of the metadata can supply it.
+        let is_source = if field.is_metadata_key() {
+            candidate
+                >= (siblings[metadata_index].revisions.get_rank(field), Reverse(metadata_index))
+        } else {
+            find_sibling_source(siblings, field) == index
         };
-        if table.iter().any(|(field, _)| is_source(field)) {
+        if is_source {
             roles[index] = SiblingRole::Content;
         }
     }
