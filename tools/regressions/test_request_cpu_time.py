@@ -118,7 +118,6 @@ async def test_short_batch_on_large_metadata_does_not_block_other_tenants(tmp_pa
             assert cpu_seconds < MAX_CPU_SECONDS
 
 
-@mark_known_issue("conflicts take quadratic time in the patched keys", is_deterministic=False)
 async def test_conflict_list_is_cheap_for_memory_with_many_patched_keys(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -127,10 +126,9 @@ async def test_conflict_list_is_cheap_for_memory_with_many_patched_keys(tmp_path
         await client.put_memory(replica, "busy", "winner")
         await client.put_memory(replica, "busy", "loser", idempotency_key=earlier_key)
         replacement = {"op": "update", "id": "busy", "metadata": {}}
-        updates = [each for patch in create_patches("busy", 700) for each in (replacement, patch)]
+        updates = [each for patch in create_patches("busy", 3000) for each in (replacement, patch)]
         for start in range(0, len(updates), 1000):
             await client.commit_batch(replica, updates[start : start + 1000])
         path = f"/v1/conflicts?assistant={client.assistant}"
         cpu_seconds = await measure_cpu_seconds(replica, client.send_until_ok(replica, "GET", path))
-        with check_promise():
-            assert cpu_seconds < MAX_CPU_SECONDS
+        assert cpu_seconds < MAX_CPU_SECONDS

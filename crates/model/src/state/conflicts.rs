@@ -4,7 +4,9 @@
 //! it replaced that value or a later one. This reads no clock and follows no chain of parents, so
 //! it stays right when compaction has removed other entries (journal/conflict-reports.md).
 
-use std::collections::{BTreeMap, BTreeSet};
+mod keys;
+
+use std::collections::BTreeMap;
 
 use super::provenance::Position;
 use super::write_summary::WriteId;
@@ -25,19 +27,14 @@ pub fn find_conflicts(
 ) -> LostFields {
     let by_id = writes.iter().map(|write| (write.version.entry_id(), write)).collect();
     let history = History { writes, erases, watermark, by_id };
-    let mut fields = BTreeSet::from_iter(writes.iter().flat_map(WriteSummary::iter_updated_keys));
-    fields.extend([FieldId::TEXT, FieldId::EMBEDDING, FieldId::METADATA, FieldId::CREATED_AT]);
     let mut conflicts = LostFields::new();
-    for field in fields {
+    for field in [FieldId::TEXT, FieldId::EMBEDDING, FieldId::METADATA, FieldId::CREATED_AT] {
         let field_history = FieldHistory::new(&history, field);
         for attempts in field_history.attempts.values() {
-            let Some((lost, winner)) = field_history.find_loss(attempts) else { continue };
-            let lost_fields = conflicts.entry((lost.version, winner.version)).or_default();
-            if !(field.is_metadata_key() && lost_fields.binary_search(&FieldId::METADATA).is_ok()) {
-                lost_fields.push(field);
-            }
+            field_history.record_loss(attempts, &mut conflicts);
         }
     }
+    keys::record_key_losses(&history, &mut conflicts);
     conflicts
 }
 
@@ -133,19 +130,37 @@ impl<'a> FieldHistory<'a> {
     fn new(history: &'a History<'a>, field: FieldId) -> Self {
         let mut result =
             Self { history, field, attempts: BTreeMap::new(), overriders: BTreeMap::new() };
+        history.writes.iter().for_each(|write| result.insert_write(write));
+        result
+    }
+
+    fn insert_write(&mut self, write: &'a WriteSummary) {
+        let field = self.field;
+        let insert_into = |writes: &mut Vec<&'a WriteSummary>| {
+            writes.insert(writes.partition_point(|other| other.version < write.version), write);
+        };
         // An update of the embedding can raise the position of an imported text.
         let overridden = if field == FieldId::TEXT { FieldId::EMBEDDING } else { field };
-        for write in history.writes.iter().filter(|write| write.writes_field(overridden)) {
+        if write.writes_field(overridden) {
             if write.writes_field(field) {
-                result.attempts.entry(write.id).or_default().push(write);
+                insert_into(self.attempts.entry(write.id).or_default());
             }
             let position = write.get_position(field);
             let is_applied = !write.is_late(field) || write.keeps_field(field);
             if is_applied && write.find_replaced_position(field) < Some(position) {
-                result.overriders.entry(position).or_default().push(write);
+                insert_into(self.overriders.entry(position).or_default());
             }
         }
-        result
+    }
+
+    /// Adds the field to `conflicts` if the write with these `attempts` has lost in it.
+    fn record_loss(&self, attempts: &[&'a WriteSummary], conflicts: &mut LostFields) {
+        let Some((lost, winner)) = self.find_loss(attempts) else { return };
+        let lost_fields = conflicts.entry((lost.version, winner.version)).or_default();
+        if !(self.field.is_metadata_key() && lost_fields.binary_search(&FieldId::METADATA).is_ok())
+        {
+            lost_fields.push(self.field);
+        }
     }
 
     /// Returns the greatest of one write's `attempts` and its winner, if all of them lost.

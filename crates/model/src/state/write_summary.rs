@@ -115,6 +115,12 @@ impl WriteSummary {
         self.updated_fields.iter().copied().filter(|field| field.is_metadata_key())
     }
 
+    /// Yields the fields that have a revision in the stored or in the replaced state.
+    pub(super) fn iter_listed_fields(&self) -> impl Iterator<Item = FieldId> {
+        let replaced = self.replaced.iter().flat_map(|replaced| replaced.revisions.iter());
+        self.revisions.iter().chain(replaced).map(|(field, _)| field)
+    }
+
     pub(super) fn writes_field(&self, field: FieldId) -> bool {
         if self.version.is_update() {
             return covers_field(&self.updated_fields, field);
