@@ -176,7 +176,6 @@ async def test_concurrent_http2_uploads_stay_within_connection_pools(tmp_path):
                     uploader.finish_upload()
 
 
-@mark_known_issue("an update's metadata is compared by key, and not by its total size")
 @pytest.mark.parametrize(
     "members",
     [",".join([f'"key":"{"x" * 60_000}"'] * 3), " " * 180_000],
@@ -190,8 +189,7 @@ async def test_update_cannot_exceed_metadata_limit(tmp_path, members):
         response = await client.send_until_final(
             replica, "PUT", "memories/large", body, if_match="*"
         )
-        with check_promise():
-            assert response.code == "invalid_request"
+        assert response.code == "invalid_request"
 
 
 async def fetch_map_and_filter_bytes(cluster, replica):

@@ -35,7 +35,14 @@ pub fn check_metadata_growth(base: &str, updated: &str) -> Result<(), StoreError
         (split_members(updated).into_iter())
             .all(|(key, value)| base.get(&key).is_some_and(|old| value.len() <= old.len()))
     };
-    let keeps_merge = updated.len() > MAX_METADATA_BYTES && (updated == base || adds_nothing());
+    // An encoder may add a space after each colon and comma, but no other padding or repeated key.
+    let has_no_padding = || {
+        let members = BTreeMap::from_iter(split_members(updated));
+        let space_count = 2 * members.len();
+        updated.len() <= base.len().max(join_members(members.into_iter()).len() + space_count)
+    };
+    let keeps_merge = updated.len() > MAX_METADATA_BYTES
+        && (updated == base || adds_nothing() && has_no_padding());
     let max_bytes = if keeps_merge { MAX_MERGED_METADATA_BYTES } else { MAX_METADATA_BYTES };
     check_range("metadata size in bytes after the update", updated.len(), 0, max_bytes)
 }
