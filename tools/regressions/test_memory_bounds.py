@@ -77,7 +77,6 @@ async def test_delete_by_filter_and_erase_read_large_assistant_in_parts(tmp_path
             await client.erase_assistant(replica)
 
 
-@mark_known_issue("a trace holds every version whole", is_deterministic=False)
 async def test_trace_of_large_versions_stays_within_request_pool(tmp_path):
     async with run_cluster(
         tmp_path, replicas_per_region=2, tuning=TUNING | {"tail_bytes": 256 * MIB}
@@ -93,7 +92,9 @@ async def test_trace_of_large_versions_stays_within_request_pool(tmp_path):
             )
         with check_peak_growth(replica, REQUEST_POOL_BYTES):
             reader = ApiClient(cluster, api_key=key["key"])
-            await reader.send_until_ok(replica, "GET", "memories/large/trace")
+            trace = await reader.send_until_ok(replica, "GET", "memories/large/trace")
+        assert trace["history_truncated"]
+        assert len(trace["history"]) == 8
 
 
 class Http2Uploader:

@@ -1,7 +1,7 @@
 //! Reads that need only the rows and the log: get, trace, and a page of an origin's entries.
 
 use recallstore_model::limits::{
-    MAX_BODY_BYTES, MAX_LIST_LIMIT, check_assistant, check_id, check_range,
+    MAX_BODY_BYTES, MAX_LIST_LIMIT, MAX_PAGE_BYTES, check_assistant, check_id, check_range,
 };
 use recallstore_model::{
     KEY_ASSISTANT, Origin, OwnedEntry, Sequence, Token, list_field_writers, merge_entries,
@@ -58,7 +58,7 @@ impl Replica {
                     mode,
                 )?;
 
-                let is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
+                let mut is_truncated = rows.len() > MAX_TRACE_ENTRY_COUNT;
                 rows.truncate(MAX_TRACE_ENTRY_COUNT);
                 let erases = snapshot.rows().list_rows(RowKey::for_erase(assistant), mode)?;
                 let conflicts = HistoryReader::new(snapshot)
@@ -70,9 +70,15 @@ impl Replica {
                     .flat_map(|sources| list_field_writers(sources, &snapshot.watermark))
                     .collect();
                 let merged = sources.map(merge_entries);
+                let mut history_bytes = 0;
                 let mut history = (rows.iter().filter(|row| **row != winner))
+                    .take_while(|row| {
+                        history_bytes += row.location().byte_count as usize;
+                        history_bytes <= MAX_PAGE_BYTES
+                    })
                     .map(|row| snapshot.read_row_entry(row, mode))
                     .collect::<StorageResult<Vec<_>>>()?;
+                is_truncated |= history_bytes > MAX_PAGE_BYTES;
                 let mut current = snapshot.read_row_entry(&winner, mode)?;
                 if let Some(erase) = memory.find_hiding_erase() {
                     history.insert(0, current);
