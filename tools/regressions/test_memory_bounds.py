@@ -57,7 +57,6 @@ async def test_concurrent_batches_of_large_updates_stay_within_request_pool(tmp_
             assert {response.code for response in responses} == {"precondition_failed"}
 
 
-@mark_known_issue("a removal loads the whole index of its assistant", is_deterministic=False)
 async def test_delete_by_filter_and_erase_read_large_assistant_in_parts(tmp_path):
     options = {"replicas_per_region": 2, "dimension": 4096}
     tuning = {"memory_budget_mb": 4, "tail_bytes": 8 * MIB}

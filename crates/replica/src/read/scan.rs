@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
-use std::sync::Arc;
 
 use recallstore_index::{
     AssistantSelection, AssistantView, CacheMiss, ListOrder, ListPage, Listing, Search,
@@ -140,12 +139,21 @@ impl Replica {
         })
     }
 
-    /// Returns the current view of `assistant`, even if it has a bare winner. It blocks.
-    pub(crate) fn load_view(&self, assistant: &str) -> RequestResult<Arc<AssistantView>> {
+    /// Folds the parts of the current view of `assistant`, even if it has a bare winner. It blocks.
+    pub(crate) fn fold_view_parts<T: Default>(
+        &self,
+        assistant: &str,
+        add_part: impl Fn(T, &AssistantView) -> T,
+    ) -> RequestResult<T> {
         let response = self.execute_read(&Token::default(), |attempt| {
-            let index = attempt.snapshot.index();
-            let cached = self.cache.get_view(&index, assistant, ReadMode::Blocking)?;
-            Ok(cached.or_else(|_| index.build_view(assistant))?)
+            let (index, mut result) = (attempt.snapshot.index(), T::default());
+            if let Ok(view) = self.cache.get_view(&index, assistant, ReadMode::Blocking)? {
+                return Ok(add_part(result, &view));
+            }
+            for part in index.iter_view_parts(assistant, self.cache.settings().view_part_bytes)? {
+                result = add_part(result, &*part?);
+            }
+            Ok(result)
         })?;
         Ok(response.value)
     }

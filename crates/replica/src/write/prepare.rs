@@ -6,14 +6,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use recallstore_index::AssistantView;
 use recallstore_model::{
     Entries, ErrorCode, LogPosition, RequestIdentity, RequestKey, StoreError, Timestamp,
 };
 use recallstore_storage::ReadMode;
 
 use super::plan::{
-    FilterMatches, FrameDraft, PlanContext, Planner, find_attempt, iter_stored_reads,
+    FilterMatches, FrameDraft, PlanContext, Planner, ViewSummary, find_attempt, iter_stored_reads,
 };
 use super::timing::WriteTiming;
 use super::validate::{compute_fingerprint, validate_request};
@@ -49,7 +48,7 @@ pub(super) enum Plan {
 #[derive(Default)]
 pub(super) struct IndexScans {
     pub matches: Option<Box<FilterMatches>>,
-    view: Option<Arc<AssistantView>>,
+    view: Option<Box<ViewSummary>>,
 }
 
 impl PreparedWrite {
@@ -185,7 +184,10 @@ impl Replica {
         if let (WriteAction::DeleteMatching(_) | WriteAction::Erase, None) =
             (&request.action, &scans.view)
         {
-            scans.view = Some(self.load_view(&request.assistant)?);
+            let summary = self.fold_view_parts(&request.assistant, |summary, part| {
+                ViewSummary::add_part(summary, part, timing)
+            })?;
+            scans.view = Some(Box::new(summary));
         }
         let mut draft =
             build_draft(context, timing, scans).map_err(|failure| self.convert_failure(failure))?;

@@ -1,20 +1,17 @@
 //! Plans the erase of an assistant.
 
-use recallstore_index::AssistantView;
-use recallstore_model::{Dependencies, EntryHistory, OperationKind, Provenance, Sequence};
+use recallstore_model::{EntryHistory, OperationKind, Provenance, Sequence};
 
-use super::Planner;
+use super::{Planner, ViewSummary};
 
 impl Planner<'_> {
     /// Encodes the one entry that hides the memories in `view`.
-    pub fn plan_erase(&mut self, view: &AssistantView) {
-        let (mut erased_count, mut seen) = (0, Dependencies::default());
-        for memory in view.iter_live() {
-            erased_count += u64::from(!self.draft.timing.is_later_write(memory.creation()));
-            self.draft.timing.record_held_version(memory.creation());
-            self.draft.timing.exclude_timestamp(memory.creation());
+    pub fn plan_erase(&mut self, view: &ViewSummary) {
+        let (erased_count, mut seen) = (view.earlier_count, view.entry_ids.clone());
+        self.draft.timing.record_held_version(view.latest_creation);
+        if let Some(creation) = view.equal_creation {
+            self.draft.timing.exclude_timestamp(creation);
         }
-        seen.extend(view.iter_entry_ids());
         seen.extend(self.iter_session_parents());
         // The view lacks superseded entries, so the rest of the watermark follows as far as it fits.
         let watermark = &self.context.snapshot.watermark;

@@ -1,6 +1,6 @@
 //! Plans a delete by filter.
 
-use recallstore_index::{AssistantView, ListOrder};
+use recallstore_index::ListOrder;
 use recallstore_model::filter::Filter;
 use recallstore_model::limits::{MAX_BODY_BYTES, MAX_DELETE_MATCHES, NO_MATCH_ID};
 use recallstore_model::{
@@ -9,7 +9,7 @@ use recallstore_model::{
 };
 use recallstore_storage::{RowKey, StorageResult, reduce_memory_charge};
 
-use super::Planner;
+use super::{Planner, ViewSummary};
 use crate::read::MatchedMemory;
 use crate::{ListRequest, ReadContext, Replica, RequestResult, Scope, WriteRequest};
 
@@ -64,10 +64,10 @@ impl Planner<'_> {
     pub fn plan_filter_delete(
         &mut self,
         matches: &mut FilterMatches,
-        view: &AssistantView,
+        view: &ViewSummary,
     ) -> StorageResult<()> {
         // Any version or tombstone of the assistant can be the reason why an id did not match.
-        self.draft.outcome.relied_on.extend(view.iter_entry_ids());
+        self.draft.outcome.relied_on.extend(view.entry_ids.iter());
         let mut stored_reads = self.list_stored_reads();
         for (memory, provenance) in &mut matches.memories {
             let key = RowKey::for_memory(self.assistant, &memory.id);

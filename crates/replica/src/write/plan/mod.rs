@@ -9,6 +9,7 @@ mod late_put;
 mod merge;
 mod operation;
 mod provenance;
+mod view_summary;
 
 pub(super) use attempt::find_attempt;
 pub(super) use filter_delete::{FilterMatches, iter_stored_reads};
@@ -17,6 +18,7 @@ use recallstore_model::{
     Incarnation, OperationKind, RequestIdentity, Sequence, Version,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
+pub(super) use view_summary::ViewSummary;
 
 use super::timing::WriteTiming;
 use crate::snapshot::Snapshot;

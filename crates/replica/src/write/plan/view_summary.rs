@@ -1,0 +1,31 @@
+//! What an erase or a delete by filter needs from the index, in a size that no assistant changes.
+
+use recallstore_index::AssistantView;
+use recallstore_model::{Dependencies, Timestamp};
+
+use crate::write::timing::WriteTiming;
+
+#[derive(Default)]
+pub(in crate::write) struct ViewSummary {
+    /// Each origin's last entry that determines the state, tombstones included.
+    pub(super) entry_ids: Dependencies,
+    /// The live memories that were not created after the request.
+    pub(super) earlier_count: u64,
+    pub(super) latest_creation: Timestamp,
+    /// The time of the request's key, if a live memory was created at exactly that time.
+    pub(super) equal_creation: Option<Timestamp>,
+}
+
+impl ViewSummary {
+    pub fn add_part(mut self, part: &AssistantView, timing: WriteTiming) -> Self {
+        for creation in part.iter_live().map(|memory| memory.creation()) {
+            self.earlier_count += u64::from(!timing.is_later_write(creation));
+            self.latest_creation = self.latest_creation.max(creation);
+            if timing.key_timestamp() == Some(creation) {
+                self.equal_creation = Some(creation);
+            }
+        }
+        self.entry_ids.extend(part.iter_entry_ids());
+        self
+    }
+}
