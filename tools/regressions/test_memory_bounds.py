@@ -32,16 +32,18 @@ def check_peak_growth(replica, max_growth_bytes):
 
 
 async def reset_peak_memory(cluster, replica):
+    # Otherwise the peak includes freed memory, by an amount that depends on the machine's speed.
+    replica.command_prefix = ["env", "_RJEM_MALLOC_CONF=dirty_decay_ms:0"]
     await cluster.restart_replica(replica)
     await cluster.wait_until_replicated()
     await cluster.wait_until_connected()
 
 
-@mark_known_issue("the frame of a batch is charged to no pool", is_deterministic=False)
 async def test_concurrent_batches_of_large_updates_stay_within_request_pool(tmp_path):
     update_count, memory_bytes = 250, 130_000
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         replica = cluster.replicas[0]
+        await reset_peak_memory(cluster, replica)
         clients = [ApiClient(cluster, f"tenant-{index}") for index in range(12)]
         for client in clients:
             padding = "x" * (memory_bytes // 2)

@@ -2,11 +2,11 @@
 
 import asyncio
 import base64
+import contextlib
 import os
 from pathlib import Path
 
 from tools.blackbox.tests.scenario import isolate_region
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
 TUNING = {"worker_threads": 4, "memory_budget_mb": 1024}
@@ -14,8 +14,21 @@ TUNING = {"worker_threads": 4, "memory_budget_mb": 1024}
 MAX_CPU_SECONDS = 2
 
 
-def get_cpu_seconds(replica):
-    fields = Path(f"/proc/{replica.get_process().pid}/stat").read_text().rpartition(")")[2].split()
+def get_cpu_seconds(replica, thread_name=None):
+    """Returns the time of the threads with `thread_name`, or else that of the whole process."""
+    directory = Path(f"/proc/{replica.get_process().pid}")
+    if thread_name is None:
+        return read_cpu_seconds(directory)
+    total_seconds = 0
+    for thread_directory in (directory / "task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if (thread_directory / "comm").read_text().strip() == thread_name:
+                total_seconds += read_cpu_seconds(thread_directory)
+    return total_seconds
+
+
+def read_cpu_seconds(directory):
+    fields = (directory / "stat").read_text().rpartition(")")[2].split()
     user_ticks, system_ticks = map(int, fields[11:13])
     return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
 
@@ -26,13 +39,14 @@ async def measure_cpu_seconds(replica, request):
     return get_cpu_seconds(replica) - start_seconds
 
 
-async def measure_other_tenant(cluster, replica, batch_task):
-    """Returns the most CPU time that passed during one put, until `batch_task` is done."""
-    client, samples = ApiClient(cluster, "other"), [0]
-    while not batch_task.done():
-        samples.append(await measure_cpu_seconds(replica, client.put_memory(replica, "a", "tea")))
-        await asyncio.sleep(0.02)
-    return max(samples)
+@contextlib.contextmanager
+def check_small_cpu_share(replica, thread_name):
+    """Checks that the threads for long requests do far more work than those with `thread_name`."""
+    names = (thread_name, "blocking")
+    start_seconds = {name: get_cpu_seconds(replica, name) for name in names}
+    yield
+    seconds = {name: get_cpu_seconds(replica, name) - start_seconds[name] for name in names}
+    assert seconds[thread_name] < seconds["blocking"] / 3, seconds
 
 
 def create_metadata(key_count):
@@ -84,38 +98,38 @@ async def test_search_is_cheap_after_patches_on_both_sides_of_partition(tmp_path
         assert cpu_seconds < MAX_CPU_SECONDS
 
 
-@mark_known_issue("the commit thread plans an outdated batch again", is_deterministic=False)
-async def test_outdated_batch_does_not_block_other_tenants(tmp_path):
+async def test_outdated_batch_is_not_planned_on_commit_thread(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
         await client.put_memory(replica, "large", "", create_metadata(6000))
-        await client.put_memory(replica, "deleted", "")
-        body = {"operations": create_patches("large", 300) + create_patches("deleted", 1)}
-        start_seconds = get_cpu_seconds(replica)
-        batch_task = asyncio.create_task(client.send_until_final(replica, "POST", "batch", body))
-        await cluster.wait_until(
-            "start of the first plan",
-            lambda: batch_task.done() or get_cpu_seconds(replica) > start_seconds + 0.1,
-        )
-        await client.delete_memory(replica, "deleted")
-        cpu_seconds = await measure_other_tenant(cluster, replica, batch_task)
-        with check_promise():
-            assert cpu_seconds < MAX_CPU_SECONDS
+        await client.put_memory(replica, "small", "old")
+        operations = create_patches("large", 300) + create_patches("small", 1)
+        start_seconds = get_cpu_seconds(replica, "blocking")
+        with check_small_cpu_share(replica, "commit"):
+            batch_task = asyncio.create_task(
+                client.send_until_final(replica, "POST", "batch", {"operations": operations})
+            )
+            await cluster.wait_until(
+                "start of the first plan",
+                lambda: batch_task.done() or get_cpu_seconds(replica, "blocking") > start_seconds,
+            )
+            await client.delete_memory(replica, "small")
+            response = await batch_task
+        # The batch succeeds only if it has committed before the delete.
+        assert response.code in ("precondition_failed", "ok")
+        assert await client.get_memory(replica, "small") is None
 
 
-@mark_known_issue("a short batch is planned on the event loop at any size", is_deterministic=False)
-async def test_short_batch_on_large_metadata_does_not_block_other_tenants(tmp_path):
+async def test_short_batch_on_large_metadata_is_not_planned_on_event_loop(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
-        memory = {"id": "large", "text": "", "metadata": create_metadata(50_000)}
+        memory = {"id": "large", "text": "", "metadata": create_metadata(20_000)}
         await client.send_until_ok(replica, "POST", "import", {"memories": [memory]})
         await client.get_memory(replica, "large")
-        body = {"operations": create_patches("large", 12) + create_patches("absent", 1)}
-        batch_task = asyncio.create_task(client.send_until_final(replica, "POST", "batch", body))
-        cpu_seconds = await measure_other_tenant(cluster, replica, batch_task)
-        assert batch_task.result().code == "precondition_failed"
-        with check_promise():
-            assert cpu_seconds < MAX_CPU_SECONDS
+        body = {"operations": create_patches("large", 31) + create_patches("absent", 1)}
+        with check_small_cpu_share(replica, "request"):
+            response = await client.send_until_final(replica, "POST", "batch", body)
+        assert response.code == "precondition_failed"
 
 
 async def test_conflict_list_is_cheap_for_memory_with_many_patched_keys(tmp_path):

@@ -97,11 +97,19 @@ pub struct StoreError {
     pub timestamp: Option<Timestamp>,
     /// With `BehindToken`, the entry to wait for, unless waiting cannot help.
     pub missing_entry: Option<(Incarnation, Sequence)>,
+    /// With `Overloaded`, whether the write only needs to be prepared again.
+    pub is_plan_outdated: bool,
 }
 
 impl StoreError {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
-        Self { code, message: message.into(), timestamp: None, missing_entry: None }
+        Self {
+            code,
+            message: message.into(),
+            timestamp: None,
+            missing_entry: None,
+            is_plan_outdated: false,
+        }
     }
 
     pub fn invalid_timestamp(message: String, suggested: Timestamp) -> Self {

@@ -32,3 +32,11 @@ pub(crate) fn require_blocking(mode: ReadMode) -> Result<(), StorageError> {
         ReadMode::NonBlocking => Err(StorageError::WouldBlock),
     }
 }
+
+/// The most text, metadata and field revisions that a request may parse or embed on an event loop.
+pub(crate) const MAX_NON_BLOCKING_WORK_BYTES: usize = 128 << 10;
+
+/// Fails if `work_bytes` are too many to process in `mode`.
+pub(crate) fn check_work_bytes(work_bytes: usize, mode: ReadMode) -> Result<(), StorageError> {
+    if work_bytes > MAX_NON_BLOCKING_WORK_BYTES { require_blocking(mode) } else { Ok(()) }
+}

@@ -3,7 +3,7 @@
 use recallstore_model::{Heads, OwnedEntry, Timestamp, merge_entries, select_content_sources};
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
-use crate::error::Failure;
+use crate::error::{Failure, check_work_bytes};
 use crate::snapshot::{Snapshot, build_bare_winner_error, check_row_entry};
 
 /// The rows that determine a memory's state in one snapshot.
@@ -73,6 +73,7 @@ impl StoredMemory<'_> {
         }
         let sources = select_content_sources(self.read_heads(snapshot, mode)?);
         if sources.len() > 1 {
+            check_work_bytes(count_work_bytes(&sources), mode)?;
             tracing::debug!("merging concurrent updates");
         }
         match sources.iter().map(OwnedEntry::as_entry).find(|entry| entry.is_bare()) {
@@ -90,4 +91,10 @@ impl StoredMemory<'_> {
         let sources = self.read_sources(snapshot, mode)?;
         Ok((!sources.is_empty()).then(|| merge_entries(sources)))
     }
+}
+
+/// Returns the size of `entries` without their embeddings, which are only copied.
+pub(crate) fn count_work_bytes(entries: &[OwnedEntry]) -> usize {
+    let entries = entries.iter().map(OwnedEntry::as_entry);
+    entries.map(|entry| entry.byte_count() - entry.embedding_bytes().len()).sum()
 }

@@ -26,6 +26,9 @@ use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
 use crate::{Replica, Worker, WriteCallback, WriteRequest};
 
+/// The `work_bytes` of the large plans that one commit may repeat. They take up to about 70 ms.
+const REPLAN_BUDGET_BYTES: usize = 2 << 20;
+
 /// The state after a group that is in the tails, but not yet visible.
 struct AppliedGroup {
     end: LogPosition,
@@ -179,6 +182,7 @@ impl Replica {
         let mut written_keys = BTreeMap::<_, bool>::new();
         let rows = snapshot.rows();
         let is_foreign = |row: &Row| row.version.incarnation != self.config.origin.incarnation;
+        let mut budget_bytes = REPLAN_BUDGET_BYTES;
         for mut local in writes {
             // This thread applies revocations, so no write of the key follows one in a later group.
             if let Some(Err(error)) = local.write.api_key.as_deref().map(ApiKey::check_not_revoked)
@@ -209,7 +213,7 @@ impl Replica {
                 tracing::debug!("deferring a write to the next commit");
                 deferred.push(local);
             } else if is_outdated()
-                && let Err(error) = self.replan_write(&mut local.write, snapshot)
+                && let Err(error) = self.replan_write(&mut local.write, snapshot, &mut budget_bytes)
             {
                 (local.callback)(Err(error));
             } else {

@@ -1,22 +1,23 @@
 //! Does a write's reads on the request's thread, so that the commit thread does not wait for them.
 //!
 //! The result records which keys it read. If one of them changes before the commit, the commit
-//! thread plans the write again.
+//! thread plans the write again, or returns it to its caller if that is expensive.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use recallstore_model::{
     Entries, ErrorCode, LogPosition, RequestIdentity, RequestKey, StoreError, Timestamp,
 };
-use recallstore_storage::ReadMode;
+use recallstore_storage::{ReadMode, Row};
 
 use super::plan::{
     FilterMatches, FrameDraft, PlanContext, Planner, ViewSummary, find_attempt, iter_stored_reads,
 };
 use super::timing::WriteTiming;
-use super::validate::{compute_fingerprint, validate_request};
-use crate::error::Failure;
+use super::validate::{compute_fingerprint, count_content_bytes, validate_request};
+use crate::error::{Failure, MAX_NON_BLOCKING_WORK_BYTES};
 use crate::read::{build_context, check_token_for_update};
 use crate::snapshot::Snapshot;
 use crate::{ApiKey, Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
@@ -86,6 +87,7 @@ impl Replica {
             WriteAction::Import(memories) => memories.len() > MAX_NON_BLOCKING_OPERATION_COUNT,
             WriteAction::DeleteMatching(_) | WriteAction::Erase | WriteAction::Merge(_) => true,
         };
+        let is_large = is_large || count_content_bytes(request) > MAX_NON_BLOCKING_WORK_BYTES;
         if is_large && mode == ReadMode::NonBlocking {
             return Err(RequestError::WouldBlock);
         }
@@ -124,13 +126,23 @@ impl Replica {
         })
     }
 
+    /// Subtracts the work of a large plan from `budget_bytes`, and refuses one that exceeds them.
     pub(super) fn replan_write(
         &self,
         write: &mut PreparedWrite,
         snapshot: &Snapshot,
+        budget_bytes: &mut usize,
     ) -> Result<(), StoreError> {
         tracing::debug!("planning a write again after a conflict");
         self.check_ready()?;
+        if let Plan::Commit(draft) = &write.plan
+            && draft.work_bytes > MAX_NON_BLOCKING_WORK_BYTES
+        {
+            match budget_bytes.checked_sub(draft.work_bytes) {
+                Some(remaining_bytes) => *budget_bytes = remaining_bytes,
+                None => return check_unchanged_keys(draft, write.planned_at, snapshot),
+            }
+        }
         let PreparedWrite { request, identity, timing, scans, .. } = write;
         write.plan = match self.plan_write(
             request,
@@ -216,6 +228,28 @@ impl Replica {
             [self.config.origin.incarnation.0, number].map(u64::to_le_bytes).concat()
         })
     }
+}
+
+/// Refuses `draft` if one of its keys has a row from `planned_at` on. It also searches the runs,
+/// because on a busy replica a flush can follow every long plan.
+fn check_unchanged_keys(
+    draft: &FrameDraft,
+    planned_at: LogPosition,
+    snapshot: &Snapshot,
+) -> Result<(), StoreError> {
+    let is_new = |row: &Row| row.position >= planned_at;
+    let keys = BTreeSet::from_iter(draft.read_keys.iter().chain(&draft.ordered_keys));
+    // The next plan reports the error of a failed read.
+    let is_unchanged = keys.into_iter().all(|key| {
+        let new_rows = snapshot.rows().select_rows(*key, is_new, 1, ReadMode::Blocking);
+        new_rows.is_ok_and(|rows| rows.is_empty())
+    });
+    if is_unchanged {
+        return Ok(());
+    }
+    let message = "other writes changed the memories of this large write while it was planned; \
+                   retry it, or send smaller batches";
+    Err(StoreError { is_plan_outdated: true, ..StoreError::new(ErrorCode::Overloaded, message) })
 }
 
 /// The repeat of a delete by filter counts this replica as one copy of what its `frame` relied on.

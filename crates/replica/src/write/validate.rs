@@ -104,6 +104,24 @@ impl<'a> From<&'a Operation> for OperationFields<'a> {
     }
 }
 
+/// Returns the size of the texts, metadata and patches in `request`.
+pub(super) fn count_content_bytes(request: &WriteRequest) -> usize {
+    let count_bytes = |fields: OperationFields<'_>| -> usize {
+        [fields.text, fields.metadata, fields.metadata_patch]
+            .into_iter()
+            .flatten()
+            .map(str::len)
+            .sum()
+    };
+    match &request.action {
+        WriteAction::Batch(operations) => {
+            operations.iter().map(|each| count_bytes(each.into())).sum()
+        }
+        WriteAction::Import(memories) => memories.iter().map(|each| count_bytes(each.into())).sum(),
+        WriteAction::DeleteMatching(_) | WriteAction::Erase | WriteAction::Merge(_) => 0,
+    }
+}
+
 pub(super) fn validate_request(request: &WriteRequest, dimension: usize) -> Result<(), StoreError> {
     check_assistant(&request.assistant)?;
     if let Some(key) = &request.options.idempotency_key {

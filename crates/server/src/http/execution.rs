@@ -120,6 +120,11 @@ impl RequestExecutor {
         self.memory.resize_or_refuse(self.tenant, self.memory.byte_count() + byte_count)
     }
 
+    /// Releases all but `byte_count` bytes of the reservation.
+    pub fn reduce_memory(&mut self, byte_count: usize) {
+        self.memory.try_resize(self.tenant, byte_count);
+    }
+
     /// Ends the request, and returns the reservation for a response that holds `byte_count` bytes.
     pub fn finish_request(&mut self, byte_count: usize) -> ApiResult<Reservation> {
         let mut memory = self.memory.take();

@@ -26,6 +26,8 @@ use crate::queue_delay::check_queue_delay;
 const OPERATION_BYTES: usize = 1024;
 /// A delete by filter holds its filter in the request, in a list request and in that of one page.
 const DELETE_FILTER_COPY_COUNT: usize = 3;
+/// A large write is refused once other writes have outdated this many of its plans.
+const MAX_PLAN_COUNT: usize = 4;
 
 impl Api {
     pub(super) async fn handle_write(
@@ -53,7 +55,8 @@ impl Api {
             if options.idempotency_key.is_some() { Workload::KeyedWrite } else { Workload::Write };
         let request = Arc::new(WriteRequest { assistant, action, options });
         let prepare_write = move |mode| self.replica.prepare_write(&request, mode);
-        let write = body.executor.call_replica(workload, prepare_write).await?;
+        let request_bytes = body.executor.memory().byte_count();
+        let write = body.executor.call_replica(workload, prepare_write.clone()).await?;
         // A repeat gets its receipt. A refusal still saves the commit on every replica.
         if !write.is_replay() {
             admission?;
@@ -61,7 +64,15 @@ impl Api {
 
         // From here on only the replica knows whether the write was refused, so nothing below
         // may fail with a refusal. In particular, rendering does not use a bounded pool.
-        let mut response = body.executor.commit_write(write).await?;
+        let mut result = body.executor.commit_write(write).await;
+        for _ in 1..MAX_PLAN_COUNT {
+            if result.as_ref().is_err_and(|error| error.is_plan_outdated) {
+                body.executor.reduce_memory(request_bytes);
+                let write = body.executor.call_replica(workload, prepare_write.clone()).await?;
+                result = body.executor.commit_write(write).await;
+            }
+        }
+        let mut response = result?;
         // With `overwrite`, the write was a batch of puts, which has no outcomes.
         if is_import && response.import_outcomes.is_empty() {
             response.import_outcomes.extend(response.receipts.iter().map(|receipt| {

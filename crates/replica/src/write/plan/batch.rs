@@ -10,14 +10,14 @@ use recallstore_model::{
     FrameBuilder, OperationKind, OwnedEntry, Provenance, ReplacedState, Revision, StoreError,
     Timestamp, WriterId, hash_parts, merge_entries,
 };
-use recallstore_storage::Row;
+use recallstore_storage::{Row, charge_memory};
 
 use super::late_put::list_kept_fields;
 use super::operation::{apply_update, build_fields, check_embedding_kind, list_written_fields};
 use super::provenance::describe_update;
 use super::{PlanContext, Planner};
 use crate::error::Failure;
-use crate::stored_memory::StoredMemory;
+use crate::stored_memory::{StoredMemory, count_work_bytes};
 use crate::write::validate::{OperationFields, add_operation_index};
 use crate::{EmbeddingInput, Operation, Precondition};
 
@@ -113,6 +113,11 @@ impl<'a> Planner<'a> {
                     (Cow::Owned(id), repeated_add.as_ref())
                 }
             };
+            if operation.kind == OperationKind::Update
+                && let Some((record, Some(_))) = records.get(&*id)
+            {
+                self.reserve_copy(record)?;
+            }
             let previous = records.remove(&*id).map(|(mut record, record_index)| {
                 if let Some(record_index) = record_index {
                     let (writers, revisions) =
@@ -164,6 +169,18 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
+    /// Reserves the work and the memory for an update of a `record` of this batch, which it copies
+    /// without a read of the log.
+    fn reserve_copy(&mut self, record: &Record<'_>) -> Result<(), Failure> {
+        let Record { fields, provenance, .. } = record;
+        let work_bytes = fields.text.len()
+            + fields.metadata.len()
+            + fields.revisions.as_bytes().len()
+            + size_of_val(&provenance.field_writers[..]);
+        self.reserve_work(work_bytes)?;
+        Ok(charge_memory(work_bytes + fields.embedding_bytes.len())?)
+    }
+
     fn check_frame_size(&self) -> Result<(), StoreError> {
         let subject = "the size in bytes of the memories that the batch stores";
         check_range(subject, self.draft.builder.byte_count(), 0, MAX_BATCH_STORED_BYTES)
@@ -196,6 +213,7 @@ impl<'a> Planner<'a> {
             let is_late_put = operation.kind == OperationKind::Put && self.has_later_update(memory);
             if (is_update || is_late_put || may_lose_embedding) && sources.is_empty() {
                 *sources = memory.read_sources(self.context.snapshot, self.context.mode)?;
+                self.reserve_work(count_work_bytes(sources))?;
             }
         }
         Ok(targets)

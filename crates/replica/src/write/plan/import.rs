@@ -17,7 +17,7 @@ use super::batch::Target;
 use super::operation::build_fields;
 use crate::MemoryInput;
 use crate::error::Failure;
-use crate::stored_memory::StoredMemory;
+use crate::stored_memory::{StoredMemory, count_work_bytes};
 use crate::write::validate::OperationFields;
 
 impl Planner<'_> {
@@ -71,6 +71,7 @@ impl Planner<'_> {
         }
         let sources = stored.read_sources(self.context.snapshot, self.context.mode)?;
         reduce_memory_charge(0);
+        self.reserve_work(count_work_bytes(&sources))?;
         let target = Target { memory: stored, sources };
         let mut base = target.to_record().expect("a live memory has a source");
         let outcome = compare_fields(&base.fields, fields);

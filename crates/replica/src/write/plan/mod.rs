@@ -21,6 +21,8 @@ use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 pub(super) use view_summary::ViewSummary;
 
 use super::timing::WriteTiming;
+use super::validate::count_content_bytes;
+use crate::error::check_work_bytes;
 use crate::snapshot::Snapshot;
 use crate::stored_memory::StoredMemory;
 use crate::{ReplicaConfig, WriteRequest};
@@ -41,6 +43,8 @@ pub(super) struct FrameDraft {
     /// The key of each entry, in order, and then that of the request.
     pub written_keys: Vec<RowKey>,
     pub outcome: PlanOutcome,
+    /// The text, metadata and field revisions that the plan has processed, as a measure of its cost.
+    pub work_bytes: usize,
 }
 
 /// The parts of a write's answer that its entries do not show.
@@ -90,6 +94,7 @@ impl<'a> Planner<'a> {
             has_client_embedding: false,
             written_keys: Vec::new(),
             outcome: PlanOutcome::default(),
+            work_bytes: count_content_bytes(context.request),
         };
         Ok(Self { context, assistant, erase, erase_key, draft })
     }
@@ -105,6 +110,12 @@ impl<'a> Planner<'a> {
             self.draft.written_keys.push(key);
         }
         self.draft
+    }
+
+    /// Records work on `byte_count` bytes before it is done. Fails if the plan needs a thread.
+    fn reserve_work(&mut self, byte_count: usize) -> StorageResult<()> {
+        self.draft.work_bytes += byte_count;
+        check_work_bytes(self.draft.work_bytes, self.context.mode)
     }
 
     fn find_memory(&self, id: &str) -> StorageResult<StoredMemory<'a>> {
