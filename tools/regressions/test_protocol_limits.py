@@ -73,7 +73,6 @@ async def test_half_closed_connection_gets_response(module_cluster):
         assert receive_response(connection)[0]
 
 
-@mark_known_issue("the age of a first attempt's key includes the upload")
 async def test_first_attempt_with_slow_upload_is_accepted(module_cluster, wait_for_promise):
     async def assert_upload_is_accepted():
         key = await ApiClient(module_cluster).create_timestamped_key(module_cluster.replicas[0])

@@ -105,7 +105,10 @@ impl Replica {
         let key = (request.options.idempotency_key.as_deref())
             .filter(|_| !matches!(request.action, WriteAction::Import(_)));
         self.advance_version_clock(request.options.token.timestamp);
-        let timing = WriteTiming::new(key, &request.options, self.read_version_clock())?;
+        let mut timing = WriteTiming::new(key, &request.options, self.read_version_clock())?;
+        if let Some(received_at) = request.options.received_at {
+            timing.upload_duration = self.host.get_monotonic_time().saturating_sub(received_at);
+        }
         let admission = self.stalls.check_not_stalled(self.host.get_monotonic_time());
         let identity = key.map(|key| RequestIdentity {
             key: RequestKey::new(&request.assistant, key),

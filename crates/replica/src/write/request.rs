@@ -1,5 +1,7 @@
 //! A client's write, and its answer. `Replica::prepare_write` checks every limit.
 
+use std::time::Duration;
+
 use recallstore_model::filter::Filter;
 use recallstore_model::{
     DateTime, EntityTag, ImportOutcome, Origin, Sequence, StoreError, Timestamp, Token,
@@ -25,6 +27,8 @@ pub struct WriteOptions {
     /// is safe, and lets the client choose a later one.
     pub is_first_attempt: bool,
     pub durability: Durability,
+    /// The monotonic time of the host at which the headers arrived. `None` means the present.
+    pub received_at: Option<Duration>,
 }
 
 #[derive(Clone, Debug)]

@@ -22,6 +22,8 @@ pub(super) struct WriteTiming {
     has_timestamped_key: bool,
     /// The age of the key is measured here, so that queueing does not count.
     arrival_time: Timestamp,
+    /// The time from the headers to `arrival_time`. It does not count for a first attempt.
+    pub upload_duration: Duration,
     /// The latest timestamp among the held versions that the write replaces.
     held_timestamp: Timestamp,
     /// The latest timestamp that is known to precede the request, whichever attempt this is.
@@ -41,6 +43,7 @@ impl WriteTiming {
             is_first_attempt: options.is_first_attempt,
             has_timestamped_key: time_in_key.is_some(),
             arrival_time,
+            upload_duration: Duration::ZERO,
             held_timestamp: Timestamp(0),
             preceding_timestamp: options.token.timestamp,
             is_time_taken: false,
@@ -89,8 +92,11 @@ impl WriteTiming {
     pub fn check_key(&self, retention: Duration, clock_time: Timestamp) -> Result<(), StoreError> {
         let Some(timestamp) = self.key_timestamp else { return Ok(()) };
         let Self { held_timestamp: held, preceding_timestamp: preceding, .. } = *self;
-        let max_age =
-            if self.is_first_attempt { MAX_CLOCK_ERROR } else { retention.max(MIN_KEY_LIFETIME) };
+        let max_age = if self.is_first_attempt {
+            MAX_CLOCK_ERROR + self.upload_duration
+        } else {
+            retention.max(MIN_KEY_LIFETIME)
+        };
         let cause = if timestamp > self.arrival_time + MAX_CLOCK_ERROR {
             format!("is more than {MAX_CLOCK_ERROR:?} ahead of Recall-Time")
         } else if timestamp < self.arrival_time - max_age {

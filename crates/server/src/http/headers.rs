@@ -4,7 +4,7 @@ use http::header::{IF_MATCH, IF_NONE_MATCH};
 use http::{HeaderMap, HeaderName, HeaderValue};
 use recallstore_api::headers as names;
 use recallstore_model::{EntityTag, Timestamp, TimestampedKey, Token};
-use recallstore_replica::{Durability, Precondition, WriteOptions};
+use recallstore_replica::{Durability, Host, Precondition, WriteOptions};
 
 use super::route::{build_value_error, parse_flag};
 use super::{Api, ApiResult};
@@ -56,6 +56,7 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
             headers.get(names::FIRST_ATTEMPT),
         )?,
         durability,
+        received_at: Some(api.host.get_monotonic_time()),
     })
 }
 

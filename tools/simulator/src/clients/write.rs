@@ -125,8 +125,14 @@ impl Simulation {
     ) -> AttemptIndex {
         let write = &mut self.clients.writes[index.0];
         let (idempotency_key, durability) = (write.key.clone(), write.input.durability);
-        let options =
-            WriteOptions { token, idempotency_key, key_time: None, is_first_attempt, durability };
+        let options = WriteOptions {
+            token,
+            idempotency_key,
+            key_time: None,
+            is_first_attempt,
+            durability,
+            received_at: None,
+        };
         let (assistant, action) = (write.input.assistant.clone(), write.input.action.clone());
         write.attempts.push(Attempt {
             request: Arc::new(WriteRequest { assistant, action, options }),
