@@ -46,9 +46,13 @@ impl Replica {
         if target == LogPosition(0) {
             return;
         }
+        // Closing truncates a file, and the event loops wait for the lock of `publish_snapshot`.
+        let should_close = self.snapshot.load().log.closed_end() < target;
+        if should_close {
+            writer.close_segment();
+        }
         self.publish_snapshot(|next| {
-            if next.log.closed_end() < target {
-                writer.close_segment();
+            if should_close {
                 writer.extend_reader(&mut next.log);
             }
             if next.layout.growing_tail_start() < next.log.closed_end() {
