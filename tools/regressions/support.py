@@ -44,7 +44,7 @@ async def poll_until(condition, timeout_s):
 
 
 async def purge_replicas(cluster):
-    """Also flushes the rows, and ends the purge that every new disk starts by itself."""
+    """Also flushes the rows."""
     await cluster.wait_until_replicated()
     await asyncio.gather(*map(cluster.compact_log, cluster.replicas))
 

@@ -1,7 +1,15 @@
 """Deleted content leaves the files of a replica that keeps restarting."""
 
+import time
+
 from tools.regressions.known_issues import mark_known_issue
-from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
+from tools.regressions.support import (
+    ApiClient,
+    kill_replicas,
+    poll_until,
+    purge_replicas,
+    run_cluster,
+)
 
 DEADLINE_S = 12
 TUNING = {"erasure_deadline_seconds": DEADLINE_S}
@@ -46,12 +54,33 @@ async def test_erasure_that_takes_longer_than_the_uptime_ends(tmp_path, wait_for
         await check_erasure_with_restarts(cluster, wait_for_promise)
 
 
-@mark_known_issue("a corrupt ages file resets all ages", is_deterministic=False)
-async def test_corrupt_ages_file_does_not_postpone_erasure(tmp_path, wait_for_promise):
+async def test_corrupt_ages_files_do_not_postpone_erasure(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         replica = cluster.replicas[0]
-        ages_path = replica.data_directory / "log/ages"
+
+        def corrupt_files():
+            for path in replica.data_directory.glob("log/ages*"):
+                path.write_bytes(b"corrupt")
+
         await ApiClient(cluster).put_memory(replica, "card", SECRET)
-        await check_erasure_with_restarts(
-            cluster, wait_for_promise, lambda: ages_path.write_bytes(b"corrupt")
-        )
+        await check_erasure_with_restarts(cluster, wait_for_promise, corrupt_files)
+
+
+async def test_start_takes_the_latest_of_several_clock_files(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        await kill_replicas(cluster.replicas)
+        wall_time = time.time_ns()
+        version_times = [wall_time + hours * 3600 * 10**9 for hours in range(10)]
+        for replica in cluster.replicas:
+            for version_time in version_times:
+                name = f"{version_time:016x}-{wall_time:016x}-{0:016x}.clock"
+                (replica.data_directory / "log" / name).touch()
+            replica.start()
+        await cluster.wait_until_ready(replica)
+        response = await ApiClient(cluster).send_until_final(replica, "GET", "/v1/status")
+        assert response.server_time >= max(version_times)
+
+        async def has_one_file():
+            return len(list(replica.data_directory.glob("log/*.clock"))) == 1
+
+        await cluster.wait_until("removal of the other clock files", has_one_file)

@@ -8,13 +8,10 @@ from tools.regressions.partitions import partition_regions
 from tools.regressions.support import (
     ASSISTANT,
     ApiClient,
-    poll_until,
     purge_replicas,
     run_cli,
     run_cluster,
 )
-
-FIRST_PURGE_TIMEOUT_S = 10
 
 
 def run_restored_cluster(parent_directory, backup_path, **options):
@@ -22,10 +19,11 @@ def run_restored_cluster(parent_directory, backup_path, **options):
     return run_cluster(directory, replicas_per_region=2, backup=backup_path, **options)
 
 
-async def poll_for_first_purge(replica):
-    await poll_until(
-        lambda: any(replica.data_directory.glob("log/*.erased")), FIRST_PURGE_TIMEOUT_S
-    )
+async def wait_for_purge_marker(cluster, replica):
+    async def has_marker():
+        return any(replica.data_directory.glob("log/*.erased"))
+
+    await cluster.wait_until("purge marker", has_marker)
 
 
 @mark_known_issue("the first purge of a restored disk removes only aged content")
@@ -42,7 +40,7 @@ async def test_restored_replica_removes_erased_text(tmp_path, wait_for_promise):
         (await run_cli(cluster, None, *arguments)).check_returncode()
         replica.start()
         await cluster.wait_until_replicated()
-        await poll_for_first_purge(replica)
+        await wait_for_purge_marker(cluster, replica)
 
         async def assert_text_is_gone():
             assert not replica.find_files(b"card number")
@@ -73,7 +71,6 @@ async def test_repeated_import_after_restore_returns_no_erased_memory(tmp_path):
             assert memory_ids == []
 
 
-@mark_known_issue("the first purge of a new disk writes merging updates", is_deterministic=False)
 async def test_restore_keeps_origin_of_merged_memory(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, writers = ApiClient(cluster), cluster.replicas[::2]
@@ -85,7 +82,6 @@ async def test_restore_keeps_origin_of_merged_memory(tmp_path):
         expected = await client.get_memory(writers[0], "drink")
         backup_path = await create_backup(cluster)
     async with run_restored_cluster(tmp_path, backup_path) as cluster:
-        await poll_for_first_purge(cluster.replicas[0])
+        await wait_for_purge_marker(cluster, cluster.replicas[0])
         actual = await ApiClient(cluster).get_memory(cluster.replicas[0], "drink")
-    with check_promise():
-        assert (actual["origin"], actual["sequence"]) == (expected["origin"], expected["sequence"])
+    assert (actual["origin"], actual["sequence"]) == (expected["origin"], expected["sequence"])

@@ -167,11 +167,6 @@ fn reads_span_assistants() {
 fn trace_log_and_status_describe_the_same_entries() {
     let cluster = configure_cluster(1, 3).start().unwrap();
     let replica = &cluster["r1-1"];
-    // A new replica runs a periodic erasure at once, and the status shows it.
-    wait_until("the first erasure has ended", || {
-        replica.read_output().contains("finished an erasure pass")
-            && replica.get_status()["compaction"].is_null()
-    });
     let [.., receipt] = ["first", "second", "third"].map(|text| replica.put_text("m", text));
     let origin = get_string(&receipt, "origin");
     wait_until("two peers hold everything", || replica.get_status()["safe_to_wipe"] == true);

@@ -39,23 +39,6 @@ fn check_answers(cluster: &Cluster, fixture: &Path) {
     );
 }
 
-/// A periodic purge would be due at once, and its merging updates would race with the checks.
-fn start_without_purge(cluster: &Cluster, fixture: &Path) {
-    // These are close to the latest timestamps, which in format 2 are 50 years ahead.
-    let purge_time = if fixture.ends_with("format-2") { "2edad900" } else { "190253c0" };
-    for replica in cluster.replicas() {
-        replica.set_tuning("erasure_deadline_seconds", Some(1 << 30));
-        let directory = replica.directory.join("data/log");
-        fs::create_dir_all(&directory).unwrap();
-        let mut paths = directory.read_dir().unwrap().map(|file| file.unwrap().path());
-        if let Some(path) = paths.find(|path| path.extension() == Some("erased".as_ref())) {
-            fs::remove_file(path).unwrap();
-        }
-        fs::write(directory.join(format!("{purge_time}00000000.erased")), "").unwrap();
-    }
-    cluster.start_replicas().unwrap();
-}
-
 /// A real upgrade or restore purges by itself, which must change no exported value.
 fn check_export_after_purge(cluster: &Cluster, fixture: &Path) {
     run_command(cluster.directory(), &["compact", "--wait"]).expect_success();
@@ -74,10 +57,13 @@ fn start_upgraded_pair(fixture: &Path) -> Cluster {
         let target = cluster["r1-1"].directory.join(subdirectory);
         fs::create_dir_all(&target).unwrap();
         for file in fixture.join(subdirectory).read_dir().unwrap().map(Result::unwrap) {
-            fs::copy(file.path(), target.join(file.file_name())).unwrap();
+            // The fixture's last purge is so old that another would be due, and change the watermark.
+            if file.path().extension() != Some("erased".as_ref()) {
+                fs::copy(file.path(), target.join(file.file_name())).unwrap();
+            }
         }
     }
-    start_without_purge(&cluster, fixture);
+    cluster.start_replicas().unwrap();
     cluster
 }
 
@@ -115,7 +101,7 @@ fn check_data_directory(version: u32) {
 fn the_backup_and_its_deletions_restore_to_the_same_answers() {
     for fixture in &FORMAT_VERSIONS.map(locate_fixture) {
         let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");
-        start_without_purge(&cluster, fixture);
+        cluster.start_replicas().unwrap();
         check_answers(&cluster, fixture);
         check_export_after_purge(&cluster, fixture);
     }

@@ -42,6 +42,13 @@ pub(super) struct AgeCheckpoints {
 }
 
 impl AgeCheckpoints {
+    /// The entries of `watermark` count as new for the retention, and as old as the disk for purges.
+    pub fn for_lost_ages(watermark: &VersionVector) -> Self {
+        let mut checkpoints = Self::default();
+        checkpoints.erasable.recent.push_back((Duration::ZERO, watermark.clone()));
+        checkpoints
+    }
+
     pub fn record_state(
         &mut self,
         watermark: &VersionVector,

@@ -1,11 +1,11 @@
 //! Persists the clocks and the age checkpoints, so that a restart resets neither.
 //!
-//! Losing either file is safe: an older reading is followed by a longer downtime, and without
-//! checkpoints all entries age again.
+//! Losing any file is safe: an older reading is followed by a longer downtime, and without
+//! checkpoints the history retention starts again, but the erasure deadline does not.
 
 use std::time::Duration;
 
-use recallstore_model::Timestamp;
+use recallstore_model::{Timestamp, VersionVector};
 use recallstore_replication::ClockReading;
 use recallstore_storage::{Marker, StateFile, StorageResult, Volume};
 
@@ -15,8 +15,8 @@ use crate::snapshot::Snapshot;
 
 /// The version time, the wall time and the running time. A marker can be written on a full disk.
 const CLOCK_MARKER: Marker<3> = Marker { suffix: ".clock" };
-/// The running time at which it was written, and the checkpoints.
-const AGES_FILE: StateFile = StateFile { name: "ages" };
+/// Each has the running time at which it was written, and the checkpoints.
+const AGES_FILES: [StateFile; 2] = [StateFile { name: "ages" }, StateFile { name: "ages-copy" }];
 
 pub(crate) struct TimeRecorder {
     /// The running time of the earlier processes.
@@ -28,13 +28,22 @@ pub(crate) struct TimeRecorder {
 
 impl TimeRecorder {
     /// Also returns the last reading of the clocks, if the disk has one.
-    pub fn open(volume: &Volume, now: Duration) -> StorageResult<(Self, Option<ClockReading>)> {
-        let [version_time, wall_time, running_time] = CLOCK_MARKER.read_values(volume)?;
-        let reading = (version_time > 0).then_some(ClockReading {
+    pub fn open(
+        volume: &Volume,
+        watermark: &VersionVector,
+        now: Duration,
+    ) -> StorageResult<(Self, Option<ClockReading>)> {
+        let markers = CLOCK_MARKER.list_values(volume)?;
+        let reading = markers.iter().max().map(|&[version_time, wall_time, _]| ClockReading {
             version_time: Timestamp(version_time),
             wall_time: Timestamp(wall_time),
         });
-        let (saved_at, checkpoints) = AGES_FILE.read_value(volume).unwrap_or_default();
+        // The greater running time of another directory's marker would shorten the retention.
+        let running_time = markers.iter().map(|&[.., time]| time).min().unwrap_or(0);
+        let stored = AGES_FILES.iter().find_map(|file| file.read_value(volume));
+        let estimate =
+            markers.first().map(|_| (Duration::ZERO, AgeCheckpoints::for_lost_ages(watermark)));
+        let (saved_at, checkpoints) = stored.or(estimate).unwrap_or_default();
         let recorder = Self {
             earlier_running_time: Duration::from_nanos(running_time).max(saved_at),
             opened_at: now,
@@ -74,7 +83,8 @@ impl TimeRecorder {
         CLOCK_MARKER
             .write_values(volume, [version_time.0, wall_time.0, running_time.as_nanos() as u64])?;
         // An unchanged file is written too, which repairs any corruption.
-        AGES_FILE.write_value(volume, &(running_time, &self.checkpoints))
+        let value = (running_time, &self.checkpoints);
+        AGES_FILES.iter().try_for_each(|file| file.write_value(volume, &value))
     }
 
     fn get_running_time(&self, now: Duration) -> Duration {

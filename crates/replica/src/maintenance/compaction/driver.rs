@@ -39,6 +39,10 @@ impl Replica {
             return Ok(false);
         }
         let compactor = &mut *self.maintenance.compaction.compactor.lock();
+        let time = self.read_version_clock();
+        if let Err(error) = compactor.schedule.start_first_interval(&self.volume, time) {
+            self.report_storage_error(&error);
+        }
         self.start_due_pass(compactor);
         let is_merging = self.tolerate_failure(Worker::Compact, self.advance_merge_pass(compactor));
         let (snapshot, now) = (self.snapshot.load_full(), self.host.get_monotonic_time());

@@ -21,7 +21,7 @@ const MIN_SEAL_INTERVAL: Duration = Duration::from_secs(3);
 const MIN_REWRITE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 /// A shorter pause is not worth waiting for the worker's next wake-up.
 const MIN_REWRITE_PAUSE: Duration = Duration::from_millis(50);
-/// When the last complete purge started.
+/// When the last complete purge started, or else when the replica first served from this disk.
 const PURGE_MARKER: Marker<1> = Marker { suffix: ".erased" };
 
 pub(super) struct Schedule {
@@ -55,6 +55,15 @@ impl Schedule {
             unreachable_end: None,
             next_rewrite: (LogPosition(0), Duration::ZERO),
         })
+    }
+
+    /// Starts the purge interval of a new disk, on which no entry has aged yet.
+    pub fn start_first_interval(&mut self, volume: &Volume, time: Timestamp) -> StorageResult<()> {
+        if self.last_purge_time != Timestamp(0) {
+            return Ok(());
+        }
+        self.last_purge_time = time;
+        PURGE_MARKER.write_values(volume, [time.0])
     }
 
     pub fn is_purge_due(&self, time: Timestamp) -> bool {

@@ -1,0 +1,11 @@
+# A start took any one of several `.clock` files
+
+**Found by** a reviewer, which is a model, by reading.
+
+**Symptom.** After one data directory was copied over another, the version clock could resume from the older reading, at every later start.
+
+**Cause.** `Marker` read and renamed the first matching name of the directory listing, and left the others.
+
+**Fix.** The clock takes the latest reading and the shortest running time. The markers of purges and of the scrub take the smallest value, which only repeats work. A write removes the duplicates.
+
+**Test.** `test_start_takes_the_latest_of_several_clock_files` in `tools/regressions/test_erasure_deadline.py`.
