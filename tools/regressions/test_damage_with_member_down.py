@@ -17,7 +17,6 @@ from tools.regressions.support import (
 )
 
 
-@mark_known_issue("a salvage file stops compaction until every member has answered")
 async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path) as cluster:
         torn, peer, absent = cluster.replicas

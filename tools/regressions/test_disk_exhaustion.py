@@ -66,7 +66,6 @@ async def delete_until_refused(client, replica, memory_ids):
 # Flushes and merges change the free space in the background, so few outcomes are deterministic.
 
 
-@mark_known_issue("a replica does not compact while it catches up after a start")
 async def test_returning_replica_compacts_to_fit_its_backlog(tmp_path, wait_for_promise):
     tuning = TUNING | {"history_retention_seconds": 1}
     async with run_cluster_on_small_disks(
@@ -89,7 +88,6 @@ async def test_returning_replica_compacts_to_fit_its_backlog(tmp_path, wait_for_
         await wait_for_promise(assert_replica_is_ready)
 
 
-@mark_known_issue("a purge that lacks space for the index stops compaction", is_deterministic=False)
 async def test_waiting_purge_does_not_stop_compaction(tmp_path, wait_for_promise):
     # The index has about one byte for each dimension, and so exceeds the reserve.
     async with run_cluster_on_small_disks(tmp_path, dimension=4096) as cluster:

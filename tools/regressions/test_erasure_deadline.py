@@ -2,7 +2,6 @@
 
 import time
 
-from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import (
     ApiClient,
     kill_replicas,
@@ -40,7 +39,6 @@ async def check_erasure_with_restarts(cluster, wait_for_promise, damage_files=la
     await wait_for_promise(assert_content_is_erased)
 
 
-@mark_known_issue("each start repeats the rewrite of the index", is_deterministic=False)
 async def test_erasure_that_takes_longer_than_the_uptime_ends(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]

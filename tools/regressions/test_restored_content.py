@@ -26,7 +26,6 @@ async def wait_for_purge_marker(cluster, replica):
     await cluster.wait_until("purge marker", has_marker)
 
 
-@mark_known_issue("the first purge of a restored disk removes only aged content")
 async def test_restored_replica_removes_erased_text(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -40,7 +39,6 @@ async def test_restored_replica_removes_erased_text(tmp_path, wait_for_promise):
         (await run_cli(cluster, None, *arguments)).check_returncode()
         replica.start()
         await cluster.wait_until_replicated()
-        await wait_for_purge_marker(cluster, replica)
 
         async def assert_text_is_gone():
             assert not replica.find_files(b"card number")

@@ -40,6 +40,7 @@ pub use host::{Host, Worker};
 pub use keys::{ApiKey, KeyState, REVOCATION_SUFFIX};
 pub use losses::LossReport;
 pub use lost_writes::SessionLoss;
+pub use maintenance::mark_log_restored;
 pub use read::export::PinnedMemories;
 pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,

@@ -13,7 +13,7 @@ use recallstore_storage::{
 };
 
 use crate::keys::KeyTable;
-use crate::maintenance::{count_deferrable_runs, derive_row_run};
+use crate::maintenance::{count_deferrable_runs, derive_row_run, finish_interrupted_purge};
 use crate::snapshot::{DerivedBatch, Layout, Snapshot};
 use crate::write::IndexBacklog;
 use crate::{ReplicaConfig, Settings};
@@ -68,6 +68,7 @@ fn recover_layout(
     log: &LogReader,
 ) -> StorageResult<Layout> {
     let mut row_runs = RunSet::<RowRun>::open(volume, Directory::Rows, log)?;
+    finish_interrupted_purge(volume)?;
     let mut index_runs = RunSet::<IndexRun>::open(volume, Directory::Index, log)?;
     let mut tail_start = get_end(&row_runs).max(get_end(&index_runs));
     if log.end() - tail_start > 2 * config.settings.tail_bytes {

@@ -259,14 +259,21 @@ impl Replica {
         self.load_ready_snapshot().map(drop)
     }
 
-    /// A stale replica still compacts, because a full disk may be what keeps it from catching up.
+    /// A full disk may be what keeps a replica from catching up, so it needs no readiness.
     pub(crate) fn may_compact(&self) -> bool {
-        let was_paused = self.was_paused(self.host.get_monotonic_time());
         let snapshot = self.snapshot.load();
-        let cluster = &snapshot.cluster;
-        (cluster.state == ReplicaState::Ready || cluster.is_stale && !cluster.is_leaving)
+        let needs_space = self.disk_space.is_full()
+            && !snapshot.cluster.is_leaving
+            && self.version_clock.is_running();
+        (self.has_caught_up() || needs_space)
             && snapshot.is_complete()
-            && !was_paused
+            && !self.was_paused(self.host.get_monotonic_time())
+    }
+
+    /// Whether the replica is ready, or has become stale since it was.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        let cluster = &self.snapshot.load().cluster;
+        cluster.state == ReplicaState::Ready || cluster.is_stale && !cluster.is_leaving
     }
 
     pub(crate) fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use recallstore_model::{
     ClusterId, DateTime, Entries, Incarnation, LogPosition, Timestamp, VersionVector,
 };
+use recallstore_replica::mark_log_restored;
 use recallstore_server::{
     STAGING_NAME, ServerConfig, generate_random_bytes, plan_cluster, remove_staged_restore,
 };
@@ -87,6 +88,7 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
     // The backup lacks writes that the lost disk confirmed, so it must not count toward a majority.
     log.volume.set_filling_marker(FillingMarker::Filling, true)?;
+    mark_log_restored(&log.volume)?;
     log.publish_log()?;
     print_summary(&backup.header.source, &contents, false)?;
     let (name, config_path) = (config.name, quote_path(config_path));

@@ -25,6 +25,10 @@ pub(super) struct FoundEntries {
 }
 
 impl FoundEntries {
+    pub fn count_checked_losses(&self) -> usize {
+        self.checked.len()
+    }
+
     /// Looks for the entries of one loss, and returns whether it did.
     pub fn check_next_loss(&mut self, replica: &Replica) -> StorageResult<bool> {
         let snapshot = replica.snapshot.load_full();

@@ -27,6 +27,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageResult, Volume};
 
+pub(crate) use compaction::finish_interrupted_purge;
+pub use compaction::mark_log_restored;
 pub(crate) use merge::count_deferrable_runs;
 pub(crate) use rebuild::derive_row_run;
 pub(crate) use repair_request::answer_repair_request;
@@ -147,6 +149,14 @@ impl Replica {
         self.tolerate_failure(Worker::Scrub, salvaged)
             | self.tolerate_failure(Worker::Scrub, checked)
             | self.scrub_step()
+    }
+
+    /// Whether this process has looked in its log for the entries of every known loss.
+    fn has_checked_all_losses(&self) -> bool {
+        // The scrub worker holds the lock during I/O.
+        let found_entries = self.maintenance.found_entries.try_lock();
+        found_entries.map_or(0, |found| found.count_checked_losses())
+            >= self.snapshot.load().keys.losses.iter_losses().count()
     }
 
     /// Lets `plan` choose a job from the current snapshot and the busy ranges, and claims the

@@ -20,6 +20,11 @@ pub(super) struct Compactor {
     pub schedule: Schedule,
     settings: Settings,
     pass: Option<Pass>,
+    /// The end of the rows that any pass has scanned. A removed entry's superseder may lie after
+    /// the end of its pass, and an index that was rebuilt meanwhile has no other record of it.
+    scanned_end: LogPosition,
+    /// Set at the end of each pass of a purge. The caller purges the index up to `scanned_end`.
+    pub needs_index_purge: bool,
 }
 
 /// What the caller of `Compactor::advance_pass` must do.
@@ -28,19 +33,18 @@ pub(super) enum Action {
     Wait,
     /// Call again at once.
     Continue,
-    /// Rewrite and publish the job's segments. If that fails in a purge, call `discard_plan`.
+    /// Rewrite and publish the job's segments. If that fails, call `handle_failed_job`.
     Rewrite(RewriteJob),
-    /// Remove the dead content of the index before this position, and then call `finish_purge`.
-    PurgeIndex(LogPosition),
+    /// The pass of a purge has ended. Unless `is_complete`, the log may still have dead content.
+    FinishPurgePass { is_complete: bool },
 }
 
 struct Pass {
     purge: Option<Purge>,
     /// The pass covers the segments before this position.
     end: LogPosition,
-    /// The end of the rows that the pass has scanned. A removed entry's superseder may lie after
-    /// `end`, and an index that was rebuilt meanwhile has no other record of it.
-    scanned_end: LogPosition,
+    /// Whether the pass belongs to a purge, and has so far left out nothing that it covers.
+    is_complete: bool,
     /// The selected jobs that need another scan, in log order. `None` until the first scan ends.
     postponed_ranges: Option<Vec<LogRange>>,
     phase: Phase,
@@ -56,29 +60,74 @@ enum Phase {
 impl Compactor {
     pub fn open(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Self> {
         let schedule = Schedule::open(volume, config)?;
-        Ok(Self { schedule, settings: config.settings.clone(), pass: None })
+        Ok(Self {
+            schedule,
+            settings: config.settings.clone(),
+            pass: None,
+            scanned_end: LogPosition(0),
+            needs_index_purge: false,
+        })
     }
 
     pub fn has_pass(&self) -> bool {
         self.pass.is_some()
     }
 
-    pub fn get_purge(&self) -> Option<&Purge> {
-        self.pass.as_ref()?.purge.as_ref()
+    pub fn has_purge_pass(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.purge.is_some())
     }
 
-    /// Replaces the current pass. For a purge, the caller must seal the log of `snapshot`.
-    pub fn start_pass(&mut self, snapshot: &Snapshot, now: Duration, purge: Option<Purge>) {
+    pub fn has_complete_pass(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.is_complete)
+    }
+
+    pub fn scanned_end(&self) -> LogPosition {
+        self.scanned_end
+    }
+
+    /// Replaces the current pass. For a purge, the caller must seal the log up to its position.
+    pub fn start_pass(
+        &mut self,
+        snapshot: &Snapshot,
+        now: Duration,
+        purge: Option<(Purge, LogPosition)>,
+    ) {
         self.schedule.record_pass_start(snapshot.log.end(), now);
-        let end = if purge.is_some() { snapshot.log.end() } else { find_rewritable_end(snapshot) };
-        self.pass = Some(Pass::new(purge, end));
+        let (purge, sealed_end) = purge.unzip();
+        let end = find_rewritable_end(snapshot).max(sealed_end.unwrap_or(LogPosition(0)));
+        self.pass = Some(Pass {
+            is_complete: purge.is_some(),
+            purge,
+            end,
+            postponed_ranges: None,
+            phase: Phase::Preparing,
+        });
     }
 
-    /// Ends a normal pass. A purge may leave no segment out, so it is planned again, and covers the
-    /// log at least up to `min_end`.
-    pub fn discard_plan(&mut self, min_end: LogPosition) {
-        let purge_pass = self.pass.take().filter(|pass| pass.purge.is_some());
-        self.pass = purge_pass.map(|pass| Pass::new(pass.purge, pass.end.max(min_end)));
+    pub fn discard_pass(&mut self) {
+        self.pass = None;
+    }
+
+    pub fn mark_pass_partial(&mut self) {
+        if let Some(pass) = &mut self.pass {
+            pass.is_complete = false;
+        }
+    }
+
+    /// Makes the pass partial if it waits for a flush, and returns whether it did.
+    pub fn exclude_unflushed_segments(&mut self, snapshot: &Snapshot) -> bool {
+        let end = find_rewritable_end(snapshot);
+        let Some(pass) = self.pass.as_mut().filter(|pass| pass.end > end) else { return false };
+        (pass.end, pass.is_complete) = (end, false);
+        true
+    }
+
+    /// The pass goes on, since its other jobs may have no damage or need less free space. The plan
+    /// of a complete one assumed that all its jobs run, so it is made again.
+    pub fn handle_failed_job(&mut self) {
+        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.is_complete) {
+            (pass.is_complete, pass.postponed_ranges, pass.phase) = (false, None, Phase::Preparing);
+        }
     }
 
     /// Does one bounded step. `build_policy` returns `None` while no entry may be removed.
@@ -88,7 +137,9 @@ impl Compactor {
         now: Duration,
         build_policy: impl FnOnce(Option<&Purge>) -> Option<GarbagePolicy>,
     ) -> StorageResult<Action> {
-        let Self { schedule, settings, pass: Some(pass) } = self else { return Ok(Action::Wait) };
+        let Self { schedule, settings, pass: Some(pass), scanned_end, .. } = self else {
+            return Ok(Action::Wait);
+        };
         let (is_purge, log_end) = (pass.purge.is_some(), snapshot.log.end());
         match &mut pass.phase {
             Phase::Preparing if find_rewritable_end(snapshot) < pass.end => {
@@ -99,9 +150,12 @@ impl Compactor {
                 None => return Ok(Action::Wait),
             },
             Phase::Scanning(scan) => {
-                pass.scanned_end = snapshot.layout.flushed_range().end;
+                *scanned_end = snapshot.layout.flushed_range().end;
                 let result = scan.scan_next_keys(snapshot);
-                if let Some(jobs) = result.inspect_err(|_| pass.phase = Phase::Preparing)? {
+                if result.is_err() {
+                    (pass.is_complete, pass.phase) = (false, Phase::Preparing);
+                }
+                if let Some(jobs) = result? {
                     pass.finish_scan(jobs, schedule, settings);
                 }
             }
@@ -117,17 +171,14 @@ impl Compactor {
                 tracing::debug!("scanning again for the garbage that exceeded the plan's limit");
                 pass.phase = Phase::Preparing;
             }
-            Phase::Rewriting(_) if is_purge => return Ok(Action::PurgeIndex(pass.scanned_end)),
+            Phase::Rewriting(_) if is_purge => {
+                let is_complete = pass.is_complete;
+                (self.pass, self.needs_index_purge) = (None, true);
+                return Ok(Action::FinishPurgePass { is_complete });
+            }
             Phase::Rewriting(_) => self.pass = None,
         }
         Ok(Action::Continue)
-    }
-
-    /// Records durably that the current purge is complete, and returns it.
-    pub fn finish_purge(&mut self, volume: &Volume) -> StorageResult<Purge> {
-        const MESSAGE: &str = "finish_purge follows Action::PurgeIndex";
-        self.schedule.record_purge(volume, self.get_purge().expect(MESSAGE).started_at)?;
-        Ok(self.pass.take().and_then(|pass| pass.purge).expect(MESSAGE))
     }
 
     /// Normal passes report no progress. They can follow each other without a pause, which would
@@ -150,10 +201,6 @@ impl Compactor {
 }
 
 impl Pass {
-    fn new(purge: Option<Purge>, end: LogPosition) -> Self {
-        Self { purge, end, scanned_end: end, postponed_ranges: None, phase: Phase::Preparing }
-    }
-
     fn start_scan(&mut self, snapshot: &Snapshot, policy: GarbagePolicy, settings: &Settings) {
         let log = &snapshot.log;
         // Commits may have extended the last segment before it was closed.
@@ -164,8 +211,9 @@ impl Pass {
             log.split_by_segment(LogRange { start: LogPosition(0), end: self.end }).collect()
         });
         let jobs = ranges.into_iter().map(|range| RewriteJob::new(log, range)).collect();
-        let scan =
-            GarbageScan::new(jobs, policy, self.purge.is_some(), settings.compaction_plan_bytes);
+        self.is_complete &=
+            self.purge.as_ref().is_some_and(|purge| purge.is_covered_by(&policy.held_by_contacts));
+        let scan = GarbageScan::new(jobs, policy, self.is_complete, settings.compaction_plan_bytes);
         self.phase = Phase::Scanning(Box::new(scan));
     }
 

@@ -1,14 +1,13 @@
 //! Gives the compactor its inputs from the replica, and executes its actions.
 
-use std::sync::atomic::Ordering;
-
-use recallstore_model::{ErrorCode, LogPosition};
-use recallstore_storage::{Directory, LogRange, ReadMode, Run, SegmentRewriter, StorageResult};
+use recallstore_model::ErrorCode;
+use recallstore_storage::{ReadMode, SegmentRewriter, StorageResult};
 
 use super::compactor::{Action, Compactor};
 use super::copy::copy_live_entries;
 use super::job::RewriteJob;
 use super::merging::{MergeAction, MergePass, MergeWrite};
+use super::purge::PendingPurge;
 use crate::snapshot::Snapshot;
 use crate::{Progress, Replica, RequestError, Worker};
 
@@ -34,8 +33,7 @@ impl Replica {
 
     /// Does one step of compaction, and returns whether to call again at once.
     pub(crate) fn compact_log(&self) -> StorageResult<bool> {
-        // Salvage files may hold dead content, and may still put it back into the log.
-        if !self.may_compact() || self.maintenance.has_salvage_files() {
+        if !self.may_compact() {
             return Ok(false);
         }
         let compactor = &mut *self.maintenance.compaction.compactor.lock();
@@ -43,8 +41,10 @@ impl Replica {
         if let Err(error) = compactor.schedule.start_first_interval(&self.volume, time) {
             self.report_storage_error(&error);
         }
-        self.start_due_pass(compactor);
-        let is_merging = self.tolerate_failure(Worker::Compact, self.advance_merge_pass(compactor));
+        let purge = &mut *self.maintenance.compaction.purge.lock();
+        self.start_due_purge(compactor, purge);
+        let has_purge_advanced = self.advance_purge(compactor, purge);
+        self.start_due_pass(compactor, purge.as_ref());
         let (snapshot, now) = (self.snapshot.load_full(), self.host.get_monotonic_time());
         let action =
             compactor.advance_pass(&snapshot, now, |purge| self.build_garbage_policy(purge));
@@ -52,68 +52,48 @@ impl Replica {
             Ok(Action::Wait) => Ok(false),
             Ok(Action::Continue) => Ok(true),
             Ok(Action::Rewrite(job)) => Ok(self.rewrite_segments(compactor, &snapshot, &job)?),
-            Ok(Action::PurgeIndex(end)) => {
-                // The snapshot would keep the replaced runs on the disk.
-                drop(snapshot);
-                self.purge_index(compactor, end)
+            Ok(Action::FinishPurgePass { is_complete }) => {
+                purge.iter_mut().for_each(|purge| purge.record_pass_end(self, is_complete));
+                Ok(true)
             }
             Err(error) => Err(error),
         };
-        self.update_compaction_report(compactor);
-        Ok(self.tolerate_failure(Worker::Compact, result) || is_merging)
+        self.update_compaction_report(compactor, purge.as_ref());
+        Ok(self.tolerate_failure(Worker::Compact, result) || has_purge_advanced)
     }
 
     /// A repair changes the forms of entries, so planned jobs may be outdated.
     pub(in crate::maintenance) fn discard_compaction_jobs(&self) {
-        let compactor = &mut *self.maintenance.compaction.compactor.lock();
-        // The successor of a lost delete may be all that still marks content as dead.
-        let log_end = self.snapshot.load().log.end();
-        compactor.discard_plan(log_end);
-        if compactor.has_pass() {
-            self.request_seal(log_end);
+        self.maintenance.compaction.compactor.lock().discard_pass();
+        if let Some(purge) = &mut *self.maintenance.compaction.purge.lock() {
+            self.extend_purge(purge);
         }
     }
 
-    /// A purge does all that a normal pass would, so it replaces one.
-    fn start_due_pass(&self, compactor: &mut Compactor) {
-        if compactor.get_purge().is_some() {
-            return;
-        }
-        let report = &self.maintenance.compaction.report;
-        let is_requested = std::mem::take(&mut report.lock().is_purge_requested);
-        let merge_pass = &mut *self.maintenance.compaction.merge_pass.lock();
-        if is_requested
-            || merge_pass.is_none() && compactor.schedule.is_purge_due(self.read_version_clock())
-        {
-            let peers = self.update_core(|core, _| core.replicator.list_peer_statuses());
-            let peers = peers.iter().filter(|peer| peer.state.is_some()).map(|peer| peer.name);
-            *merge_pass = Some(MergePass::new(is_requested, self.config.origin.replica, peers));
-        }
-        if self.is_replaying() {
+    fn start_due_pass(&self, compactor: &mut Compactor, purge: Option<&PendingPurge>) {
+        // A replay needs the disk's bandwidth, but on a full disk it needs space first.
+        if self.is_replaying() && !self.disk_space.is_full() {
             return;
         }
         let (snapshot, now) = (self.snapshot.load_full(), self.host.get_monotonic_time());
         if let Some(end) = compactor.schedule.poll_seal(&snapshot, now) {
             self.request_seal(end);
         }
-        if !compactor.has_pass() && compactor.schedule.is_pass_due(&snapshot, now) {
+        if !compactor.has_pass()
+            && purge.is_none_or(|purge| purge.allows_normal_pass(now))
+            && compactor.schedule.is_pass_due(&snapshot, now)
+        {
             compactor.start_pass(&snapshot, now, None);
         }
     }
 
-    /// Does one step of the merging updates that precede a purge, and then starts that purge.
-    fn advance_merge_pass(&self, compactor: &mut Compactor) -> StorageResult<bool> {
-        let slot = &mut *self.maintenance.compaction.merge_pass.lock();
-        let Some(pass) = slot else { return Ok(false) };
+    /// Does one step of the merging updates, and returns whether to call again at once.
+    pub(super) fn advance_merge_pass(&self, pass: &mut MergePass) -> StorageResult<bool> {
         match pass.advance_pass(&self.snapshot.load_full(), self.host.get_monotonic_time())? {
             MergeAction::Wait => return Ok(false),
             MergeAction::Continue => {}
             MergeAction::Submit(writes) => {
                 writes.into_iter().for_each(|write| self.submit_merge(pass, write));
-            }
-            MergeAction::StartPurge => {
-                self.prepare_purge(compactor, pass.is_requested);
-                *slot = None;
             }
         }
         Ok(true)
@@ -145,16 +125,6 @@ impl Replica {
         }
     }
 
-    /// Call it after taking the request, so that the purge covers every write that preceded that.
-    fn prepare_purge(&self, compactor: &mut Compactor, is_requested: bool) {
-        let snapshot = self.snapshot.load_full();
-        let purged_generation = self.maintenance.compaction.report.lock().purged_generation;
-        self.maintenance.min_pinned_generation.store(purged_generation, Ordering::SeqCst);
-        self.request_seal(snapshot.log.end());
-        let purge = self.define_purge(&snapshot, is_requested);
-        compactor.start_pass(&snapshot, self.host.get_monotonic_time(), Some(purge));
-    }
-
     fn rewrite_segments(
         &self,
         compactor: &mut Compactor,
@@ -166,51 +136,18 @@ impl Replica {
         let rewriter = SegmentRewriter::create(&self.volume, log, job.range, incarnation)
             .and_then(|rewriter| copy_live_entries(snapshot, job, rewriter, cache_policy));
         let is_installed = self.install_segment(rewriter)?;
-        // A normal pass goes on, since its other jobs may have no damage or need less free space.
-        if !is_installed && compactor.get_purge().is_some() {
-            compactor.discard_plan(job.range.end);
+        if !is_installed {
+            compactor.handle_failed_job();
         }
         Ok(is_installed)
     }
 
-    fn purge_index(&self, compactor: &mut Compactor, end: LogPosition) -> StorageResult<bool> {
-        // A run holds no dead content of its own range, so one run must cover everything.
-        let first_run =
-            self.snapshot.load().layout.index_runs.first().map(|run| run.file().range());
-        let covered = first_run.filter(|range| range.start == LogPosition(0)).unwrap_or_default();
-        if covered.end < end {
-            return self.merge_index_runs(Some(end));
-        }
-        if !self.remove_orphaned_runs(Directory::Index, covered)? {
-            return Ok(false);
-        }
-        // Only this worker rewrites segments, so each staged one belongs to a job that has failed.
-        for name in self.volume.disk.list_files(Directory::Log)? {
-            if LogRange::from_temporary_name(&name).is_some() {
-                self.volume.disk.remove_file(Directory::Log, &name)?;
-            }
-        }
-        for directory in [Directory::Log, Directory::Index] {
-            self.volume.disk.sync_directory(directory)?;
-        }
-        let purge = compactor.finish_purge(&self.volume)?;
-        let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
-        self.maintenance.compaction.report.lock().purged_generation = generation;
-        // After a periodic purge, the deadline lets open backups continue until the next one.
-        if purge.is_requested {
-            self.maintenance.min_pinned_generation.store(generation, Ordering::SeqCst);
-        }
-        tracing::info!("finished an erasure pass");
-        Ok(true)
-    }
-
-    fn update_compaction_report(&self, compactor: &Compactor) {
-        let merge_pass = &self.maintenance.compaction.merge_pass;
-        let is_merging = merge_pass.lock().as_ref().is_some_and(|pass| pass.is_requested);
+    fn update_compaction_report(&self, compactor: &Compactor, purge: Option<&PendingPurge>) {
+        let log_end = self.snapshot.load().log.end();
+        let progress = purge.and_then(|purge| purge.get_progress(compactor, log_end));
         let report = &mut *self.maintenance.compaction.report.lock();
-        let requested_progress =
-            report.purge_progress.filter(|_| report.is_purge_requested || is_merging);
-        report.purge_progress = compactor.get_purge_progress().or(requested_progress);
+        let requested_progress = report.purge_progress.filter(|_| report.is_purge_requested);
+        report.purge_progress = progress.or(requested_progress);
         report.plan_bytes = compactor.count_plan_bytes();
     }
 }

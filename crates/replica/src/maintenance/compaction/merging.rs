@@ -28,6 +28,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// One scan of the rows, and the writes that result from it.
 pub(super) struct MergePass {
     pub is_requested: bool,
+    pub has_had_refusal: bool,
     scan: Scan,
     queue: Arc<Mutex<MergeQueue>>,
     /// How long new requests wait for another member to make them unnecessary.
@@ -77,7 +78,6 @@ pub(super) enum MergeAction {
     Wait,
     Continue,
     Submit(Vec<MergeWrite>),
-    StartPurge,
 }
 
 impl MergePass {
@@ -89,12 +89,24 @@ impl MergePass {
     ) -> Self {
         let delay = DELAY_PER_MEMBER * peers.filter(|peer| *peer < own).count() as u32;
         let (scan, queue) = (Scan::After(None), Arc::default());
-        Self { is_requested, scan, queue, delay, next_write_at: Duration::ZERO }
+        Self {
+            is_requested,
+            has_had_refusal: false,
+            scan,
+            queue,
+            delay,
+            next_write_at: Duration::ZERO,
+        }
     }
 
     /// Call it when a request was still needed after its delay, so no other member is merging.
     pub fn end_delay(&mut self) {
         self.delay = Duration::ZERO;
+    }
+
+    pub fn is_finished(&self) -> bool {
+        let queue = self.queue.lock();
+        matches!(self.scan, Scan::Finished) && queue.requests.is_empty() && queue.running_count == 0
     }
 
     pub fn advance_pass(
@@ -106,6 +118,7 @@ impl MergePass {
             let queue = &mut *self.queue.lock();
             if std::mem::take(&mut queue.has_failure) {
                 self.next_write_at = now + RETRY_DELAY;
+                self.has_had_refusal = true;
             }
             (queue.requests.len(), queue.running_count)
         };
@@ -115,7 +128,7 @@ impl MergePass {
         if queued_count > 0 {
             return Ok(MergeAction::Submit(self.take_writes()));
         }
-        let Scan::After(after) = self.scan else { return Ok(MergeAction::StartPurge) };
+        let Scan::After(after) = self.scan else { return Ok(MergeAction::Continue) };
         let memories;
         (memories, self.scan) = scan_rows(snapshot, after)?;
         self.queue.lock().requests = build_requests(memories);

@@ -7,9 +7,11 @@
 mod compactor;
 mod copy;
 mod driver;
+mod index_purge;
 mod job;
 mod merging;
 mod policy;
+mod purge;
 mod scan;
 mod schedule;
 mod selection;
@@ -19,12 +21,14 @@ use recallstore_storage::{StorageResult, Volume};
 
 use crate::{Progress, ReplicaConfig};
 use compactor::Compactor;
+pub(crate) use index_purge::finish_interrupted_purge;
+pub use schedule::mark_log_restored;
 
 pub(super) struct Compaction {
     /// Used by the worker alone, also during I/O.
     compactor: Mutex<Compactor>,
-    /// The step before a purge. Used by the worker alone, also during I/O.
-    merge_pass: Mutex<Option<merging::MergePass>>,
+    /// Used by the worker alone, also during I/O.
+    purge: Mutex<Option<purge::PendingPurge>>,
     report: Mutex<CompactionReport>,
 }
 
@@ -42,7 +46,7 @@ impl Compaction {
     pub fn open(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Self> {
         Ok(Self {
             compactor: Mutex::new(Compactor::open(volume, config)?),
-            merge_pass: Mutex::default(),
+            purge: Mutex::default(),
             report: Mutex::default(),
         })
     }

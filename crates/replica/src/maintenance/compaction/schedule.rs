@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use recallstore_model::{LogPosition, Timestamp};
-use recallstore_storage::{Marker, Run, StorageResult, Volume};
+use recallstore_storage::{Directory, Marker, Run, StorageResult, Volume};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::job::RewriteJob;
+use super::policy::PurgeCause;
 use crate::snapshot::Snapshot;
 use crate::{ReplicaConfig, Settings};
 
@@ -22,7 +23,15 @@ const MIN_REWRITE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 /// A shorter pause is not worth waiting for the worker's next wake-up.
 const MIN_REWRITE_PAUSE: Duration = Duration::from_millis(50);
 /// When the last complete purge started, or else when the replica first served from this disk.
-const PURGE_MARKER: Marker<1> = Marker { suffix: ".erased" };
+pub(super) const PURGE_MARKER: Marker<1> = Marker { suffix: ".erased" };
+/// One while the log may have content that was purged after its backup was taken.
+const RESTORE_MARKER: Marker<1> = Marker { suffix: ".restored" };
+
+/// Makes the replica purge the log of `volume` once it has caught up, whatever the content's age.
+pub fn mark_log_restored(volume: &Volume) -> StorageResult<()> {
+    RESTORE_MARKER.write_values(volume, [1])?;
+    Ok(volume.disk.sync_directory(Directory::Log)?)
+}
 
 pub(super) struct Schedule {
     settings: Settings,
@@ -34,6 +43,7 @@ pub(super) struct Schedule {
     /// The growth of the log after which its garbage may exceed the budget.
     spare_bytes: u64,
     last_purge_time: Timestamp,
+    is_restored: bool,
     /// The fraction of the full interval after which this process starts a periodic purge.
     purge_jitter: f64,
     /// An end of the log that passes cannot reach yet, and the time at which the log had it.
@@ -51,6 +61,7 @@ impl Schedule {
             last_pass_log_end: LogPosition(0),
             spare_bytes: 0,
             last_purge_time: Timestamp(PURGE_MARKER.read_values(volume)?[0]),
+            is_restored: RESTORE_MARKER.list_values(volume)?.contains(&[1]),
             purge_jitter: compute_jitter(config.hash_seed()),
             unreachable_end: None,
             next_rewrite: (LogPosition(0), Duration::ZERO),
@@ -72,7 +83,24 @@ impl Schedule {
         age >= interval.mul_f64(self.purge_jitter)
     }
 
-    pub fn record_purge(&mut self, volume: &Volume, started_at: Timestamp) -> StorageResult<()> {
+    pub fn last_purge_time(&self) -> Timestamp {
+        self.last_purge_time
+    }
+
+    pub fn is_restored(&self) -> bool {
+        self.is_restored
+    }
+
+    pub fn record_purge(
+        &mut self,
+        volume: &Volume,
+        cause: PurgeCause,
+        started_at: Timestamp,
+    ) -> StorageResult<()> {
+        if self.is_restored && cause != PurgeCause::Schedule {
+            RESTORE_MARKER.write_values(volume, [0])?;
+            self.is_restored = false;
+        }
         PURGE_MARKER.write_values(volume, [started_at.0])?;
         self.last_purge_time = started_at;
         Ok(())
@@ -80,11 +108,8 @@ impl Schedule {
 
     pub fn is_pass_due(&self, snapshot: &Snapshot, now: Duration) -> bool {
         let jitter = compute_jitter(self.jitter_seed);
-        let row_bytes: u64 =
-            snapshot.layout.row_runs.iter().map(|run| run.file().byte_count()).sum();
-        let interval = MIN_PASS_INTERVAL
-            .max(self.settings.history_retention / PASSES_PER_RETENTION)
-            .max(Duration::from_secs(row_bytes / SCANNED_BYTES_PER_SECOND));
+        let interval = compute_min_pass_interval(snapshot)
+            .max(self.settings.history_retention / PASSES_PER_RETENTION);
         let growth_bytes = self.settings.segment_bytes.max(self.spare_bytes);
         (snapshot.log.end() - self.last_pass_log_end) as f64 >= growth_bytes as f64 * jitter
             || now >= self.last_pass_at + interval.mul_f64(jitter)
@@ -123,6 +148,11 @@ impl Schedule {
         let interval = self.settings.history_retention.max(MIN_SEAL_INTERVAL);
         self.unreachable_end.take_if(|(_, since)| now >= *since + interval).map(|(end, _)| end)
     }
+}
+
+pub(super) fn compute_min_pass_interval(snapshot: &Snapshot) -> Duration {
+    let row_bytes: u64 = snapshot.layout.row_runs.iter().map(|run| run.file().byte_count()).sum();
+    MIN_PASS_INTERVAL.max(Duration::from_secs(row_bytes / SCANNED_BYTES_PER_SECOND))
 }
 
 /// Returns a factor from 0.75 to 1.
