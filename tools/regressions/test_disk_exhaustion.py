@@ -3,7 +3,6 @@
 import os
 
 from tools.blackbox.tests.scenario import KIB, MIB, isolate_region, require_loop_mounts
-from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
 
 RESERVED_BYTES = MIB
@@ -63,9 +62,6 @@ async def delete_until_refused(client, replica, memory_ids):
     return memory_ids
 
 
-# Flushes and merges change the free space in the background, so few outcomes are deterministic.
-
-
 async def test_returning_replica_compacts_to_fit_its_backlog(tmp_path, wait_for_promise):
     tuning = TUNING | {"history_retention_seconds": 1}
     async with run_cluster_on_small_disks(
@@ -115,7 +111,6 @@ async def test_waiting_purge_does_not_stop_compaction(tmp_path, wait_for_promise
         await wait_for_promise(assert_space_is_freed)
 
 
-@mark_known_issue("deletes may use the space that compaction needs", is_deterministic=False)
 async def test_all_memories_can_be_deleted_on_full_disks(tmp_path, wait_for_promise):
     async with run_cluster_on_small_disks(tmp_path) as cluster:
         writer = cluster.replicas[0]
@@ -134,7 +129,6 @@ async def test_all_memories_can_be_deleted_on_full_disks(tmp_path, wait_for_prom
         await wait_for_promise(assert_deletes_and_compaction_finish)
 
 
-@mark_known_issue("deletes of absent ids may use the whole reserve", is_deterministic=False)
 async def test_deletes_of_absent_ids_leave_space_for_removals(tmp_path, wait_for_promise):
     async with run_cluster_on_small_disks(tmp_path) as cluster:
         writer = cluster.replicas[0]
@@ -158,7 +152,6 @@ async def test_deletes_of_absent_ids_leave_space_for_removals(tmp_path, wait_for
         await wait_for_promise(assert_removals_succeed)
 
 
-@mark_known_issue("merging updates may use the whole reserve", is_deterministic=False)
 async def test_purge_of_merged_memories_frees_full_disks(tmp_path, wait_for_promise):
     async with run_cluster_on_small_disks(tmp_path, region_count=2) as cluster:
         writer, _, remote, _ = cluster.replicas
@@ -185,7 +178,6 @@ async def test_purge_of_merged_memories_frees_full_disks(tmp_path, wait_for_prom
         await wait_for_promise(assert_space_is_freed)
 
 
-@mark_known_issue("a start that must derive rows on a full disk exits", is_deterministic=False)
 async def test_start_on_full_disk_waits_for_space(tmp_path, wait_for_promise):
     # With this budget, the missing rows do not fit in RAM.
     tuning = TUNING | {"memory_budget_mb": 16}

@@ -152,7 +152,6 @@ async def test_new_disk_copies_no_erased_text_from_drained_replica(tmp_path):
             assert not replaced.find_files(b"card number")
 
 
-@mark_known_issue("a full disk refuses a peer's member change", is_deterministic=False)
 async def test_delete_succeeds_on_full_peer_after_addition(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, (writer, full) = ApiClient(cluster), cluster.replicas

@@ -109,10 +109,15 @@ impl LossRecord {
         (format!("{ENTRY_ID_PREFIX}{hash:032x}"), text)
     }
 
+    /// Whether an entry of [`KEY_ASSISTANT`] with this id stores a record.
+    pub fn is_record_id(id: &str) -> bool {
+        id.starts_with(ENTRY_ID_PREFIX)
+    }
+
     /// Returns `None` for any other entry.
     #[inline]
     pub fn from_entry(entry: Entry<'_>) -> Option<Self> {
-        if entry.assistant() != KEY_ASSISTANT || !entry.id().starts_with(ENTRY_ID_PREFIX) {
+        if entry.assistant() != KEY_ASSISTANT || !Self::is_record_id(entry.id()) {
             return None;
         }
         serde_json::from_str(entry.text()).ok()

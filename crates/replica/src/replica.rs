@@ -164,7 +164,7 @@ impl Replica {
             anonymous_request_count: 0.into(),
             is_replaying: false.into(),
             has_filling_marker: [has_filling_marker.into(), has_refilling_marker.into()],
-            disk_space: DiskSpace::new(settings.reserved_disk_bytes),
+            disk_space: DiskSpace::new(settings),
             maintenance,
             volume,
             host,

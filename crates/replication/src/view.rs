@@ -174,7 +174,7 @@ impl Replicator {
         copies.filter_map(Peer::report).any(|report| !report.is_disk_full)
     }
 
-    /// Whether the entries that this replica lacks may use all of the disk reserve. If they are few
+    /// Whether the entries that this replica lacks may use over half the reserve. If they are few
     /// and every peer's disk is full, no more can follow, and they would block all later removals.
     pub fn may_catch_up_in_reserve(&self) -> bool {
         let mut reports = self.peers.iter().filter_map(Peer::report).peekable();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{Incarnation, Origin};
-use recallstore_replica::{Replica, ReplicaConfig, SystemDisk};
+use recallstore_replica::{Disk, Replica, ReplicaConfig, StorageError, SystemDisk};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -26,6 +26,7 @@ use crate::tls::watch_certificates;
 
 /// Exceeds the acknowledgement timeout, so that every submitted write gets its answer.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(2500);
+const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Runs one replica until SIGINT, SIGTERM or a fatal error. The caller must then exit the
 /// process: worker threads are not joined, because the storage is safe to stop at any instant.
@@ -150,12 +151,21 @@ fn open_replica(
         dimension: config.dimension,
         settings: resources.build_settings(config),
     };
+    let open_with_retries = |disk: Arc<dyn Disk>| loop {
+        match Replica::open(replica_config.clone(), disk.clone(), host.clone()) {
+            Err(StorageError::DiskFull) => {
+                tracing::warn!("recovery is waiting for free disk space")
+            }
+            result => break result,
+        }
+        std::thread::sleep(RECOVERY_RETRY_DELAY);
+    };
     let result = match config.tuning.compaction_bytes_per_second {
         Some(rate) => {
             let disk = Arc::new(ThrottledDisk::new(disk, rate));
-            Replica::open(replica_config, disk.clone(), host).inspect(|_| disk.enable_limit())
+            open_with_retries(disk.clone()).inspect(|_| disk.enable_limit())
         }
-        None => Replica::open(replica_config, Arc::new(disk), host),
+        None => open_with_retries(Arc::new(disk)),
     };
     result.with_context(describe_failure)
 }

@@ -150,6 +150,10 @@ impl Simulation {
                 tracing::debug!("process: crashed during recovery");
                 self.crash_and_restart(node);
             }
+            // The server repeats a recovery that lacks space for the rows that it must derive.
+            Err(StorageError::DiskFull) if disk.lock().faults.capacity_bytes.is_some() => {
+                self.schedule_restart(node);
+            }
             Err(error) => self.exit_process(node, &error),
             Ok(replica) => {
                 let watermark = replica.get_status().watermark;

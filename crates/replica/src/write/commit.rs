@@ -18,13 +18,12 @@ use super::plan::{PlanOutcome, iter_stored_reads};
 use super::prepare::Plan;
 use super::queue::{DerivedSpan, ForeignSpans, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
-use crate::disk_space::may_use_reserve;
 use crate::keys::{ApiKey, KeyTable};
 use crate::membership::is_member_change;
 use crate::missing_parents::MissingParents;
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
-use crate::{Replica, Worker, WriteCallback, WriteRequest};
+use crate::{Replica, Worker, WriteCallback};
 
 /// The `work_bytes` of the large plans that one commit may repeat. They take up to about 70 ms.
 const REPLAN_BUDGET_BYTES: usize = 2 << 20;
@@ -71,7 +70,7 @@ impl Replica {
                 });
             let admission = (self.stalls.check_not_stalled(now))
                 .and_then(|()| backlog.check_capacity(replica))
-                .and_then(|()| check_peer_admission(core, &write.request))
+                .and_then(|()| self.check_peer_admission(core, &write, &snapshot.keys))
                 .and_then(|()| {
                     core.queue.check_capacity(&write, self.config.settings.write_queue_bytes)
                 });
@@ -95,7 +94,7 @@ impl Replica {
         let snapshot = self.snapshot.load_full();
         writer.record_flush(snapshot.layout.flushed_range().end);
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
-        let mut space = self.disk_space.measure_budget(&*self.volume.disk)?;
+        let mut space = self.disk_space.measure_budget(&*self.volume.disk, &snapshot)?;
         let (mut local, foreign, markers) = self.update_core(|core, now| {
             let has_failed_flush = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
             core.replicator.set_index_backlog(backlog.0, has_failed_flush, now);
@@ -118,7 +117,7 @@ impl Replica {
         });
         let ForeignSpans { spans: foreign, is_progress } = foreign;
         self.refuse_for_full_disk(local.extract_if(.., |local| {
-            !space.try_admit_write(&local.write.request, local.write.byte_count())
+            !space.try_admit_write(local.write.get_class(&snapshot.keys), local.write.byte_count())
         }));
         if markers.contains(&(FillingMarker::Filling, false)) {
             match self.update_filling_markers(markers) {
@@ -240,6 +239,24 @@ impl Replica {
             }
         }
         Ok(())
+    }
+
+    fn check_peer_admission(
+        &self,
+        core: &Core,
+        write: &PreparedWrite,
+        keys: &KeyTable,
+    ) -> Result<(), StoreError> {
+        let durability = write.request.options.durability;
+        check_second_copy(core, durability)
+            .or_else(|error| if is_member_change(&write.request) { Ok(()) } else { Err(error) })?;
+        let has_space = core.replicator.has_space_for_second_copy(durability);
+        if self.disk_space.try_admit_for_peers(write.get_class(keys), write.byte_count(), has_space)
+        {
+            return Ok(());
+        }
+        let message = "the disk of every peer that could hold the second copy is full";
+        Err(StoreError::new(ErrorCode::DiskFull, message))
     }
 
     fn refuse_for_full_disk(&self, writes: impl IntoIterator<Item = LocalWrite>) {
@@ -371,17 +388,6 @@ fn apply_group(
     }
     missing.remove_satisfied(&watermark);
     AppliedGroup { end: position, watermark, max_timestamp, missing, missing_parents, new_keys }
-}
-
-fn check_peer_admission(core: &Core, request: &WriteRequest) -> Result<(), StoreError> {
-    let durability = request.options.durability;
-    check_second_copy(core, durability)
-        .or_else(|error| if is_member_change(request) { Ok(()) } else { Err(error) })?;
-    if core.replicator.has_space_for_second_copy(durability) || may_use_reserve(request) {
-        return Ok(());
-    }
-    let message = "the disk of every peer that could hold the second copy is full";
-    Err(StoreError::new(ErrorCode::DiskFull, message))
 }
 
 pub(crate) fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {

@@ -17,7 +17,9 @@ use super::plan::{
 };
 use super::timing::WriteTiming;
 use super::validate::{compute_fingerprint, count_content_bytes, validate_request};
+use crate::disk_space::WriteClass;
 use crate::error::{Failure, MAX_NON_BLOCKING_WORK_BYTES};
+use crate::keys::KeyTable;
 use crate::read::{build_context, check_token_for_update};
 use crate::snapshot::Snapshot;
 use crate::{ApiKey, Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
@@ -64,6 +66,12 @@ impl PreparedWrite {
             Plan::Commit(draft) => draft.timing.key_timestamp(),
             Plan::Replay(_) => None,
         }
+    }
+
+    pub(super) fn get_class(&self, keys: &KeyTable) -> WriteClass {
+        let has_ineffective_removal =
+            matches!(&self.plan, Plan::Commit(draft) if draft.has_ineffective_removal);
+        WriteClass::new(&self.request, has_ineffective_removal, keys)
     }
 
     /// Returns the number of bytes that the commit will append to the log.

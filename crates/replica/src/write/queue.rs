@@ -212,7 +212,7 @@ impl CommitQueue {
         &mut self,
         replicator: &Replicator,
         backlog: IndexBacklog,
-        space: &mut SpaceBudget,
+        space: &mut SpaceBudget<'_>,
         settings: &Settings,
         now: Duration,
     ) -> ForeignSpans {
@@ -247,9 +247,9 @@ impl CommitQueue {
                 _ => &mut other_bytes,
             };
             while queue.front().is_some_and(|(span, _)| *budget > 0 || is_exempt_span(span)) {
-                let Some(item) = queue.pop_front_if(|(span, _)| {
-                    space.try_admit_span(span) || replicator.may_catch_up_in_reserve()
-                }) else {
+                let Some(item) =
+                    queue.pop_front_if(|(span, _)| space.try_admit_span(span, replicator))
+                else {
                     has_excluded_origin = true;
                     break;
                 };

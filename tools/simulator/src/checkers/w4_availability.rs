@@ -61,8 +61,6 @@ pub fn check_exit_cause(simulation: &Simulation, node: usize, error: &StorageErr
             disk.has_failed_sync || disk.has_failed_write && machine.process.is_some()
         }
         StorageError::Damaged(_) => machine.has_had_bit_flip && machine.process.is_some(),
-        // Recovery needs space if it must derive rows.
-        StorageError::DiskFull => disk.faults.capacity_bytes.is_some() && machine.process.is_none(),
         _ => false,
     };
     require!("W4", has_cause, "node {node} stopped without a fault that explains it: {error}");

@@ -194,6 +194,7 @@ impl<'a> Planner<'a> {
         let mut targets = BTreeMap::new();
         for operation in operations {
             let Some(id) = operation.id else { continue };
+            let is_repeated = targets.contains_key(id);
             let Target { memory, sources } = match targets.entry(id) {
                 MapEntry::Occupied(slot) => slot.into_mut(),
                 MapEntry::Vacant(slot) => {
@@ -201,6 +202,8 @@ impl<'a> Planner<'a> {
                 }
             };
             self.draft.timing.record_held_version(memory.get_timestamp());
+            self.draft.has_ineffective_removal |=
+                operation.kind == OperationKind::Delete && (is_repeated || !memory.is_live());
             let is_update = operation.kind == OperationKind::Update;
             let keys =
                 if is_update { &mut self.draft.read_keys } else { &mut self.draft.ordered_keys };

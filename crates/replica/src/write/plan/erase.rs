@@ -27,6 +27,7 @@ impl Planner<'_> {
             provenance: Some(&provenance),
             ..EntryHistory::default()
         };
+        self.draft.has_ineffective_removal = erased_count == 0;
         self.push_tombstone(OperationKind::Erase, "", &history);
     }
 }

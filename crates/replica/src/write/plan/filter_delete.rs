@@ -106,6 +106,7 @@ impl Planner<'_> {
             tracing::debug!("storing the attempt of a delete by filter that has no match");
             let history = EntryHistory { parents: &stored_reads, ..EntryHistory::default() };
             self.push_tombstone(OperationKind::Delete, NO_MATCH_ID, &history);
+            self.draft.has_ineffective_removal = true;
             let previous = self.find_memory(NO_MATCH_ID)?;
             self.draft.timing.record_held_version(previous.get_timestamp());
             self.draft.ordered_keys.push(previous.key);

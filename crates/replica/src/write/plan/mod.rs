@@ -40,6 +40,8 @@ pub(super) struct FrameDraft {
     /// Other changes do not matter, so puts of one id can still share a commit.
     pub built_in_keys: Vec<RowKey>,
     pub has_client_embedding: bool,
+    /// Whether a delete or erase hides no live memory, so that it frees no space.
+    pub has_ineffective_removal: bool,
     /// The key of each entry, in order, and then that of the request.
     pub written_keys: Vec<RowKey>,
     pub outcome: PlanOutcome,
@@ -92,6 +94,7 @@ impl<'a> Planner<'a> {
             ordered_keys: Vec::new(),
             built_in_keys: Vec::new(),
             has_client_embedding: false,
+            has_ineffective_removal: false,
             written_keys: Vec::new(),
             outcome: PlanOutcome::default(),
             work_bytes: count_content_bytes(context.request),
