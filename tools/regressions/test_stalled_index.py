@@ -4,7 +4,6 @@ import os
 
 from tools.blackbox.tests.scenario import KIB, isolate_region
 from tools.regressions.entry_loss import corrupt_entries
-from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import ApiClient, purge_replicas, run_cluster
 
 TUNING = {"tail_bytes": 128 * KIB}
@@ -87,20 +86,19 @@ async def test_failing_index_does_not_stop_writes_in_other_region(tmp_path, wait
         await wait_for_promise(assert_writes_succeed)
 
 
-@mark_known_issue("a peer's backlog refuses the merging updates of a purge", is_deterministic=False)
 async def test_stalled_region_does_not_block_purge_in_other_region(tmp_path, wait_for_promise):
     async with run_cluster(
         tmp_path, region_count=2, replicas_per_region=2, tuning=TUNING
     ) as cluster:
         healthy, stalled = cluster.get_region("r1"), cluster.get_region("r2")
         client = ApiClient(cluster)
-        await client.put_memory(healthy[0], "merged", "profile")
+        etag = (await client.put_memory(healthy[0], "merged", SECRET))["etag"]
         await purge_replicas(cluster)
         for replica in stalled:
             await stall_index(cluster, replica)
         with isolate_region(cluster, "r2"):
-            for replica in (healthy[0], stalled[0]):
-                await client.patch_memory(replica, "merged", {"metadata_patch": {replica.name: 1}})
+            await client.patch_memory(healthy[0], "merged", {"text": "redacted"}, if_match=etag)
+            await client.patch_memory(stalled[0], "merged", {"metadata_patch": {"key": 1}})
         await client.put_memory(healthy[0], "card", SECRET)
         await client.delete_memory(healthy[0], "card")
         await cluster.wait_until_replicated()

@@ -87,6 +87,14 @@ pub(super) fn is_exempt_request(request: &WriteRequest, keys: &KeyTable) -> bool
         || parse_revoked_id(&request.assistant, id).is_some_and(|id| !keys.has_revocation(id))
 }
 
+/// A peer's `backlog` only delays merging updates, so that it cannot stop this replica's purge.
+pub(super) fn limit_peer_backlog(request: &WriteRequest, backlog: f64) -> f64 {
+    match request.action {
+        WriteAction::Merge(_) => backlog.min(1.0_f64.next_down()),
+        _ => backlog,
+    }
+}
+
 /// Whether `span` passes every backlog, because it has only revocations and member changes.
 pub(super) fn is_exempt_span(span: &FrameSpan) -> bool {
     span.frames().iter().all(|entry| {

@@ -12,7 +12,7 @@ use recallstore_model::{
 use recallstore_replication::{Durability, FrameSpan};
 use recallstore_storage::{FillingMarker, LogWriter, Row, StorageError, StorageResult};
 
-use super::backlog::is_exempt_request;
+use super::backlog::{is_exempt_request, limit_peer_backlog};
 use super::pending::PendingWrite;
 use super::plan::{PlanOutcome, iter_stored_reads};
 use super::prepare::Plan;
@@ -64,6 +64,7 @@ impl Replica {
         self.update_core(|core, now| {
             // No peer may block the revocation of a key, or its own removal.
             let (replica, backlog) = (core.replicator.find_limiting_backlog())
+                .map(|(peer, other)| (peer, limit_peer_backlog(&write.request, other)))
                 .filter(|(_, other)| *other > backlog.0 && write.request.assistant != KEY_ASSISTANT)
                 .map_or((self.config.origin.replica, backlog), |(peer, other)| {
                     (peer, IndexBacklog(other))
