@@ -7,7 +7,6 @@ from collections import Counter
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.mock_replica import serve_mock_replica
 from tools.regressions.support import ApiClient, run_cli, run_cluster
 
@@ -81,7 +80,6 @@ async def test_a_removed_replica_among_the_urls_delays_no_erasure(tmp_path):
         assert find_secret(cluster) == []
 
 
-@mark_known_issue("only one replica is asked for the removed members", is_deterministic=False)
 async def test_a_removed_replica_that_is_cut_off_delays_no_erasure(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         (removed, replica, _), client = cluster.replicas, ApiClient(cluster)
@@ -95,9 +93,9 @@ async def test_a_removed_replica_that_is_cut_off_delays_no_erasure(tmp_path):
         # The removal is refused until all members have noticed the partition.
         await cluster.wait_until("the forced removal", is_removed)
         url = f"--url={cluster.transport.endpoints.urls[removed.name]}"
-        result = await run_cli(cluster, replica, "compact", "--wait", "--wait-timeout=5", url)
-        with check_promise():
-            assert f"{removed.name} was removed" in result.stderr
+        result = await run_cli(cluster, replica, "compact", "--wait", url)
+        assert result.returncode == 0, result.stderr
+        assert f"{removed.name} was removed" in result.stderr
 
 
 class MockMembers:

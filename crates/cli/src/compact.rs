@@ -199,10 +199,10 @@ async fn list_members(arguments: &ClientArguments) -> Result<Vec<Member>> {
     if let Some(error) = last_error.filter(|_| urls.is_empty()) {
         return Err(error);
     }
-    // Without this answer, a removed replica only prevents the confirmation.
-    if let Ok(membership) =
-        arguments.create_client_for(urls.values().cloned().collect())?.list_members().await
-    {
+    // A replica that is cut off does not know of its own removal, so all are asked.
+    let replicas = arguments.create_client_for(urls.values().cloned().collect())?.list_replicas();
+    let memberships = join_all(replicas.iter().map(ReplicaClient::list_members)).await;
+    for membership in memberships.into_iter().flatten() {
         for name in membership.removed.into_iter().filter(|name| urls.remove(name).is_some()) {
             print_diagnostic(&format!(
                 "warning: {name} was removed, and no erasure reaches it; delete its data directory"

@@ -6,12 +6,13 @@ use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
     AuditResponse, ClusterAuditRequest, ClusterAuditResponse, ClusterResponse, LogResponse,
-    OkResponse, OpenBackupRequest, OpenBackupResponse, StatusResponse,
+    MembersResponse, OkResponse, OpenBackupRequest, OpenBackupResponse, StatusResponse,
 };
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
 
 use crate::client::{Cluster, parse_body};
+use crate::members::MEMBERS_PATH;
 use crate::request::Request;
 use crate::{Error, Failure};
 
@@ -34,6 +35,11 @@ impl ReplicaClient {
 
     pub async fn get_status(&self) -> Result<StatusResponse, Error> {
         self.send_with_timeout(Request::for_status()).await
+    }
+
+    /// Returns the members and the removals that this replica knows of.
+    pub async fn list_members(&self) -> Result<MembersResponse, Error> {
+        self.send_with_timeout(Request::new(Method::GET, MEMBERS_PATH.to_owned())?).await
     }
 
     /// Cross-checks the rows, the index and the log. It reads all data, so it has no timeout.

@@ -11,7 +11,7 @@ use crate::dispatch::dispatch_request;
 use crate::request::Request;
 use crate::{Client, Error, WriteOptions};
 
-const MEMBERS_PATH: &str = "/v1/cluster/members";
+pub(crate) const MEMBERS_PATH: &str = "/v1/cluster/members";
 
 impl Client {
     pub async fn list_members(&self) -> Result<MembersResponse, Error> {
