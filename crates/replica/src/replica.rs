@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use recallstore_index::AssistantCache;
 use recallstore_model::{ErrorCode, StoreError, Timestamp, VersionVector};
 use recallstore_replication::{
-    Action, ClockSynchronizer, Message, ReplicaState, Replicator, VersionClock,
+    Action, ClockSynchronizer, Message, ReplicaState, Replicator, Reversion, VersionClock,
 };
 use recallstore_storage::{Disk, FillingMarker, LogWriter, StorageError, StorageResult, Volume};
 
@@ -96,6 +96,9 @@ impl Replica {
     ) -> StorageResult<Self> {
         let volume =
             Volume { disk, cluster_id: config.cluster_id, restore_marker: config.restore_marker };
+        if volume.has_filling_marker(FillingMarker::Diverged)? {
+            return Err(StorageError::ReusedSequences);
+        }
         let mut snapshot = recover_snapshot(&volume, &config)?;
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();
@@ -223,7 +226,7 @@ impl Replica {
     /// process must exit, and recovery at the next start restores a consistent state.
     pub fn run_worker(&self, worker: Worker) -> StorageResult<bool> {
         match worker {
-            Worker::Commit => self.commit_group(),
+            Worker::Commit => self.check_not_reverted().and_then(|()| self.commit_group()),
             Worker::Ship => Ok(self.ship_entries()),
             Worker::Flush | Worker::Merge | Worker::Rebuild | Worker::Compact
                 if self.maintenance.failed_workers.lock().contains(&worker) =>
@@ -241,6 +244,20 @@ impl Replica {
             Worker::Conflicts => Ok(self.tolerate_failure(worker, self.track_conflicts())),
             Worker::Checkpoint => Ok(self.tolerate_failure(worker, self.record_checkpoint())),
             Worker::Scrub => Ok(self.scrub_and_salvage()),
+        }
+    }
+
+    /// Before it fails, it marks the log for the next start.
+    fn check_not_reverted(&self) -> StorageResult<()> {
+        let (marker, error) = match self.update_core(|core, _| core.replicator.get_reversion()) {
+            None => return Ok(()),
+            Some(Reversion::Outdated) => (FillingMarker::Filling, StorageError::Reverted),
+            Some(Reversion::Diverged) => (FillingMarker::Diverged, StorageError::ReusedSequences),
+        };
+        match self.volume.set_filling_marker(marker, true) {
+            // The replica stays out of service, and the next step tries again.
+            Err(StorageError::DiskFull) => Ok(()),
+            result => result.and(Err(error)),
         }
     }
 

@@ -147,7 +147,7 @@ impl Replicator {
 
     fn has_enough_contacts(&self, now: Duration) -> bool {
         // Its peers may be closing their links, which would shrink the target.
-        if self.is_leaving() {
+        if self.is_leaving() || self.reversion.is_some() {
             return false;
         }
         if self.is_in_contact_with_all() {

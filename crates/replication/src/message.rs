@@ -83,6 +83,9 @@ pub struct Heartbeat {
     /// Only for an added member on its first disk: the peers that the sender has not heard from
     /// since that addition.
     pub absent_since_addition: Vec<ReplicaName>,
+    /// Until one arrives on this link: the `incarnation` and the monotonic time in the receiver's
+    /// last heartbeat on an earlier link.
+    pub last_received: Option<(Incarnation, Duration)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVecto
 
 use crate::catch_up::CatchUpTarget;
 use crate::clock::ClockSample;
+use crate::reversion::SentHeartbeats;
 use crate::sender::Outbound;
 use crate::{Channel, Durability, Link, Member, ReplicaState, VersionReport};
 
@@ -21,6 +22,9 @@ pub(crate) struct Peer {
     pub catch_up_target: CatchUpTarget,
     /// See `Replicator::expect_contact`.
     pub contact_expected_until: Duration,
+    pub sent_heartbeats: SentHeartbeats,
+    /// See `Heartbeat::last_received`.
+    pub last_received: Option<(Incarnation, Duration)>,
 }
 
 pub(crate) struct Connection {
@@ -83,6 +87,8 @@ impl Peer {
             connection: None,
             catch_up_target: CatchUpTarget::default(),
             contact_expected_until: Duration::ZERO,
+            sent_heartbeats: SentHeartbeats::default(),
+            last_received: None,
         }
     }
 

@@ -17,7 +17,7 @@ use crate::refill::Refill;
 use crate::staleness::Staleness;
 use crate::{
     Channel, ClockSynchronizer, ClusterView, FrameSpan, Heartbeat, Link, LogRead, Member, Message,
-    ProtocolSettings, ReplicaState, VersionReport,
+    ProtocolSettings, ReplicaState, Reversion, VersionReport,
 };
 
 #[derive(Debug)]
@@ -90,6 +90,7 @@ pub struct Replicator {
     next_heartbeat_at: Duration,
     pub(crate) clock: OwnClock,
     pub(crate) synchronizer: ClockSynchronizer,
+    pub(crate) reversion: Option<Reversion>,
 }
 
 impl Replicator {
@@ -139,6 +140,7 @@ impl Replicator {
             next_heartbeat_at: now,
             clock: OwnClock::new(now),
             synchronizer,
+            reversion: None,
         }
     }
 
@@ -159,7 +161,8 @@ impl Replicator {
 
     /// Replaces any older link to the same peer.
     pub fn handle_connect(&mut self, link: Link, now: Duration, wall_time: Timestamp) {
-        let Some(index) = self.peers.iter().position(|peer| peer.member.name == link.peer) else {
+        let index = self.peers.iter().position(|peer| peer.member.name == link.peer);
+        let Some(index) = index.filter(|_| self.reversion.is_none()) else {
             return self.actions.push_back(Action::CloseLink(link));
         };
         if let Some(older) = self.peers[index].link() {
@@ -327,7 +330,13 @@ impl Replicator {
             .filter(|origin| peer.is_same_region && self.is_fetching(**origin))
             .map(|origin| origin.incarnation)
             .collect();
-        let Some(connection) = find_connection(&mut self.peers, link) else { return };
+        let last_received = peer.last_received.filter(|_| !peer.is_in_contact());
+        let Some(Peer { sent_heartbeats, connection: Some(connection), .. }) =
+            find_peer(&mut self.peers, link)
+        else {
+            return;
+        };
+        sent_heartbeats.record_time(clock.monotonic_time);
         let (durable, finished) = match connection.announced.replace(self.durable.clone()) {
             Some(announced) => (self.durable.list_changes_since(&announced), Vec::new()),
             None => (self.durable.iter().collect(), self.finished.iter().copied().collect()),
@@ -354,17 +363,26 @@ impl Replicator {
             version_clock,
             unreadable_origins,
             absent_since_addition,
+            last_received,
         };
         self.send_control(link, Message::Heartbeat(heartbeat.into()));
     }
 
     fn handle_heartbeat(&mut self, link: Link, heartbeat: &Heartbeat, now: Duration) {
-        let Some(Peer { durable, clock, catch_up_target, connection: Some(connection), .. }) =
-            find_peer(&mut self.peers, link)
+        self.detect_reversion(link, heartbeat);
+        let Some(Peer {
+            durable,
+            clock,
+            catch_up_target,
+            last_received,
+            connection: Some(connection),
+            ..
+        }) = find_peer(&mut self.peers, link)
         else {
             return;
         };
         let &Heartbeat { incarnation, state, .. } = heartbeat;
+        *last_received = Some((incarnation, heartbeat.clock.monotonic_time));
         let version_clock = (heartbeat.version_clock)
             .unwrap_or_else(|| VersionReport::from_wall_time(heartbeat.clock.wall_time));
         self.synchronizer.handle_report(version_clock, now);

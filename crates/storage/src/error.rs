@@ -38,6 +38,13 @@ pub enum StorageError {
          directory away, and start with an empty one or with only this cluster's data"
     )]
     WrongRestore { file: String },
+    #[error("this process was reverted to a snapshot of its RAM; start it again")]
+    Reverted,
+    #[error(
+        "a process that was reverted to a snapshot of its RAM may have reused sequences in this \
+         log (log/diverged); move the data directory away, and start with an empty one"
+    )]
+    ReusedSequences,
     #[error("disk I/O failed: {0}")]
     Io(io::Error),
 }

@@ -95,6 +95,10 @@ impl Harness {
         Self::open(self.disk, Origin { incarnation: Incarnation(0x5eed_5eed), ..get_origin(0) })
     }
 
+    pub fn find_start_error(&self) -> Option<StorageError> {
+        Replica::open(self.replica.config().clone(), self.disk.clone(), self.host.clone()).err()
+    }
+
     /// The heartbeat of a ready peer that holds what the replica holds.
     pub fn build_heartbeat(&self, peer: u64) -> Heartbeat {
         let own = self.replica.config().origin.incarnation.0;
@@ -122,6 +126,7 @@ impl Harness {
             version_clock: None,
             unreadable_origins: Vec::new(),
             absent_since_addition: Vec::new(),
+            last_received: None,
         }
     }
 

@@ -7,6 +7,7 @@ mod filters;
 mod harness;
 mod messages;
 mod mutation;
+mod reversion;
 mod tokens;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -42,6 +42,15 @@ fn draw_message(rng: &mut Rng, harness: &Harness, peer: u64) -> Message {
     }
 }
 
+/// Such a heartbeat ends the process, as `reversion.rs` tests.
+fn is_evidence_of_reversion(harness: &Harness, message: &Message) -> bool {
+    let Message::Heartbeat(heartbeat) = message else { return false };
+    let own = harness.replica.config().origin;
+    let held = harness.replica.get_status().watermark.get(own.incarnation);
+    heartbeat.last_received.is_some_and(|(incarnation, _)| incarnation == own.incarnation)
+        || heartbeat.durable.iter().any(|&(origin, sequence)| origin == own && sequence > held)
+}
+
 fn send_messages(rng: &mut Rng, harness: &Harness) {
     for _ in 0..MESSAGES_PER_PROCESS {
         let peer = draw_item(rng, &PEERS);
@@ -49,7 +58,9 @@ fn send_messages(rng: &mut Rng, harness: &Harness) {
         if rng.u32(..3) == 0 {
             head = mutate_bytes(rng, &head, &[]);
         }
-        if let Ok(message) = Message::decode([&head[..], &payload].concat().into()) {
+        if let Ok(message) = Message::decode([&head[..], &payload].concat().into())
+            && !is_evidence_of_reversion(harness, &message)
+        {
             harness.replica.handle_message(get_link(peer), message);
         }
         if rng.bool() {

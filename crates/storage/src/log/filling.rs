@@ -1,4 +1,4 @@
-//! Marks a log that replaced a lost one, until its replica has caught up.
+//! Marks a log that replaced a lost one, until its replica has caught up, and a log that must not serve.
 //!
 //! The empty files are beside the segments, so that a copy of the log includes them.
 
@@ -11,6 +11,8 @@ pub enum FillingMarker {
     Filling,
     /// No process has caught up with all members on the log. `Filling` implies it.
     Refilling,
+    /// A reverted process may have stored entries under sequences that it had used before.
+    Diverged,
 }
 
 impl FillingMarker {
@@ -18,6 +20,7 @@ impl FillingMarker {
         match self {
             Self::Filling => "filling",
             Self::Refilling => "refilling",
+            Self::Diverged => "diverged",
         }
     }
 }
