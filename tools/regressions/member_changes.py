@@ -9,16 +9,18 @@ from tools.regressions.support import ApiClient, poll_until, run_cli
 REFUSAL_TIMEOUT_S = 10
 
 
-async def is_acknowledged(cluster, replica, *request):
+async def is_acknowledged(cluster, replica, *request, timeout_s=REFUSAL_TIMEOUT_S):
     async def has_succeeded():
         return (await ApiClient(cluster).send_once(replica, *request)).code == "ok"
 
-    return await poll_until(has_succeeded, REFUSAL_TIMEOUT_S)
+    return await poll_until(has_succeeded, timeout_s)
 
 
-async def try_remove_member(cluster, replica, mode):
+async def try_remove_member(cluster, replica, mode, timeout_s=REFUSAL_TIMEOUT_S):
     path, body = f"/v1/cluster/members/{replica.name}/remove", {"name": replica.name, "mode": mode}
-    return await is_acknowledged(cluster, cluster.replicas[0], "POST", path, body)
+    return await is_acknowledged(
+        cluster, cluster.replicas[0], "POST", path, body, timeout_s=timeout_s
+    )
 
 
 async def try_start_new_member(cluster, name, region="r1", timeout_s=REFUSAL_TIMEOUT_S):

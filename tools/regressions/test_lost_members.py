@@ -11,6 +11,8 @@ from tools.regressions.member_changes import (
 )
 from tools.regressions.support import ApiClient, kill_replicas, run_cluster
 
+REMOVAL_TIMEOUT_S = 1
+
 
 async def try_put_memory(cluster, replica):
     return await is_acknowledged(cluster, replica, "PUT", "memories/drink", {"text": "tea"})
@@ -34,8 +36,7 @@ async def test_write_of_forcibly_removed_region_arrives_or_is_reported(tmp_path,
         await wait_for_promise(assert_write_is_held_or_reported)
 
 
-# The first removal must arrive within the 2 s in which the silent `writer` counts as ready.
-@mark_known_issue("a removed replica can be the second copy of a write", is_deterministic=False)
+# The first removal succeeds only within the 2 s in which the silent `writer` counts as ready.
 async def test_removal_of_unreachable_members_keeps_acknowledged_write(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         member, _, writer, second_copy = cluster.replicas
@@ -44,14 +45,19 @@ async def test_removal_of_unreachable_members_keeps_acknowledged_write(tmp_path,
             await cluster.wait_until_unreachable(replica, second_copy)
         # The confirmation follows the report of `writer` that it has lost `second_copy`.
         await ApiClient(cluster).put_memory(member, "seat", "window", durability="region")
-        with partition_links(cluster, cluster.get_boundary_links([writer, second_copy])):
-            await try_remove_member(cluster, second_copy, "unreachable")
+        links = cluster.get_boundary_links([writer, second_copy])
+        with partition_links(cluster, links):
+            await try_remove_member(cluster, second_copy, "unreachable", REMOVAL_TIMEOUT_S)
+            # A start waits for 10 s for silent members.
+            cluster.network.reset_links(links)
             second_copy.start()
-            is_written = await try_put_memory(cluster, writer)
-            await try_remove_member(cluster, writer, "unreachable")
+            await ApiClient(cluster).put_memory(writer, "drink", "tea")
+            for replica in cluster.get_region("r1"):
+                await cluster.wait_until_unreachable(replica, writer)
+            await try_remove_member(cluster, writer, "unreachable", REMOVAL_TIMEOUT_S)
 
         async def assert_write_is_held():
-            assert not is_written or await ApiClient(cluster).get_memory(member, "drink")
+            assert await ApiClient(cluster).get_memory(member, "drink")
 
         await wait_for_promise(assert_write_is_held)
 

@@ -14,6 +14,7 @@ pub(crate) struct Membership {
     additions: BTreeMap<ReplicaName, Member>,
     pub removed: BTreeSet<ReplicaName>,
     removed_with_force: BTreeSet<ReplicaName>,
+    drained: BTreeSet<ReplicaName>,
     pub is_draining: bool,
     /// Set while only greetings have removed this replica: the peers whose last greeting did so.
     removal_reporters: Option<BTreeSet<ReplicaName>>,
@@ -29,6 +30,7 @@ impl Membership {
             additions: BTreeMap::new(),
             removed: BTreeSet::new(),
             removed_with_force: BTreeSet::new(),
+            drained: BTreeSet::new(),
             is_draining: false,
             removal_reporters: None,
             has_hidden_changes: false,
@@ -72,9 +74,11 @@ impl Replicator {
                     self.apply_member_change(&MemberChange::RemoveUnreachable(member.name));
                 }
             }
-            MemberChange::Remove(name) | MemberChange::RemoveUnreachable(name) => {
+            MemberChange::Remove(name) => {
+                self.membership.drained.insert(*name);
                 self.remove_member(*name);
             }
+            MemberChange::RemoveUnreachable(name) => self.remove_member(*name),
             MemberChange::RemoveWithForce(name) => {
                 self.membership.removed_with_force.insert(*name);
                 self.remove_member(*name);
@@ -132,6 +136,10 @@ impl Replicator {
 
     pub fn list_removed_members(&self) -> Vec<ReplicaName> {
         self.membership.removed.iter().copied().collect()
+    }
+
+    pub(crate) fn iter_undrained_removals(&self) -> impl Iterator<Item = ReplicaName> {
+        self.membership.removed.difference(&self.membership.drained).copied()
     }
 
     pub fn is_removed(&self, name: ReplicaName) -> bool {

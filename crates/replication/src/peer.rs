@@ -7,6 +7,7 @@ use recallstore_model::{Incarnation, Origin, ReplicaName, Sequence, VersionVecto
 
 use crate::catch_up::CatchUpTarget;
 use crate::clock::ClockSample;
+use crate::removal::ReportedRemovals;
 use crate::reversion::SentHeartbeats;
 use crate::sender::Outbound;
 use crate::{Channel, Durability, Link, Member, ReplicaState, VersionReport};
@@ -20,6 +21,7 @@ pub(crate) struct Peer {
     pub clock: Option<ClockSample>,
     pub connection: Option<Connection>,
     pub catch_up_target: CatchUpTarget,
+    pub reported_removals: ReportedRemovals,
     /// See `Replicator::expect_contact`.
     pub contact_expected_until: Duration,
     pub sent_heartbeats: SentHeartbeats,
@@ -86,6 +88,7 @@ impl Peer {
             clock: None,
             connection: None,
             catch_up_target: CatchUpTarget::default(),
+            reported_removals: ReportedRemovals::default(),
             contact_expected_until: Duration::ZERO,
             sent_heartbeats: SentHeartbeats::default(),
             last_received: None,

@@ -14,6 +14,22 @@ pub struct DrainTarget {
     round: u64,
 }
 
+/// The removals that a peer has applied, and what it held when it first reported them. That includes
+/// every write whose only other copy is on one of those members.
+#[derive(Default)]
+pub(crate) struct ReportedRemovals {
+    names: Vec<ReplicaName>,
+    entries: VersionVector,
+}
+
+impl ReportedRemovals {
+    pub fn record_report(&mut self, names: &[ReplicaName], entries: &VersionVector) {
+        if self.names != names {
+            *self = Self { names: names.to_vec(), entries: entries.clone() };
+        }
+    }
+}
+
 #[derive(Debug, thiserror::Error)]
 pub enum RemovalError {
     #[error(
@@ -38,6 +54,12 @@ pub enum RemovalError {
          could be lost; start it, or accept the loss with mode force"
     )]
     UnfinishedRefill(Vec<ReplicaName>),
+    #[error(
+        "it may hold the last copy of writes that it shared with the removed {0:?}, as far as this \
+         replica has heard since its start; start it, ask another replica, or accept the loss with \
+         mode force"
+    )]
+    EarlierRemovals(Vec<ReplicaName>),
 }
 
 impl Replicator {
@@ -64,10 +86,7 @@ impl Replicator {
 
     pub fn check_drained(&self, target: &DrainTarget) -> Result<(), RemovalError> {
         let ready = self.peers.iter().filter(|peer| peer.is_ready());
-        let holds_target = |peer: &&Peer| {
-            let mut entries = target.entries.iter();
-            entries.all(|(origin, last)| peer.durable.contains(origin.incarnation, last))
-        };
+        let holds_target = |peer: &&Peer| holds_all(&peer.durable, &target.entries);
         let holders = ready.clone().filter(holds_target);
         let holders = holders.filter(|peer| peer.has_echoed_round(target.round));
         let keeps_regions = holders.clone().any(|peer| peer.is_same_region)
@@ -103,14 +122,33 @@ impl Replicator {
         let others = self.peers.iter().filter(|peer| peer.member.name != name && !peer.is_ready());
         let others: Vec<_> = others.map(|peer| peer.member.name).collect();
         let refilling = self.list_refilling_members();
-        if accepts_loss || others.is_empty() && refilling.is_empty() {
+        let removed_partners = self.list_removed_partners(name);
+        if accepts_loss {
             Ok(())
-        } else if others.is_empty() {
-            Err(RemovalError::UnfinishedRefill(refilling))
-        } else {
+        } else if !others.is_empty() {
             Err(RemovalError::PossibleLoss(others))
+        } else if !refilling.is_empty() {
+            Err(RemovalError::UnfinishedRefill(refilling))
+        } else if !removed_partners.is_empty() {
+            Err(RemovalError::EarlierRemovals(removed_partners))
+        } else {
+            Ok(())
         }
     }
+
+    /// Lists the removed members that may share writes with `name` which this replica lacks.
+    fn list_removed_partners(&self, name: ReplicaName) -> Vec<ReplicaName> {
+        let peer = self.peers.iter().find(|peer| peer.member.name == name);
+        let reported = (peer.map(|peer| &peer.reported_removals))
+            .filter(|reported| holds_all(&self.durable, &reported.entries));
+        self.iter_undrained_removals()
+            .filter(|removed| reported.is_none_or(|reported| !reported.names.contains(removed)))
+            .collect()
+    }
+}
+
+fn holds_all(held: &VersionVector, entries: &VersionVector) -> bool {
+    entries.iter().all(|(origin, last)| held.contains(origin.incarnation, last))
 }
 
 fn count_regions<'a>(peers: impl Iterator<Item = &'a Peer>) -> usize {

@@ -374,6 +374,7 @@ impl Replicator {
             durable,
             clock,
             catch_up_target,
+            reported_removals,
             last_received,
             connection: Some(connection),
             ..
@@ -389,6 +390,7 @@ impl Replicator {
         let previous = connection.report.as_ref().map(|report| report.durable.clone());
         let mut reported = previous.unwrap_or_default();
         reported.extend(heartbeat.durable.iter().copied());
+        reported_removals.record_report(&heartbeat.removed, &reported);
         let report = Report {
             durable: reported,
             incarnation,

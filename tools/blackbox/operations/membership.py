@@ -31,6 +31,8 @@ class Membership:
         self._endpoints = SPARE_ENDPOINTS
         """The network's names for the next addition, and for the one after it."""
         self._added: Replica | None = None
+        self._names_requiring_force: set[str] = set()
+        """Dead members whose report of an earlier removal the coordinator lacks."""
 
     async def drain_member(self) -> bool:
         injector, cluster = self._injector, self._cluster
@@ -155,6 +157,8 @@ class Membership:
     ) -> bool:
         """`kind` is "add" or a mode of removal. Returns whether the change was acknowledged."""
         path, body = MEMBERS_PATH, member
+        if kind == "unreachable" and member["name"] in self._names_requiring_force:
+            kind = "force"
         if kind != "add":
             path, body = f"{path}/{member['name']}/remove", {"name": member["name"], "mode": kind}
         event = member | {"kind": kind, "replica": coordinator.name, "start": time.monotonic()}
@@ -164,4 +168,6 @@ class Membership:
         self._cluster.recorder.record_control(
             "member_change", **event, is_unsafe=is_unsafe, status=status, response=response
         )
+        if status == 412 and "shared with the removed" in response["error"]["message"]:
+            self._names_requiring_force.add(member["name"])
         return status == 200

@@ -411,3 +411,27 @@ fn only_the_first_disk_of_a_new_member_permits_removing_a_dead_one() {
         assert_eq!(execute_request(&mut cluster, RemoveUnreachable, 2, 0), expected);
     }
 }
+
+/// A removed member restarted beyond a partition, and was the second copy of a write.
+#[test]
+fn a_second_unreachable_member_is_removed_only_if_it_reported_the_first_removal() {
+    for (is_cut_off, expected) in [(false, Ok(())), (true, Err(PreconditionFailed))] {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        cluster.put_memory(3, "food", "rice").unwrap();
+        cluster.wait_for_convergence();
+        cluster.retire_node(3);
+        cluster.run_for(3 * SECOND);
+        if is_cut_off {
+            cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        }
+        execute_request(&mut cluster, RemoveUnreachable, 3, 0).unwrap();
+        cluster.run_for(SECOND);
+        cluster.start_retired_node(3);
+        cluster.run_for(3 * SECOND);
+        cluster.put_memory(2, "drink", "tea").unwrap();
+        [2, 3].into_iter().for_each(|node| cluster.retire_node(node));
+        cluster.run_for(3 * SECOND);
+        assert_eq!(execute_request(&mut cluster, RemoveUnreachable, 2, 0), expected);
+        assert_eq!(cluster.get_text(0, "drink").is_ok(), !is_cut_off);
+    }
+}
