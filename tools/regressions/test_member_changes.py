@@ -10,7 +10,6 @@ from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.member_changes import (
     REFUSAL_TIMEOUT_S,
-    is_acknowledged,
     start_new_member,
     try_remove_member,
 )
@@ -101,7 +100,6 @@ async def test_drains_on_both_sides_of_partition_keep_one_cluster(tmp_path, wait
         await wait_for_promise(assert_sides_have_converged)
 
 
-@mark_known_issue("a report of the own removal is kept only in memory", is_deterministic=False)
 async def test_removed_replica_stays_out_of_service_after_restart(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, member, removed = ApiClient(cluster), cluster.replicas[0], cluster.get_region("r2")
@@ -119,15 +117,20 @@ async def test_removed_replica_stays_out_of_service_after_restart(tmp_path):
             replica.start()
         await cluster.wait_until(
             "reports of the removals",
-            lambda: all(replica.find_files(b"this replica was removed") for replica in removed),
+            lambda: all((each.data_directory / "log/removed").exists() for each in removed),
         )
+
+        async def is_refused_for_removal():
+            response = await client.send_once(removed[0], "GET", "memories/drink")
+            assert response.code != "ok"
+            return "was removed" in str(response.body)
+
         with isolate_region(cluster, "r2"):
             await kill_replicas(removed)
             for replica in removed:
                 replica.start()
-            is_served = await is_acknowledged(cluster, removed[0], "GET", "memories/drink")
-        with check_promise():
-            assert not is_served
+            await cluster.wait_for_peer_state(*removed, "catching_up")
+            await cluster.wait_until("refusal for the removal", is_refused_for_removal)
 
 
 @mark_known_issue("a new disk admits a drained replica as a member", is_deterministic=False)

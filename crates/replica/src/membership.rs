@@ -8,8 +8,10 @@ use recallstore_model::{
     ErrorCode, KEY_ASSISTANT, MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, ReplicaName,
     StoreError,
 };
-use recallstore_replication::{AdmissionError, DrainTarget, Durability, Greeting, RemovalError};
-use recallstore_storage::ReadMode;
+use recallstore_replication::{
+    AdmissionError, DrainTarget, Durability, Greeting, RemovalError, Replicator,
+};
+use recallstore_storage::{FillingMarker, ReadMode, StorageError, StorageResult, Volume};
 
 use crate::replica::Core;
 use crate::write::check_second_copy;
@@ -26,6 +28,18 @@ pub(crate) struct MembershipState {
     /// The set of changes only grows, so its size identifies it.
     applied_change_count: usize,
     drain: Option<Drain>,
+    has_removed_marker: bool,
+}
+
+impl MembershipState {
+    /// Restores a removal of which an earlier process had learned.
+    pub fn open(volume: &Volume, replicator: &mut Replicator) -> StorageResult<Self> {
+        let has_removed_marker = volume.has_filling_marker(FillingMarker::Removed)?;
+        if has_removed_marker {
+            replicator.assume_removal();
+        }
+        Ok(Self { has_removed_marker, ..Self::default() })
+    }
 }
 
 /// This replica's own removal.
@@ -164,6 +178,21 @@ impl Replica {
                 core.replicator.apply_member_change(&record.change);
             }
         }
+    }
+
+    /// Only the commit worker may call this.
+    pub(crate) fn update_removed_marker(&self) -> StorageResult<()> {
+        let (is_removed, has_marker) = self.update_core(|core, _| {
+            (core.replicator.has_left_cluster(), core.membership.has_removed_marker)
+        });
+        if is_removed != has_marker {
+            match self.volume.set_filling_marker(FillingMarker::Removed, is_removed) {
+                Err(StorageError::DiskFull) => return Ok(()),
+                result => result?,
+            }
+            self.update_core(|core, _| core.membership.has_removed_marker = is_removed);
+        }
+        Ok(())
     }
 
     /// Returns the removal once it is due. The caller submits it after releasing the lock.

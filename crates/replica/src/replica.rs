@@ -136,9 +136,10 @@ impl Replica {
         if has_refilling_marker || replicator.is_filling() {
             replicator.start_refill();
         }
+        let membership = MembershipState::open(&volume, &mut replicator)?;
         let core = Core {
             replicator,
-            membership: MembershipState::default(),
+            membership,
             early_writes: EarlyWrites::default(),
             queue: CommitQueue::new(settings.small_write_bytes),
             pending: PendingWrites::default(),
@@ -226,7 +227,11 @@ impl Replica {
     /// process must exit, and recovery at the next start restores a consistent state.
     pub fn run_worker(&self, worker: Worker) -> StorageResult<bool> {
         match worker {
-            Worker::Commit => self.check_not_reverted().and_then(|()| self.commit_group()),
+            Worker::Commit => {
+                self.check_not_reverted()?;
+                self.update_removed_marker()?;
+                self.commit_group()
+            }
             Worker::Ship => Ok(self.ship_entries()),
             Worker::Flush | Worker::Merge | Worker::Rebuild | Worker::Compact
                 if self.maintenance.failed_workers.lock().contains(&worker) =>

@@ -198,14 +198,23 @@ impl Replicator {
 
     /// Whether this replica is removed, or is draining for its removal.
     pub(crate) fn is_leaving(&self) -> bool {
-        self.membership.is_draining || self.is_removed(self.origin.replica)
+        self.membership.is_draining || self.has_left_cluster()
     }
 
-    fn record_removal_report(&mut self, reporter: ReplicaName) {
-        if !self.is_removed(self.origin.replica) {
+    pub fn has_left_cluster(&self) -> bool {
+        self.is_removed(self.origin.replica)
+    }
+
+    /// Removes this replica without a log entry, until `revoke_lost_removal` undoes that.
+    pub fn assume_removal(&mut self) {
+        if !self.has_left_cluster() {
             self.remove_member(self.origin.replica);
             self.membership.removal_reporters = Some(BTreeSet::new());
         }
+    }
+
+    fn record_removal_report(&mut self, reporter: ReplicaName) {
+        self.assume_removal();
         if let Some(reporters) = &mut self.membership.removal_reporters {
             reporters.insert(reporter);
         }

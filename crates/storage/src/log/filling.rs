@@ -11,6 +11,8 @@ pub enum FillingMarker {
     Filling,
     /// No process has caught up with all members on the log. `Filling` implies it.
     Refilling,
+    /// The replica was removed from the cluster. The log may lack that entry.
+    Removed,
     /// A reverted process may have stored entries under sequences that it had used before.
     Diverged,
 }
@@ -20,6 +22,7 @@ impl FillingMarker {
         match self {
             Self::Filling => "filling",
             Self::Refilling => "refilling",
+            Self::Removed => "removed",
             Self::Diverged => "diverged",
         }
     }

@@ -435,3 +435,14 @@ fn a_second_unreachable_member_is_removed_only_if_it_reported_the_first_removal(
         assert_eq!(cluster.get_text(0, "drink").is_ok(), !is_cut_off);
     }
 }
+
+#[test]
+fn a_reported_removal_outlasts_a_restart_until_it_proves_lost() {
+    let mut cluster = start_with_reported_removal(false);
+    cluster.crash_process(2, Crash::PowerLoss);
+    cluster.start_process(2);
+    cluster.run_for(3 * SECOND);
+    assert!(cluster.get_replica(2).is_leaving());
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "tea");
+}
