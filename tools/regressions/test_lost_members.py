@@ -9,7 +9,7 @@ from tools.regressions.member_changes import (
     try_remove_member,
     try_start_new_member,
 )
-from tools.regressions.support import ApiClient, kill_replicas, run_cluster
+from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 
 REMOVAL_TIMEOUT_S = 1
 
@@ -34,6 +34,40 @@ async def test_write_of_forcibly_removed_region_arrives_or_is_reported(tmp_path,
             assert await client.get_memory(member, "drink") or await list_losses(cluster, member)
 
         await wait_for_promise(assert_write_is_held_or_reported)
+
+
+async def test_removed_region_reports_its_writes_and_a_backup_recovers_them(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        member, restored, *removed = cluster.replicas
+        client, backup_path = ApiClient(cluster), tmp_path / "removed.backup"
+        await client.put_memory(removed[0], "seat", "window")
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            await client.put_memory(removed[0], "drink", "tea")
+            await client.delete_memory(removed[0], "seat")
+            for replica in removed:
+                await cluster.run_until_success(
+                    member, "cluster", "remove", replica.name, "--mode=force"
+                )
+        cluster.replicas = [member, restored]
+
+        async def are_writes_reported():
+            responses = [await client.send_once(each, "GET", "memories/drink") for each in removed]
+            return all("lack 2 of its log entries" in str(each.body) for each in responses)
+
+        await cluster.wait_until("reports of the removed replicas", are_writes_reported)
+        await cluster.run_until_success(
+            removed[1], "backup", "create", str(backup_path), "--allow-stale"
+        )
+        await cluster.wait_until_replicated()
+        await restored.kill()
+        await restored.delete_data()
+        config_argument = f"--config={restored.directory / 'replica.toml'}"
+        result = await run_cli(cluster, None, "restore", "replica", backup_path, config_argument)
+        assert result.returncode == 0, result.stderr
+        restored.start()
+        await cluster.wait_until_replicated()
+        assert await client.list_ids(member) == ["drink"]
 
 
 # The first removal succeeds only within the 2 s in which the silent `writer` counts as ready.

@@ -3,13 +3,14 @@
 import asyncio
 import shutil
 
+import pytest
+
 from tools.blackbox.harness.cluster import find_free_ports
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.harness.network import LOOPBACK
 from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.member_changes import (
-    REFUSAL_TIMEOUT_S,
     start_new_member,
     try_remove_member,
 )
@@ -24,6 +25,8 @@ from tools.regressions.support import (
 
 MEMBERS_PATH = "/v1/cluster/members"
 HANDSHAKE_DELAY_S = 0.4
+# A replica without a link greets each member every 0.3 s.
+OBSERVATION_S = 2
 
 
 def describe_absent_member(name):
@@ -133,8 +136,8 @@ async def test_removed_replica_stays_out_of_service_after_restart(tmp_path):
             await cluster.wait_until("refusal for the removal", is_refused_for_removal)
 
 
-@mark_known_issue("a new disk admits a drained replica as a member", is_deterministic=False)
-async def test_new_disk_copies_no_erased_text_from_drained_replica(tmp_path):
+@pytest.mark.parametrize("is_listed", [False, True], ids=["unlisted", "listed"])
+async def test_new_disk_copies_no_erased_text_from_drained_replica(tmp_path, is_listed):
     async with run_cluster(tmp_path, replicas_per_region=4) as cluster:
         client, (drained, replaced, member, _) = ApiClient(cluster), cluster.replicas
         await client.put_memory(drained, "card", "card number")
@@ -146,13 +149,15 @@ async def test_new_disk_copies_no_erased_text_from_drained_replica(tmp_path):
         await replaced.kill()
         await replaced.delete_data()
         with replaced.edit_config() as config:
-            config["members"] = [each for each in config["members"] if each["name"] != drained.name]
+            config["members"] = [
+                each for each in config["members"] if is_listed or each["name"] != drained.name
+            ]
         with partition_links(cluster, cluster.get_boundary_links([replaced]), is_reset=True):
             replaced.start()
-            await poll_until(lambda: replaced.find_files(b"card number"), REFUSAL_TIMEOUT_S)
+            await cluster.wait_for_status(replaced, "status", bool)
+            assert not await poll_until(lambda: replaced.find_files(b"card number"), OBSERVATION_S)
         await cluster.wait_until_replicated()
-        with check_promise():
-            assert not replaced.find_files(b"card number")
+        assert not replaced.find_files(b"card number")
 
 
 async def test_delete_succeeds_on_full_peer_after_addition(tmp_path, wait_for_promise):

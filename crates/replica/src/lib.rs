@@ -50,8 +50,8 @@ pub use recallstore_index::{
     CacheSettings, ListCursor, ListOrder, ListPage, SearchHit, SearchResults, make_cancellable,
 };
 pub use recallstore_replication::{
-    AdmissionError, Call, Channel, ClusterView, Durability, Greeting, Link, MAX_MESSAGE_BYTES,
-    Member, Message, MessageError, PeerStatus, ProtocolSettings, ReplicaState,
+    AdmissionError, Call, Channel, ClusterView, Durability, Greeting, GreetingExtension, Link,
+    MAX_MESSAGE_BYTES, Member, Message, MessageError, PeerStatus, ProtocolSettings, ReplicaState,
 };
 pub use recallstore_storage::{
     DeferredRead, Directory, Disk, File, ReadMode, StorageError, StorageResult, StoredPage,

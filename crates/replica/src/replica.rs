@@ -309,7 +309,12 @@ impl Replica {
         if snapshot.cluster.state == ReplicaState::Ready && snapshot.is_complete() && !was_paused {
             return Ok(snapshot);
         }
-        let cause = if snapshot.cluster.is_leaving {
+        let cause: &str = if let entry_count @ 1.. = snapshot.cluster.unreplicated_entry_count {
+            &format!(
+                "was removed from the cluster, whose members lack {entry_count} of its log entries; \
+                 to keep those writes, save it with `recallstore backup create --allow-stale`"
+            )
+        } else if snapshot.cluster.is_leaving {
             "was removed from the cluster, or is being removed"
         } else if snapshot.cluster.is_stale {
             "has fallen behind its peers, because it could not apply their entries"

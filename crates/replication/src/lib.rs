@@ -27,7 +27,7 @@ pub use backpressure::HIGH_INDEX_BACKLOG;
 pub use clock::{ClockReport, PeerClocks};
 pub use config::{Durability, ProtocolSettings};
 pub use lost_writes::{LossCheck, LostWrite};
-pub use membership::{AdmissionError, Greeting};
+pub use membership::{AdmissionError, Greeting, GreetingExtension};
 pub use message::{
     Call, Channel, Heartbeat, Link, MAX_MESSAGE_BYTES, Message, MessageError, RepairRefusal,
     RepairRequest, Stream,

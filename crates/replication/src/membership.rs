@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::peer::Peer;
 use crate::{ReplicaState, Replicator};
 
+/// Keeps a greeting within the size limit of a handshake.
+const MAX_ENTRY_COUNTS: usize = 32;
+
 pub(crate) struct Membership {
     pub own: Member,
     additions: BTreeMap<ReplicaName, Member>,
@@ -21,6 +24,10 @@ pub(crate) struct Membership {
     has_hidden_changes: bool,
     /// The peers that others have reported as removed since damage hid the changes.
     excluded: BTreeSet<ReplicaName>,
+    /// The peers whose last greeting said that they are removed.
+    leaving_peers: BTreeSet<ReplicaName>,
+    /// For each removed replica, the most entries of it that a reporter of the own removal held.
+    reported_entry_counts: BTreeMap<ReplicaName, u64>,
 }
 
 impl Membership {
@@ -35,6 +42,8 @@ impl Membership {
             removal_reporters: None,
             has_hidden_changes: false,
             excluded: BTreeSet::new(),
+            leaving_peers: BTreeSet::new(),
+            reported_entry_counts: BTreeMap::new(),
         }
     }
 }
@@ -46,6 +55,17 @@ pub struct Greeting {
     /// Only a replica that was admitted before has entries.
     pub has_entries: bool,
     pub is_receiver_removed: bool,
+    /// The transport sends it last, where older peers ignore it.
+    #[serde(skip)]
+    pub extension: GreetingExtension,
+}
+
+/// The fields of wire version 4. For an older peer, they decode as zeros.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GreetingExtension {
+    is_sender_removed: bool,
+    /// Only for a removed receiver: how many entries the sender holds of each undrained replica.
+    entry_counts: Vec<(ReplicaName, u64)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -87,10 +107,19 @@ impl Replicator {
     }
 
     pub fn build_greeting(&self, receiver: ReplicaName) -> Greeting {
+        let mut names =
+            Vec::from_iter(self.iter_undrained_removals().filter(|_| self.is_removed(receiver)));
+        names.sort_by_key(|name| *name != receiver);
+        names.truncate(MAX_ENTRY_COUNTS);
+        let entry_counts = names.into_iter().map(|name| (name, self.count_entries(name))).collect();
         Greeting {
             member: self.membership.own.clone(),
             has_entries: !self.durable.is_empty(),
             is_receiver_removed: self.is_removed(receiver),
+            extension: GreetingExtension {
+                is_sender_removed: self.has_left_cluster(),
+                entry_counts,
+            },
         }
     }
 
@@ -108,6 +137,7 @@ impl Replicator {
             tracing::debug!("refusing a removed peer");
             return Err(AdmissionError::PeerRemoved(name));
         }
+        self.record_entry_counts(&greeting.extension.entry_counts);
         if greeting.is_receiver_removed {
             self.record_removal_report(name);
             return Err(AdmissionError::RemovedByPeer(name));
@@ -115,11 +145,52 @@ impl Replicator {
         if let Some(reporters) = &mut self.membership.removal_reporters {
             reporters.remove(&name);
         }
+        if greeting.extension.is_sender_removed {
+            self.membership.leaving_peers.insert(name);
+            if self.is_filling && !self.has_copied_remaining_peers() {
+                return Err(AdmissionError::PeerRemoved(name));
+            }
+        } else {
+            self.membership.leaving_peers.remove(&name);
+        }
         if !is_known {
             tracing::debug!("admitting a peer whose addition has not arrived");
             self.add_peer(&greeting.member);
         }
         Ok(())
+    }
+
+    /// No erasure reaches a removed replica, so a new disk links to one only if no other member has
+    /// supplied its removal.
+    fn has_copied_remaining_peers(&self) -> bool {
+        self.peers.iter().all(|peer| {
+            self.membership.leaving_peers.contains(&peer.member.name)
+                || peer.is_in_contact() && peer.catch_up_target.entries.is_empty()
+        })
+    }
+
+    /// Counts the entries of removed replicas that this removed replica holds and the members lack.
+    pub(crate) fn count_unreplicated_entries(&self) -> u64 {
+        (self.membership.reported_entry_counts.iter())
+            .map(|(name, reported)| self.count_entries(*name).saturating_sub(*reported))
+            .fold(0, u64::saturating_add)
+    }
+
+    fn count_entries(&self, name: ReplicaName) -> u64 {
+        let origins = self.durable.iter().filter(|(origin, _)| origin.replica == name);
+        origins.map(|(_, last)| last.0).fold(0, u64::saturating_add)
+    }
+
+    fn record_entry_counts(&mut self, entry_counts: &[(ReplicaName, u64)]) {
+        let previous_count = self.count_unreplicated_entries();
+        for &(name, count) in entry_counts {
+            let reported = self.membership.reported_entry_counts.entry(name).or_default();
+            *reported = count.max(*reported);
+        }
+        let entry_count = self.count_unreplicated_entries();
+        if entry_count != previous_count {
+            tracing::warn!(entry_count, "this removed replica holds entries that the members lack");
+        }
     }
 
     /// Yields this replica too, unless it was removed.
@@ -232,6 +303,7 @@ impl Replicator {
             tracing::warn!("no member holds the removal of this replica, so it remains a member");
             self.membership.removal_reporters = None;
             self.membership.removed.remove(&self.origin.replica);
+            self.membership.reported_entry_counts.clear();
             self.is_view_stale = true;
         }
     }

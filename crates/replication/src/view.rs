@@ -31,6 +31,8 @@ pub struct ClusterView {
     pub state: ReplicaState,
     /// Whether this replica is removed, or has stopped serving for its removal.
     pub is_leaving: bool,
+    /// If this replica is removed: how many of its entries the members lack.
+    pub unreplicated_entry_count: u64,
     /// Whether this replica has stopped serving because it did not apply what its peers offered.
     pub is_stale: bool,
     /// Whether corruption keeps entries from this replica that may have been acknowledged.
@@ -290,6 +292,7 @@ impl Replicator {
         let view = ClusterView {
             state: self.get_announced_state(),
             is_leaving: self.is_leaving(),
+            unreplicated_entry_count: self.count_unreplicated_entries(),
             is_stale: self.staleness.is_stale() && self.state == ReplicaState::Ready,
             is_awaiting_repair: self.lacks_synced_entries == Some(true)
                 || self.lacks_unreadable_entries,

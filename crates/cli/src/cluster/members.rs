@@ -129,7 +129,15 @@ pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
     {
         record_removal(&cluster, name)?;
     }
-    let summary = format!("Removed {name}. Stop its process, and delete its directory.");
+    let summary = if mode == RemovalMode::Force {
+        format!(
+            "Removed {name}. The cluster lacks the acknowledged writes and deletes that only removed \
+             replicas hold.\nIf its disk survives, keep it: once {name} reaches a member, it reports \
+             them, and `backup create --allow-stale` saves them."
+        )
+    } else {
+        format!("Removed {name}. Stop its process, and delete its directory.")
+    };
     print_receipt(&arguments, &receipt, &summary)
 }
 

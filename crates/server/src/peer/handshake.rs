@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{ClusterId, DateTime, ReplicaName, TokenKey, hash_parts};
-use recallstore_replica::{Channel, Greeting, Replica, ReplicaConfig};
+use recallstore_replica::{Channel, Greeting, GreetingExtension, Replica, ReplicaConfig};
 use rustls::pki_types::ServerName;
 use serde::{Deserialize, Serialize};
 use tokio::io::BufReader;
@@ -21,6 +21,8 @@ use crate::tls::CurrentTls;
 /// A handshake takes three round trips, each of which may be almost as long as the peer timeout.
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_HELLO_BYTES: usize = 4096;
+/// Stands for the fields that the hello of an older peer lacks.
+const HELLO_PADDING: [u8; 2] = [0; 2];
 /// By itself, rustls reads as little as 4 KiB in each system call.
 const READ_BUFFER_BYTES: usize = 128 << 10;
 const WRITE_BUFFER_BYTES: usize = 256 << 10;
@@ -76,6 +78,7 @@ struct Hello {
     /// Chosen by the dialer, and echoed by the acceptor unless it refuses the link.
     link_id: u64,
     is_bulk: bool,
+    extension: GreetingExtension,
     /// The negotiated version, which the receiver fills in.
     #[serde(skip)]
     wire_version: u32,
@@ -152,6 +155,7 @@ impl Handshaker {
             cluster_id_hash: hash_cluster_id(cluster_id),
             restored_at_micros,
             dimension,
+            extension: greeting.extension.clone(),
             greeting,
             key_proof,
             link_id,
@@ -191,7 +195,12 @@ impl Handshaker {
         );
         let is_proven = self.compute_key_proof(name) == hello.key_proof;
         let has_entries = hello.greeting.has_entries && is_proven;
-        Ok(self.replica.admit_peer(&Greeting { has_entries, ..hello.greeting.clone() })?)
+        let extension = hello.extension.clone();
+        Ok(self.replica.admit_peer(&Greeting {
+            has_entries,
+            extension,
+            ..hello.greeting.clone()
+        })?)
     }
 
     fn compute_key_proof(&self, name: ReplicaName) -> blake3::Hash {
@@ -203,7 +212,7 @@ async fn receive_hello(stream: &mut PeerStream) -> Result<Hello> {
     let bytes = read_message(stream, MAX_HELLO_BYTES, HANDSHAKE_TIMEOUT, || {}).await?;
     let (versions, hello) = WireVersions::decode(&bytes)?;
     let wire_version = WireVersions::OWN.negotiate_version(versions)?;
-    Ok(Hello { wire_version, ..postcard::from_bytes(hello)? })
+    Ok(Hello { wire_version, ..postcard::from_bytes(&[hello, &HELLO_PADDING].concat())? })
 }
 
 fn hash_cluster_id(cluster_id: ClusterId) -> u128 {
