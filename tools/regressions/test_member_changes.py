@@ -70,7 +70,6 @@ async def replace_region(cluster, region):
             await cluster.stop_removed_replica(replica)
 
 
-@mark_known_issue("a drain can remove the last member that others know", is_deterministic=False)
 async def test_drains_on_both_sides_of_partition_keep_one_cluster(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, survivors = ApiClient(cluster), []

@@ -205,6 +205,11 @@ impl Replicator {
         Some(self.membership.additions.get(&name).unwrap_or(member))
     }
 
+    /// Whether `peer` is an initial member, or every member has been in contact with it.
+    pub(crate) fn is_known_to_all(&self, peer: &Peer) -> bool {
+        peer.has_reached_all_members || !self.membership.additions.contains_key(&peer.member.name)
+    }
+
     pub fn list_removed_members(&self) -> Vec<ReplicaName> {
         self.membership.removed.iter().copied().collect()
     }

@@ -15,6 +15,8 @@ use crate::{Channel, Durability, Link, Member, ReplicaState, VersionReport};
 pub(crate) struct Peer {
     pub member: Member,
     pub is_same_region: bool,
+    /// Whether all members have agreed on a membership digest that covers this peer.
+    pub has_reached_all_members: bool,
     /// The last reported durable vector. Each link starts it afresh, since a disk may be replaced.
     pub durable: VersionVector,
     /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
@@ -84,6 +86,7 @@ impl Peer {
         Self {
             member: member.clone(),
             is_same_region: own.region == member.region,
+            has_reached_all_members: false,
             durable: VersionVector::default(),
             clock: None,
             connection: None,

@@ -40,6 +40,11 @@ pub enum RemovalError {
     TooFewCopies,
     #[error("it holds entries that would remain in one region only")]
     TooFewRegions,
+    #[error(
+        "the unreachable members may know none of the members that would remain; \
+         reconnect or remove them first"
+    )]
+    NoCommonMember,
     #[error("it has salvage files, whose entries no other member may hold")]
     Salvaging,
     #[error("it is in contact with {0}; use mode drain, or stop it first")]
@@ -91,6 +96,8 @@ impl Replicator {
         let holders = holders.filter(|peer| peer.has_echoed_round(target.round));
         let keeps_regions = holders.clone().any(|peer| peer.is_same_region)
             || count_regions(holders.clone()) >= count_regions(self.peers.iter()).min(2);
+        // The other side of a partition may replace all its members too, and must then find this one.
+        let keeps_common_member = holders.clone().any(|peer| self.is_known_to_all(peer));
         if ready.count() < 2 {
             Err(RemovalError::TooFewMembers)
         } else if self.pruning.is_salvaging {
@@ -99,6 +106,8 @@ impl Replicator {
             Err(RemovalError::TooFewCopies)
         } else if !keeps_regions {
             Err(RemovalError::TooFewRegions)
+        } else if !keeps_common_member {
+            Err(RemovalError::NoCommonMember)
         } else {
             Ok(())
         }

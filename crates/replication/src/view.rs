@@ -273,6 +273,9 @@ impl Replicator {
 
     pub(crate) fn publish_view(&mut self) {
         self.update_held_by_all();
+        if self.find_agreed_digest().is_some() {
+            self.peers.iter_mut().for_each(|peer| peer.has_reached_all_members = true);
+        }
         let mut active_origins = std::mem::take(&mut self.active_origins);
         active_origins.retain(|&origin| !self.settle_origin(origin));
         self.active_origins = active_origins;

@@ -446,3 +446,24 @@ fn a_reported_removal_outlasts_a_restart_until_it_proves_lost() {
     cluster.check_recovery();
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "tea");
 }
+
+/// After the same drains on the other side, no remaining member knew a member beyond the partition.
+#[test]
+fn a_drain_in_a_partition_keeps_a_member_that_the_other_side_knows() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let added = [(); 2].map(|()| {
+        let node = add_node(&mut cluster, 0, "a");
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        node
+    });
+    cluster.run_for(3 * SECOND);
+    drain_node(&mut cluster, 0, added[0]);
+    assert_eq!(execute_request(&mut cluster, Drain, 1, added[0]), Err(PreconditionFailed));
+    cluster.check_recovery();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    drain_node(&mut cluster, 1, added[0]);
+    cluster.check_recovery();
+}
