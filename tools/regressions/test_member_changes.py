@@ -174,7 +174,6 @@ async def test_delete_succeeds_on_full_peer_after_addition(tmp_path, wait_for_pr
         await wait_for_promise(assert_delete_succeeds)
 
 
-@mark_known_issue("an acknowledged addition applies at the next tick", is_deterministic=False)
 async def test_conflicting_addition_of_acknowledged_name_is_refused(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -183,8 +182,13 @@ async def test_conflicting_addition_of_acknowledged_name_is_refused(tmp_path):
             await client.send_until_ok(replica, "POST", MEMBERS_PATH, member)
             conflicting = member | {"region": "r2"}
             response = await client.send_once(replica, "POST", MEMBERS_PATH, conflicting)
-            with check_promise():
-                assert response.code != "ok"
+            assert response.code != "ok"
+        member = describe_absent_member("r1-33")
+        bodies = member, member | {"region": "r2"}
+        responses = await asyncio.gather(
+            *(client.send_until_final(replica, "POST", MEMBERS_PATH, body) for body in bodies)
+        )
+        assert sorted(response.status for response in responses) == [200, 412]
 
 
 @mark_known_issue("the command follows an audit of the earlier members", is_deterministic=False)

@@ -58,6 +58,11 @@ struct WaitingDrain {
 }
 
 impl Replica {
+    /// Applies the changes that were committed since the last tick.
+    pub fn refresh_members(&self) {
+        self.update_core(|core, _| self.apply_member_changes(core));
+    }
+
     /// Sorted by name. Includes this replica, unless it was removed.
     pub fn list_members(&self) -> Vec<Member> {
         let mut members: Vec<_> =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use recallstore_api::{MemberReceipt, MembersResponse, RemovalMode, RemoveMemberRequest};
 use recallstore_model::{ErrorCode, Member, ReplicaName, StoreError};
 use recallstore_replica::PreparedWrite;
-use tokio::sync::oneshot;
+use tokio::sync::{Mutex, oneshot};
 use tokio::time::{Instant, sleep};
 
 use super::body::RequestBody;
@@ -19,6 +19,9 @@ use crate::peer_calls::PeerRequest;
 const ARRIVAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+/// Held from the check of an addition to its commit, so that the next check sees it.
+static ADDITION_LOCK: Mutex<()> = Mutex::const_new(());
+
 /// The response to `PeerRequest::Leave`, which is `None` if the removal was written.
 type DrainRefusal = Option<(ErrorCode, String)>;
 
@@ -28,6 +31,8 @@ impl Api {
         route: MemberRoute,
         body: &mut RequestBody,
     ) -> ApiResult {
+        self.replica.refresh_members();
+        let mut addition_guard = None;
         let (name, write) = match route {
             MemberRoute::List => {
                 self.replica.check_ready()?;
@@ -37,6 +42,8 @@ impl Api {
             }
             MemberRoute::Add => {
                 let member: Member = body.parse_json().await?;
+                addition_guard = Some(ADDITION_LOCK.lock().await);
+                self.replica.refresh_members();
                 (member.name, self.prepare_addition(member)?)
             }
             MemberRoute::Remove { name } => {
@@ -50,6 +57,7 @@ impl Api {
             let is_removed = self.replica.list_removed_members().contains(&name);
             if is_removed { build_unconfirmed_error(name) } else { error }
         })?;
+        drop(addition_guard);
         let mut pending_replicas = self.wait_for_peers(&response.receipts[0]).await;
         pending_replicas.retain(|pending| *pending != name);
         Ok(render_small_json(&MemberReceipt { name, pending_replicas }))
