@@ -34,7 +34,6 @@ async def try_erase_assistant(client, replica):
     return response.code == "ok"
 
 
-@mark_known_issue("an erase is dated by an unconfirmed fast clock", is_deterministic=False)
 async def test_erase_keeps_later_write_after_restart_with_fast_clocks(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         eraser, _, writer, _ = cluster.replicas
@@ -45,11 +44,9 @@ async def test_erase_keeps_later_write_after_restart_with_fast_clocks(tmp_path):
             await client.put_memory(writer, "later", "tea")
         await cluster.wait_until_replicated()
         memory_ids = await client.list_ids(writer)
-        with check_promise():
-            assert memory_ids == ["later"]
+        assert memory_ids == ["later"]
 
 
-@mark_known_issue("an erase is dated by an unconfirmed slow clock", is_deterministic=False)
 @pytest.mark.parametrize(
     "clock_offsets_s", [(-600, -600), (0, 1 - DOWNTIME_S)], ids=["both_reset", "one_slow"]
 )
@@ -67,5 +64,19 @@ async def test_erase_removes_earlier_write_after_restart_with_slow_clocks(
             is_erased = await try_erase_assistant(client, eraser)
         await cluster.wait_until_replicated()
         memory_ids = await client.list_ids(writer)
+        assert not is_erased or memory_ids == []
+
+
+@mark_known_issue("a put is dated by an unconfirmed fast clock")
+async def test_erase_removes_earlier_write_of_region_with_fast_clocks(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        writer, _, eraser, _ = cluster.replicas
+        client = ApiClient(cluster)
+        with isolate_region(cluster, "r1"):
+            await restart_first_region(cluster, (600, 600))
+            await client.put_memory(writer, "earlier", "tea")
+            await client.erase_assistant(eraser)
+        await cluster.wait_until_replicated()
+        memory_ids = await client.list_ids(writer)
         with check_promise():
-            assert not is_erased or memory_ids == []
+            assert memory_ids == []

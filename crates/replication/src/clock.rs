@@ -82,6 +82,13 @@ pub(crate) struct ClockSample {
     pub received_at: Duration,
 }
 
+impl ClockSample {
+    /// Returns `None` for a link's first heartbeat, which echoes nothing.
+    pub fn get_round_trip(&self) -> Option<Duration> {
+        Some(self.received_at.saturating_sub(self.report.echoed_time?))
+    }
+}
+
 /// One member's part in the median.
 #[derive(Clone, Copy)]
 struct Vote {

@@ -4,6 +4,7 @@
 mod backpressure;
 mod catch_up;
 mod clock;
+mod clock_confirmation;
 mod config;
 mod lost_writes;
 mod membership;

@@ -86,6 +86,8 @@ pub struct Heartbeat {
     /// Until one arrives on this link: the `incarnation` and the monotonic time in the receiver's
     /// last heartbeat on an earlier link.
     pub last_received: Option<(Incarnation, Duration)>,
+    /// See `VersionClock::is_confirmed`.
+    pub is_clock_unconfirmed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

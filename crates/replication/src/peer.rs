@@ -10,7 +10,7 @@ use crate::clock::ClockSample;
 use crate::removal::ReportedRemovals;
 use crate::reversion::SentHeartbeats;
 use crate::sender::Outbound;
-use crate::{Channel, Durability, Link, Member, ReplicaState, VersionReport};
+use crate::{Channel, Durability, Link, Member, ReplicaState, TimeSource, VersionReport};
 
 pub(crate) struct Peer {
     pub member: Member,
@@ -51,6 +51,7 @@ pub(crate) struct Report {
     pub durable: VersionVector,
     pub state: ReplicaState,
     pub version_clock: VersionReport,
+    pub is_clock_unconfirmed: bool,
     pub is_filling: bool,
     pub is_refilling: bool,
     pub is_salvaging: bool,
@@ -110,7 +111,13 @@ impl Peer {
     /// Returns the latest report of the peer's version clock, advanced by the time since its arrival.
     pub fn estimate_version_clock(&self, now: Duration) -> Option<VersionReport> {
         let (report, received_at) = (self.report()?.version_clock, self.clock?.received_at);
-        Some(VersionReport { time: report.time + now.saturating_sub(received_at), ..report })
+        // A ready peer of wire version 2 dates its writes by the wall time that it reports.
+        let source = if self.is_ready() { TimeSource::RunningClock } else { report.source };
+        Some(VersionReport {
+            source,
+            time: report.time + now.saturating_sub(received_at),
+            ..report
+        })
     }
 
     pub fn link(&self) -> Option<Link> {

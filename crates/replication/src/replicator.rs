@@ -262,6 +262,7 @@ impl Replicator {
         self.update_staleness(now);
         self.update_readiness(now);
         self.update_refill();
+        self.update_clock_confirmation(now);
         if self.is_view_stale || now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.settings.heartbeat_interval;
             self.publish_view();
@@ -364,6 +365,7 @@ impl Replicator {
             unreadable_origins,
             absent_since_addition,
             last_received,
+            is_clock_unconfirmed: !self.synchronizer.clock().is_confirmed(),
         };
         self.send_control(link, Message::Heartbeat(heartbeat.into()));
     }
@@ -396,6 +398,7 @@ impl Replicator {
             incarnation,
             state,
             version_clock,
+            is_clock_unconfirmed: heartbeat.is_clock_unconfirmed,
             is_filling: heartbeat.is_filling,
             is_refilling: heartbeat.is_refilling,
             is_salvaging: heartbeat.is_salvaging,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use recallstore_model::Timestamp;
+use recallstore_model::{MAX_CLOCK_ERROR, Timestamp};
 use serde::{Deserialize, Serialize};
 
 /// Bounds how far wrong wall clocks can set the version clock forward at one start.
@@ -18,6 +18,7 @@ const MAX_DOWNTIME: Duration = Duration::from_hours(30 * 24);
 #[derive(Default)]
 pub struct VersionClock {
     offset_nanoseconds: AtomicU64,
+    confirmed_offset_nanoseconds: AtomicU64,
     is_running: AtomicBool,
 }
 
@@ -37,6 +38,17 @@ impl VersionClock {
     /// False while the clock still lacks the time for which the replica was down.
     pub fn is_running(&self) -> bool {
         self.is_running.load(Ordering::SeqCst)
+    }
+
+    /// False after a start or a jump, until the time is known to be that of the other members.
+    pub fn is_confirmed(&self) -> bool {
+        let confirmed = Timestamp(self.confirmed_offset_nanoseconds.load(Ordering::SeqCst));
+        self.is_running() && self.read_time(Duration::ZERO) <= confirmed + MAX_CLOCK_ERROR
+    }
+
+    /// Confirms the reading `time`, and no jump that another thread has made since.
+    pub(crate) fn confirm_reading(&self, time: Timestamp, now: Duration) {
+        self.confirmed_offset_nanoseconds.store((time - now).0, Ordering::SeqCst);
     }
 }
 

@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub(crate) use ages::AgedState;
-use recallstore_model::{DateTime, Timestamp};
+use recallstore_model::{DateTime, ErrorCode, StoreError, Timestamp};
 use recallstore_replication::ClockReading;
 use recallstore_storage::StorageResult;
 pub(crate) use recorder::TimeRecorder;
 
-use crate::Replica;
+use crate::{Replica, WriteAction};
 
 /// A smaller difference between the version time and the date is ignored, so that all attempts of
 /// one request normally store the same dates.
@@ -57,6 +57,16 @@ impl Replica {
     /// Whether unreachable members may have later version times, because the downtime is unknown.
     pub fn is_clock_behind(&self) -> bool {
         self.snapshot.load().cluster.is_clock_behind
+    }
+
+    /// An erase removes by its time alone, also what unreachable members have written.
+    pub(crate) fn check_clock_for_erase(&self, action: &WriteAction) -> Result<(), StoreError> {
+        if !matches!(action, WriteAction::Erase) || self.version_clock.is_confirmed() {
+            return Ok(());
+        }
+        let message = "this replica's clock has started or jumped while members were unreachable, \
+                       so an erase cannot be ordered with their writes; try another replica";
+        Err(StoreError::new(ErrorCode::NoPeer, message))
     }
 
     /// The result is at least the timestamp of every entry in a snapshot that was loaded earlier.

@@ -289,6 +289,10 @@ impl Replica {
                     continue;
                 }
             };
+            if let Err(error) = self.check_clock_for_erase(&request.action) {
+                callback(Err(error));
+                continue;
+            }
             // What was written since the plan is in the tails or in this group.
             for key in &draft.ordered_keys {
                 let unflushed = snapshot.rows().find_unflushed_timestamp(*key);

@@ -127,6 +127,7 @@ impl Harness {
             unreadable_origins: Vec::new(),
             absent_since_addition: Vec::new(),
             last_received: None,
+            is_clock_unconfirmed: false,
         }
     }
 

@@ -1,6 +1,6 @@
 //! C6: one clock orders all writes, and wrong wall clocks affect neither it nor the retention.
 
-use recallstore_model::ErrorCode::{BehindToken, NotFound};
+use recallstore_model::ErrorCode::{self, BehindToken, NoPeer, NotFound};
 use recallstore_replica::Worker;
 use recallstore_simulator::{Crash, Parameters, RetryStyle, Simulation};
 
@@ -94,9 +94,38 @@ fn one_wrong_clock_in_a_cut_off_region_affects_no_order() {
             cluster.set_clock_offset(3, offset_nanoseconds);
             cluster.run_for(5 * SECOND);
             restarted_nodes.clone().for_each(|node| cluster.start_process(node));
-            assert_erase_is_ordered_by_real_time(&mut cluster, 3, 0);
+            if restarted_nodes.len() == 1 {
+                assert_erase_is_ordered_by_real_time(&mut cluster, 3, 0);
+            } else {
+                cluster.run_for(3 * SECOND);
+                assert_eq!(erase_assistant(&mut cluster, 3), Err(NoPeer));
+                assert_erase_is_ordered_by_real_time(&mut cluster, 0, 3);
+            }
         }
     }
+}
+
+fn erase_assistant(cluster: &mut Simulation, node: usize) -> Result<(), ErrorCode> {
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, node)
+}
+
+#[test]
+fn a_region_that_follows_a_fast_clock_refuses_erases_until_the_others_follow_it() {
+    let mut cluster = Simulation::start_cluster(&[2, 2, 2]);
+    cluster.check_recovery();
+    cluster.restart_region_with_clocks(0, DAY_NANOSECONDS, UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    assert_eq!([0, 2].map(|node| erase_assistant(&mut cluster, node)), [Err(NoPeer), Ok(())]);
+    cluster.heal_network();
+    cluster.partition_nodes(&[4, 5], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    assert_eq!([0, 2].map(|node| erase_assistant(&mut cluster, node)), [Err(NoPeer); 2]);
+    cluster.heal_network();
+    cluster.partition_nodes(&[5], UNTIL_HEALED);
+    cluster.run_for(3 * SECOND);
+    assert_eq!([0, 2, 4].map(|node| erase_assistant(&mut cluster, node)), [Ok(()); 3]);
+    cluster.check_recovery();
 }
 
 #[test]
