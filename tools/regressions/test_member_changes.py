@@ -191,7 +191,6 @@ async def test_conflicting_addition_of_acknowledged_name_is_refused(tmp_path):
         assert sorted(response.status for response in responses) == [200, 412]
 
 
-@mark_known_issue("the command follows an audit of the earlier members", is_deterministic=False)
 async def test_cluster_audit_fails_without_added_member(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -202,5 +201,4 @@ async def test_cluster_audit_fails_without_added_member(tmp_path):
         await cluster.run_until_success(replica, *arguments, "--detach", "--rate=1")
         await client.send_until_ok(replica, "POST", MEMBERS_PATH, describe_absent_member("r1-3"))
         result = await run_cli(cluster, replica, *arguments)
-        with check_promise():
-            assert result.returncode != 0, result.stdout
+        assert result.returncode != 0, result.stdout

@@ -116,7 +116,6 @@ async def test_export_has_one_unicode_line_for_each_record(module_cluster):
         assert len(body.decode().splitlines()) == body.count(b"\n")
 
 
-@mark_known_issue("the peer port has the protocol versions of the client port")
 async def test_peer_port_refuses_tls_1_2(module_cluster):
     dialer, acceptor = module_cluster.replicas
     context = ssl.create_default_context(cafile=dialer.directory / "ca.crt")
@@ -128,8 +127,7 @@ async def test_peer_port_refuses_tls_1_2(module_cluster):
             result = stream.version()
     except OSError as error:
         result = str(error)
-    with check_promise():
-        assert "ALERT" in result
+    assert "ALERT" in result
 
 
 @mark_known_issue("the MCP server accepts a version with batches, and refuses them")

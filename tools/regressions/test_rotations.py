@@ -98,7 +98,6 @@ async def test_mcp_server_connects_after_replacement_of_ca(https_cluster):
         assert not result.is_error, result.content
 
 
-@mark_known_issue("a reload does not check the certificate's host", is_deterministic=False)
 async def test_certificate_without_host_is_not_loaded(https_cluster, wait_for_promise):
     replica, ca_path = https_cluster.replicas[0], get_ca_path(https_cluster)
     with replica.pause_process():

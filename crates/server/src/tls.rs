@@ -6,6 +6,7 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
+use recallstore_api::ReplicaUrl;
 use recallstore_model::{DateTime, ReplicaName};
 use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
@@ -62,6 +63,10 @@ fn reload_changed_files(
         if files != loaded && files == previous {
             let endpoints = files.build_endpoints()?;
             files.verify_identity(config.name)?;
+            // Behind a TLS proxy, no certificate of this replica needs the host.
+            if loaded.verify_host(config).is_ok() {
+                files.verify_host(config)?;
+            }
             let expires_at = endpoints.expires_at;
             let is_expired = expires_at.0 / 1_000_000 < UnixTime::now().as_secs() as i64;
             ensure!(!is_expired, "one of the new certificates expired at {expires_at}");
@@ -121,12 +126,17 @@ impl TlsFiles {
         dialer.resumption = Resumption::disabled();
 
         let https_key = self.https_identity.build_resolver(&provider)?;
-        let server = rustls::ServerConfig::builder_with_provider(provider.clone())
-            .with_safe_default_protocol_versions()?;
+        let server = rustls::ServerConfig::builder_with_provider(provider.clone());
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider).build()?;
-        let for_peers =
-            server.clone().with_client_cert_verifier(verifier).with_cert_resolver(peer_key);
-        let mut for_clients = server.with_no_client_auth().with_cert_resolver(https_key);
+        let for_peers = server
+            .clone()
+            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_cert_resolver(peer_key);
+        let mut for_clients = server
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(https_key);
         for_clients.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
 
         Ok(TlsEndpoints {
@@ -161,6 +171,16 @@ impl TlsFiles {
                     self.authorities.path.display()
                 )
             })
+    }
+
+    /// Checks the name that a client of this replica's `url` expects, if that uses TLS.
+    fn verify_host(&self, config: &ServerConfig) -> Result<()> {
+        let url = ReplicaUrl::parse(&config.get_own_member()?.url);
+        let Some(url) = url.filter(|url| url.uses_tls) else { return Ok(()) };
+        let (file, host) = (&self.https_identity.chain, url.host());
+        let chain = file.parse_certificates()?;
+        rustls::client::verify_server_name(&(&chain[0]).try_into()?, &host.try_into()?)
+            .with_context(|| format!("{} lacks {host}, the host of url", file.path.display()))
     }
 
     fn compute_expiry(&self) -> Result<DateTime> {

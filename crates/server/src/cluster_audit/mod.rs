@@ -91,8 +91,10 @@ impl ClusterAuditor {
     }
 
     async fn run_audit(&self, options: ClusterAuditRequest) {
+        self.replica.refresh_members();
         let peers = self.replica.get_status().peers.into_iter().map(|peer| peer.name);
-        let mut members = peers.chain([self.replica.config().origin.replica]).collect();
+        let initial_members = Vec::from_iter(peers.chain([self.replica.config().origin.replica]));
+        let mut members = initial_members.clone();
         let target_bytes = options.bytes_per_second.min(MAX_TARGET_SLICE_BYTES);
         let mut next_hashes = Some(0..=INITIAL_SLICE_WIDTH - 1);
         while let Some(hashes) = next_hashes {
@@ -105,6 +107,13 @@ impl ClusterAuditor {
                 report.summary.progress = *hashes.end() as f64 / u64::MAX as f64;
             });
             next_hashes = plan_next_slice(&hashes, read_bytes, target_bytes);
+        }
+        self.replica.refresh_members();
+        for name in self.replica.list_members().into_iter().map(|member| member.name) {
+            if !initial_members.contains(&name) {
+                let cause = "it was added after the audit had started".to_owned();
+                self.skip_member(SkippedMember { name, cause });
+            }
         }
         self.update_report(|ClusterAuditResponse { summary, skipped_members, .. }| {
             summary.state = match (summary.finding_count, skipped_members.len()) {
