@@ -6,13 +6,11 @@ from datetime import datetime
 
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.harness.wall_clock import build_clock_prefix
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, run_cluster
 
 UPTIME_S = 6
 
 
-@mark_known_issue("a link's first heartbeat replaces a precise sample", is_deterministic=False)
 async def test_reconnected_replica_with_fast_clock_stores_no_future_date(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         client, (fast, *peers) = ApiClient(cluster), cluster.replicas
@@ -21,7 +19,7 @@ async def test_reconnected_replica_with_fast_clock_stores_no_future_date(tmp_pat
             cluster.network.set_delay(link, 0.05)
         await cluster.restart_with_clocks([fast], 3600)
         await cluster.wait_until_connected()
-        # The error of a date is at most the uptime.
+        # Only the uptime bounds the delay of a first heartbeat.
         await asyncio.sleep(UPTIME_S)
 
         async def put_after_delay(index):
@@ -34,13 +32,11 @@ async def test_reconnected_replica_with_fast_clock_stores_no_future_date(tmp_pat
         await asyncio.gather(*map(put_after_delay, range(50)))
         await cluster.wait_until_replicated()
         memories = (await client.send_until_ok(fast, "POST", "list", {"limit": 50}))["memories"]
-        with check_promise():
-            for memory in memories:
-                lead_s = datetime.fromisoformat(memory["updated_at"]).timestamp() - time.time()
-                assert lead_s < 1
+        for memory in memories:
+            lead_s = datetime.fromisoformat(memory["updated_at"]).timestamp() - time.time()
+            assert lead_s < 1
 
 
-@mark_known_issue("dates ignore a lead of the version clock below 1 s", is_deterministic=False)
 async def test_update_after_leap_second_is_not_dated_before_creation(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, (first, second) = ApiClient(cluster), cluster.replicas
@@ -56,5 +52,4 @@ async def test_update_after_leap_second_is_not_dated_before_creation(tmp_path):
         token = (await client.patch_memory(second, "drink", patch, token=token))["token"]
         memory = await client.get_memory(second, "drink", token=token)
         dates = [datetime.fromisoformat(memory[name]) for name in ("created_at", "updated_at")]
-        with check_promise():
-            assert dates[0] <= dates[1]
+        assert dates[0] <= dates[1]

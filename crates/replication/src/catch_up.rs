@@ -104,6 +104,7 @@ impl Replicator {
         }
         if self.state == ReplicaState::CatchingUp
             && self.is_complete
+            && !self.is_awaiting_clock_measurement()
             && self.lacks_synced_entries.is_some()
             && !self.staleness.is_stale()
             && self.iter_awaited_origins(now).all(|origin| self.is_unobtainable(origin))
@@ -162,6 +163,14 @@ impl Replicator {
             if has_connecting_peer { RECONNECT_TIMEOUT } else { self.settings.contact_timeout };
         now >= self.catch_up_started_at + delay
             && (self.peers.iter().any(Peer::is_ready) || self.has_region_majority())
+    }
+
+    /// A peer whose wall clock differs corrects the default dates only from its second heartbeat on.
+    fn is_awaiting_clock_measurement(&self) -> bool {
+        let unmeasured = self.iter_contacts().filter(|peer| peer.measured_clock.is_none());
+        unmeasured
+            .filter_map(|peer| peer.clock)
+            .any(|sample| self.clock.may_need_correction(sample))
     }
 
     /// With all members connected, a salvage can finish. Until then reads would miss its entries.

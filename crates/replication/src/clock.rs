@@ -33,12 +33,11 @@ pub(crate) struct OwnClock {
     now: Duration,
     wall_time: Timestamp,
     steady_since: Duration,
-    started_at: Duration,
 }
 
 impl OwnClock {
     pub fn new(now: Duration) -> Self {
-        Self { now, wall_time: Timestamp(0), steady_since: now, started_at: now }
+        Self { now, wall_time: Timestamp(0), steady_since: now }
     }
 
     pub fn record_reading(&mut self, now: Duration, wall_time: Timestamp) {
@@ -68,6 +67,12 @@ impl OwnClock {
             echoed_time: received.map(echo_time),
             steady_duration: self.now - self.steady_since,
         }
+    }
+
+    /// Whether the wall clock in `sample` may be too far from this one to date writes without it.
+    pub fn may_need_correction(&self, sample: ClockSample) -> bool {
+        let offset = compute_offset(sample.report.wall_time, sample.received_at);
+        offset.abs_diff(self.get_offset()) > JUMP_THRESHOLD.as_nanos()
     }
 
     fn get_offset(&self) -> i128 {
@@ -102,17 +107,17 @@ impl Vote {
     const NEUTRAL: Self =
         Self { min_offset: i128::MIN, max_offset: i128::MAX, steady_duration: Duration::ZERO };
 
-    fn from_sample(ClockSample { report, received_at }: ClockSample, own: &OwnClock) -> Self {
+    /// A sample without a round trip has no vote, because it can have waited through any pause.
+    fn from_sample(sample: ClockSample, own: &OwnClock) -> Option<Self> {
+        let ClockSample { report, received_at } = sample;
         let min_offset = compute_offset(report.wall_time, received_at);
-        // A link's first heartbeat echoes nothing, and can have waited through a pause of any length.
-        let max_delay = received_at.saturating_sub(report.echoed_time.unwrap_or(own.started_at));
-        Self {
+        Some(Self {
             min_offset,
-            max_offset: min_offset + max_delay.as_nanos() as i128,
+            max_offset: min_offset + sample.get_round_trip()?.as_nanos() as i128,
             steady_duration: report
                 .steady_duration
                 .saturating_add(own.now.saturating_sub(received_at)),
-        }
+        })
     }
 }
 
@@ -133,7 +138,7 @@ impl PeerClocks {
     /// `samples` has the last sample of every peer that this process has heard from.
     pub(crate) fn new(own: &OwnClock, samples: impl Iterator<Item = ClockSample>) -> Self {
         let mut votes: Vec<Vote> = samples
-            .map(|sample| Vote::from_sample(sample, own))
+            .filter_map(|sample| Vote::from_sample(sample, own))
             .chain([Vote { steady_duration: own.now - own.steady_since, ..Vote::NEUTRAL }])
             .collect();
         votes.sort_by_key(|vote| own.get_offset().clamp(vote.min_offset, vote.max_offset));
@@ -197,12 +202,7 @@ mod tests {
             received_at: NOW,
         };
         let steady_since = NOW - Duration::from_secs(own.1);
-        let own = OwnClock {
-            now: NOW,
-            wall_time: Timestamp(own.0 * SECOND),
-            steady_since,
-            started_at: steady_since,
-        };
+        let own = OwnClock { now: NOW, wall_time: Timestamp(own.0 * SECOND), steady_since };
         let clocks = PeerClocks::new(&own, peers.iter().copied().map(build_sample));
         clocks.correct_wall_time(own.wall_time, NOW).0 / SECOND
     }

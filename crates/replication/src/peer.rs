@@ -19,8 +19,10 @@ pub(crate) struct Peer {
     pub has_reached_all_members: bool,
     /// The last reported durable vector. Each link starts it afresh, since a disk may be replaced.
     pub durable: VersionVector,
-    /// Kept after contact is lost, so that a cut-off region still recognizes a wrong clock.
     pub clock: Option<ClockSample>,
+    /// The last sample with a round trip. It is kept after contact is lost, so that a cut-off region
+    /// still recognizes a wrong clock.
+    pub measured_clock: Option<ClockSample>,
     pub connection: Option<Connection>,
     pub catch_up_target: CatchUpTarget,
     pub reported_removals: ReportedRemovals,
@@ -90,6 +92,7 @@ impl Peer {
             has_reached_all_members: false,
             durable: VersionVector::default(),
             clock: None,
+            measured_clock: None,
             connection: None,
             catch_up_target: CatchUpTarget::default(),
             reported_removals: ReportedRemovals::default(),

@@ -375,6 +375,7 @@ impl Replicator {
         let Some(Peer {
             durable,
             clock,
+            measured_clock,
             catch_up_target,
             reported_removals,
             last_received,
@@ -432,6 +433,8 @@ impl Replicator {
             catch_up_target.entries = durable.iter().collect();
         }
         *clock = Some(ClockSample { report: heartbeat.clock, received_at: now });
+        *measured_clock =
+            clock.filter(|sample| sample.get_round_trip().is_some()).or(*measured_clock);
         self.refill.record_heartbeat(link.peer, heartbeat.is_filling);
         self.finished.extend(&heartbeat.finished);
         for (origin, _) in changed {

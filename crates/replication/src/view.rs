@@ -280,7 +280,8 @@ impl Replicator {
         active_origins.retain(|&origin| !self.settle_origin(origin));
         self.active_origins = active_origins;
         let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
-        let clocks = PeerClocks::new(&self.clock, self.peers.iter().filter_map(|peer| peer.clock));
+        let clocks =
+            PeerClocks::new(&self.clock, self.peers.iter().filter_map(|peer| peer.measured_clock));
         let version_time = self.build_version_report().time;
         let date =
             clocks.correct_wall_time(self.clock.get_wall_time(), self.clock.get_monotonic_time());

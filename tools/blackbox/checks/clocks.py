@@ -20,6 +20,12 @@ START_LAG_NS = 2 * SECOND_NS
 UNKNOWN_LAG_NS = 365 * 86_400 * SECOND_NS
 
 
+def compute_date_correction(lead_ns: int) -> int:
+    """A lead of the version clock over the date counts as zero up to 1 s, and fully from 10 s."""
+    magnitude_ns = min(max((abs(lead_ns) - SECOND_NS) * 10 // 9, 0), abs(lead_ns))
+    return magnitude_ns if lead_ns > 0 else -magnitude_ns
+
+
 class ProcessClock:
     """The bounds that the `Recall-Time` values of one process give."""
 
@@ -90,11 +96,10 @@ class Clocks:
         for min_error, max_error in self._list_date_errors(replica, start, end):
             minimum = leads.start - max_error - DATE_TOLERANCE_NS
             maximum = leads.stop - min_error + DATE_TOLERANCE_NS
-            # A difference of less than a second between the two clocks counts as zero.
-            if minimum < SECOND_NS and maximum > -SECOND_NS:
-                dates.append(range(timestamp, timestamp + 1))
-            if minimum <= -SECOND_NS or maximum >= SECOND_NS:
-                dates.append(range(timestamp - maximum, timestamp - minimum))
+            earliest, latest = (
+                timestamp - compute_date_correction(each) for each in (maximum, minimum)
+            )
+            dates.append(range(earliest, latest + 1))
         return dates
 
     def _list_date_errors(self, replica: str, start: float, end: float) -> set[tuple[int, int]]:

@@ -23,6 +23,9 @@ use crate::{Replica, WriteAction};
 /// A smaller difference between the version time and the date is ignored, so that all attempts of
 /// one request normally store the same dates.
 const MIN_DATE_CORRECTION: Duration = Duration::from_secs(1);
+/// Up to this difference, the ignored part falls to zero. With a step instead, replicas with almost
+/// equal clocks could store dates that are a second apart.
+const FULL_DATE_CORRECTION: Duration = Duration::from_secs(10);
 
 /// The version time minus the date, in nanoseconds.
 #[derive(Clone, Copy)]
@@ -30,8 +33,10 @@ pub(crate) struct DateOffset(i128);
 
 impl DateOffset {
     pub fn convert_timestamp(self, timestamp: Timestamp) -> DateTime {
-        let is_significant = self.0.unsigned_abs() >= MIN_DATE_CORRECTION.as_nanos();
-        let correction = if is_significant { self.0 } else { 0 };
+        let [min, full] =
+            [MIN_DATE_CORRECTION, FULL_DATE_CORRECTION].map(|limit| limit.as_nanos() as i128);
+        let magnitude = ((self.0.abs() - min) * full / (full - min)).clamp(0, self.0.abs());
+        let correction = self.0.signum() * magnitude;
         Timestamp((i128::from(timestamp.0) - correction).clamp(0, u64::MAX.into()) as u64).into()
     }
 }

@@ -18,6 +18,8 @@ use crate::model::{Record, holds_entry};
 const MIN_KEY_LIFETIME: Duration = Duration::from_secs(3600);
 /// A smaller difference between the version time and the date leaves a default date unchanged.
 const MIN_DATE_CORRECTION_MICROS: i64 = 1_000_000;
+/// From this difference on, all of it is subtracted. The correction is linear in between.
+const FULL_DATE_CORRECTION_MICROS: i64 = 10_000_000;
 /// Dates are truncated to microseconds, once in the entry and once in the checker's reading.
 const DATE_TOLERANCE_MICROS: i64 = 2;
 
@@ -138,12 +140,17 @@ fn check_default_dates(
 }
 
 fn is_default_date(date: DateTime, timestamp: Timestamp, offset_micros: i64) -> bool {
-    match DateTime::from(timestamp).0 - date.0 {
-        0 => offset_micros.abs() < MIN_DATE_CORRECTION_MICROS + DATE_TOLERANCE_MICROS,
-        correction => {
-            tracing::debug!("check: a default date differs from its timestamp");
-            correction.abs() >= MIN_DATE_CORRECTION_MICROS - DATE_TOLERANCE_MICROS
-                && (correction - offset_micros).abs() <= DATE_TOLERANCE_MICROS
-        }
+    let correction = DateTime::from(timestamp).0 - date.0;
+    if correction != 0 {
+        tracing::debug!("check: a default date differs from its timestamp");
     }
+    let (min, full) = (MIN_DATE_CORRECTION_MICROS, FULL_DATE_CORRECTION_MICROS);
+    let compute_correction = |offset: i64| match offset.abs() {
+        magnitude if magnitude <= min => 0,
+        magnitude if magnitude < full => offset.signum() * (magnitude - min) * full / (full - min),
+        _ => offset,
+    };
+    let [lower, upper] =
+        [-1, 1].map(|sign| compute_correction(offset_micros + sign * DATE_TOLERANCE_MICROS));
+    (lower..=upper).contains(&correction)
 }
