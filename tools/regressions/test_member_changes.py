@@ -24,7 +24,8 @@ from tools.regressions.support import (
 )
 
 MEMBERS_PATH = "/v1/cluster/members"
-HANDSHAKE_DELAY_S = 0.4
+# Above the 1 s for which new disks wait for the greeting of an unlisted member.
+HANDSHAKE_DELAY_S = 2
 # A replica without a link greets each member every 0.3 s.
 OBSERVATION_S = 2
 
@@ -35,7 +36,7 @@ def describe_absent_member(name):
 
 
 @mark_known_issue("readiness waits only for the listed members", is_deterministic=False)
-async def test_new_disks_wait_for_reachable_member_that_they_do_not_list(tmp_path):
+async def test_new_disks_wait_for_paused_member_that_they_do_not_list(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, originals = ApiClient(cluster), list(cluster.replicas)
         await client.put_memory(originals[0], "drink", "tea")

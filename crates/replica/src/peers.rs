@@ -26,6 +26,11 @@ impl Replica {
         self.update_core(|core, now| core.replicator.expect_contact(peer, timeout, now));
     }
 
+    /// Says that a member which this replica does not know may still greet it within `timeout`.
+    pub fn expect_greetings(&self, timeout: Duration) {
+        self.update_core(|core, now| core.replicator.expect_greetings(timeout, now));
+    }
+
     pub fn handle_connect(&self, link: Link) {
         let wall_time = self.host.get_wall_time();
         self.update_core(|core, now| core.replicator.handle_connect(link, now, wall_time));

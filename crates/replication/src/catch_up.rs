@@ -85,6 +85,16 @@ impl Replicator {
         }
     }
 
+    /// Says that a member which this replica does not know may still greet it within `timeout`.
+    pub fn expect_greetings(&mut self, timeout: Duration, now: Duration) {
+        self.greetings_expected_until = self.greetings_expected_until.max(now + timeout);
+    }
+
+    /// Whether a reachable member that this replica does not know may not have greeted it yet.
+    pub fn is_expecting_greetings(&self, now: Duration) -> bool {
+        now < self.greetings_expected_until.min(self.catch_up_started_at + RECONNECT_TIMEOUT)
+    }
+
     pub(crate) fn update_readiness(&mut self, now: Duration) {
         // No connection is attempted while the remainder of a slow start runs.
         if !std::mem::replace(&mut self.has_ticked, true) {
@@ -152,7 +162,7 @@ impl Replicator {
             return false;
         }
         if self.is_in_contact_with_all() {
-            return !self.is_awaiting_salvage(now);
+            return !self.is_awaiting_salvage(now) && !self.is_awaiting_greetings(now);
         }
         // The delay lets every reachable peer contribute to the target.
         let is_connecting = |peer: &Peer| {
@@ -171,6 +181,13 @@ impl Replicator {
         unmeasured
             .filter_map(|peer| peer.clock)
             .any(|sample| self.clock.may_need_correction(sample))
+    }
+
+    /// If all known members have new disks, the additions of further members may be lost.
+    fn is_awaiting_greetings(&self, now: Duration) -> bool {
+        self.is_filling
+            && self.peers.iter().filter_map(Peer::report).all(|report| report.is_filling)
+            && self.is_expecting_greetings(now)
     }
 
     /// With all members connected, a salvage can finish. Until then reads would miss its entries.

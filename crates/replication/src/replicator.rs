@@ -58,6 +58,8 @@ pub struct Replicator {
     pub(crate) state: ReplicaState,
     pub(crate) catch_up_started_at: Duration,
     pub(crate) has_ticked: bool,
+    /// See `Self::expect_greetings`.
+    pub(crate) greetings_expected_until: Duration,
     /// See `Self::is_filling`.
     pub(crate) is_filling: bool,
     pub(crate) refill: Refill,
@@ -117,6 +119,7 @@ impl Replicator {
             state: ReplicaState::CatchingUp,
             catch_up_started_at: now,
             has_ticked: false,
+            greetings_expected_until: Duration::ZERO,
             is_filling: durable.is_empty(),
             refill: Refill::default(),
             is_complete: true,

@@ -156,6 +156,9 @@ impl Simulation {
             }
             Err(error) => self.exit_process(node, &error),
             Ok(replica) => {
+                if self.operator.has_sent_request {
+                    replica.expect_greetings(self.parameters.settings.protocol.contact_timeout);
+                }
                 let watermark = replica.get_status().watermark;
                 self.nodes[node].process = Some(Process {
                     incarnation,

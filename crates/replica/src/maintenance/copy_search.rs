@@ -102,6 +102,7 @@ impl CopySearches {
             {
                 if now < self.started_at + UNKNOWN_MEMBER_TIMEOUT
                     && should_await_unknown_member(replica, &core.replicator, origin, sequence)
+                    || core.replicator.is_expecting_greetings(now)
                 {
                     return SearchResult::Pending;
                 }

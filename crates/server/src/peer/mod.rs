@@ -12,6 +12,7 @@ mod wire_version;
 use std::collections::{HashMap, HashSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use futures_util::future::try_join_all;
@@ -43,6 +44,8 @@ pub(crate) struct Transport {
     /// Each peer's latest accepted connection that still lacks the other one of its link.
     unpaired: Mutex<HashMap<ReplicaName, Connection>>,
     next_refusal_log: Mutex<Instant>,
+    /// The accepted connections whose handshake is in progress.
+    handshake_count: AtomicUsize,
 }
 
 impl Transport {
@@ -54,18 +57,29 @@ impl Transport {
     ) -> Arc<Self> {
         let handshaker = Handshaker::new(replica.clone(), tls, token_key);
         let next_refusal_log = Instant::now().into();
-        Arc::new(Self { replica, host, handshaker, unpaired: Mutex::default(), next_refusal_log })
+        Arc::new(Self {
+            replica,
+            host,
+            handshaker,
+            unpaired: Mutex::default(),
+            next_refusal_log,
+            handshake_count: 0.into(),
+        })
     }
 
     pub async fn maintain_links(self: Arc<Self>, listener: Listener) {
         let own_name = self.replica.config().origin.replica;
+        self.replica.expect_greetings(self.replica.config().settings.protocol.contact_timeout);
         tokio::spawn(self.clone().dial_members());
         loop {
             let (stream, address, slot) = listener.accept_connection().await;
             let transport = self.clone();
             tokio::spawn(async move {
                 let handshake = transport.handshaker.accept_channel(stream);
-                let Some(result) = slot.run_until_evicted(handshake).await else { return };
+                transport.handshake_count.fetch_add(1, Ordering::Relaxed);
+                let result = slot.run_until_evicted(handshake).await;
+                transport.handshake_count.fetch_sub(1, Ordering::Relaxed);
+                let Some(result) = result else { return };
                 drop(slot);
                 match result {
                     Ok(connection) if connection.peer > own_name => {}
@@ -84,6 +98,9 @@ impl Transport {
                 if started.insert(member.name) {
                     tokio::spawn(self.clone().dial_member(member));
                 }
+            }
+            if self.handshake_count.load(Ordering::Relaxed) > 0 {
+                self.replica.expect_greetings(2 * DIAL_INTERVAL);
             }
             tokio::time::sleep(DIAL_INTERVAL).await;
         }

@@ -467,3 +467,43 @@ fn a_drain_in_a_partition_keeps_a_member_that_the_other_side_knows() {
     drain_node(&mut cluster, 1, added[0]);
     cluster.check_recovery();
 }
+
+/// The two replicas took each other for a new cluster, and served an empty store.
+#[test]
+fn new_disks_wait_for_the_greeting_of_a_member_that_they_do_not_list() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let added = add_node(&mut cluster, 0, "b");
+    cluster.wait_for_convergence();
+    for node in 0..2 {
+        cluster.crash_process(node, Crash::Kill);
+        cluster.wipe_disk(node);
+    }
+    cluster.partition_nodes(&[added], SECOND * 6 / 10);
+    (0..2).for_each(|node| cluster.start_process(node));
+    assert!(cluster.run_until(10 * SECOND, |cluster| cluster.get_replica(0).check_ready().is_ok()));
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "tea");
+}
+
+/// The refusal of the only listed peer decided the loss, before the added member had connected.
+#[test]
+fn no_entry_is_declared_lost_before_an_unlisted_member_can_greet() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    put_memories(&mut cluster, 1, 4);
+    cluster.wait_for_convergence();
+    cluster.starve_worker(1, Worker::Commit, 2 * SECOND);
+    let added = cluster.create_node(0, "b");
+    cluster.send_member_request(Add, added, 0);
+    cluster.start_process(added);
+    cluster.run_for(SECOND);
+    cluster.flip_bit(1, Directory::Log, 0, 150);
+    (0..2).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.wipe_disk(0);
+    cluster.run_for(3 * SECOND);
+    cluster.partition_nodes(&[added], SECOND * 8 / 10);
+    (0..2).for_each(|node| cluster.start_process(node));
+    cluster.run_for(3 * SECOND);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_replica(1).get_status().lost_entry_count, 0);
+    assert_eq!(cluster.get_text(1, "m0").unwrap(), "likes tea");
+}
