@@ -126,8 +126,22 @@ impl Replicator {
             self.state = ReplicaState::Ready;
             self.is_filling = false;
             self.lacks_unreadable_entries = !holds_targets;
+            let unreached = self.peers.iter().filter(|peer| !peer.is_in_contact());
+            self.postponed_target.extend(unreached.flat_map(|peer| &peer.catch_up_target.entries));
             self.is_view_stale = true;
         }
+        self.update_postponed_target();
+    }
+
+    fn update_postponed_target(&mut self) {
+        self.postponed_target
+            .retain(|&(origin, last)| !self.durable.contains(origin.incarnation, last));
+        let is_offered = self.postponed_target.iter().any(|&(origin, _)| {
+            self.find_offered_sequence(origin.incarnation) > self.durable.get(origin.incarnation)
+                && !self.is_unobtainable(origin)
+        });
+        self.is_view_stale |=
+            std::mem::replace(&mut self.is_resuming_catch_up, is_offered) != is_offered;
     }
 
     /// Refuses reads until this replica holds all that its connected peers have reported.

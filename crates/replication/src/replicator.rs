@@ -69,6 +69,10 @@ pub struct Replicator {
     /// Whether this replica became ready without entries that their holders could not read, and
     /// has not caught up since.
     pub(crate) lacks_unreadable_entries: bool,
+    /// What this replica knew of and lacked when it began to serve because it was cut off.
+    pub(crate) postponed_target: Vec<(Origin, Sequence)>,
+    /// See `ClusterView::is_resuming_catch_up`.
+    pub(crate) is_resuming_catch_up: bool,
     /// For each origin, the sequence after which the latest failed read of the log started.
     pub(crate) failed_reads: BTreeMap<Incarnation, Sequence>,
     pub(crate) is_disk_full: bool,
@@ -125,6 +129,8 @@ impl Replicator {
             is_complete: true,
             lacks_synced_entries: Some(false),
             lacks_unreadable_entries: false,
+            postponed_target: Vec::new(),
+            is_resuming_catch_up: false,
             failed_reads: BTreeMap::new(),
             is_disk_full: false,
             index_backlog: BacklogMeasurement::default(),

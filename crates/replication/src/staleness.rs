@@ -105,6 +105,7 @@ impl Replicator {
                     }
                     self.await_unreadable_entries();
                 }
+                self.postponed_target.extend(missing);
                 tracing::info!("in service again: entries from peers are being applied");
                 State::Current
             }

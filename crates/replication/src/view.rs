@@ -37,6 +37,8 @@ pub struct ClusterView {
     pub is_stale: bool,
     /// Whether corruption keeps entries from this replica that may have been acknowledged.
     pub is_awaiting_repair: bool,
+    /// Whether a partition ended a catch-up, and a connected peer now offers the remainder.
+    pub is_resuming_catch_up: bool,
     known_member_count: usize,
     pub unreached_replicas: Vec<ReplicaName>,
     /// All origins except the finished ones on which all reachable members agree.
@@ -300,6 +302,7 @@ impl Replicator {
             is_stale: self.staleness.is_stale() && self.state == ReplicaState::Ready,
             is_awaiting_repair: self.lacks_synced_entries == Some(true)
                 || self.lacks_unreadable_entries,
+            is_resuming_catch_up: self.is_resuming_catch_up,
             known_member_count: self.count_known_members(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             active_origins: self.active_origins.iter().copied().collect(),

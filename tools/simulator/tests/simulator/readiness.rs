@@ -155,6 +155,21 @@ fn a_target_outlasts_its_link_until_the_region_counts_as_cut_off() {
     cluster.check_recovery();
 }
 
+/// The replica served its old state until the replay after the heal had reached the write.
+#[test]
+fn an_interrupted_catch_up_refuses_reads_again_after_the_heal() {
+    let mut cluster = start_blocked_catch_up();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.run_for(14 * SECOND);
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "tea");
+    cluster.heal_network();
+    cluster.run_for(SECOND / 2);
+    assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
+    assert_eq!(cluster.put_memory(2, "food", "rice"), Ok(()));
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+}
+
 #[test]
 fn links_that_keep_failing_do_not_prolong_a_catch_up() {
     let mut cluster = start_blocked_catch_up();
