@@ -203,8 +203,17 @@ impl Replicator {
         let count_lag =
             |peer: &Peer| self.sum_differences(|origin, own| (own, peer.durable.get(origin)));
         let ready = self.peers.iter().filter(|peer| peer.is_ready());
-        let max_lag = ready.clone().map(count_lag).min()?.max(self.settings.replay_entry_count);
-        let current = Vec::from_iter(ready.filter(|peer| count_lag(peer) <= max_lag));
+        let min_lag = ready.clone().map(count_lag).min()?;
+        // If all disks are full, no replica goes out of service for that.
+        let is_stuck = |peer: &Peer| {
+            peer.report().is_some_and(|report| {
+                report.is_disk_full && report.blocked_duration >= self.settings.stale_timeout
+            })
+        };
+        let current = Vec::from_iter(ready.filter(|peer| {
+            let lag = count_lag(peer);
+            lag == min_lag || lag <= self.settings.replay_entry_count && !is_stuck(peer)
+        }));
         let get_common = |(origin, own): (Origin, Sequence)| {
             (
                 origin,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use recallstore_model::{KEY_ASSISTANT, VersionVector};
+use recallstore_replica::Operation;
 
 use super::e1_retention::allows_removal;
 use super::{r1_sequences, r3_convergence};
@@ -14,6 +15,8 @@ use crate::model::{Record, get_entry_id, holds_entry};
 const CHECKPOINT_DELAY: Duration = Duration::from_secs(1);
 /// A longer retention passes during a pause of all processes, which costs no events.
 const MAX_AWAITED_RETENTION: Duration = Duration::from_secs(5);
+/// Covers the partial pass of a purge that cannot finish on a full disk.
+const PARTIAL_PURGE_DURATION: Duration = Duration::from_secs(5);
 
 impl Simulation {
     /// Lets the history of a converged cluster expire, compacts every replica, and checks them again.
@@ -35,6 +38,35 @@ impl Simulation {
         }
         r3_convergence::check_answers(self);
         tracing::debug!("check: the log shrinks to its live data");
+    }
+
+    /// Deletes `ids`, which fill the disks, with a compaction after each refusal. Without any added
+    /// space, their content must leave the log of `writer`.
+    pub fn check_deletes_free_space(&mut self, writer: usize, ids: &[String]) {
+        for id in ids {
+            let write = self.begin_batch(vec![Operation::Delete { id: id.clone() }]);
+            if self.complete_write(write, writer).is_err() {
+                self.compact_running_nodes();
+                let result = self.complete_write(write, writer);
+                require!("E4", result.is_ok(), "a delete after a compaction got {result:?}");
+            }
+        }
+        self.compact_running_nodes();
+        for (name, bytes) in self.nodes[writer].disk.lock().image.iter_durable_logs() {
+            let kept = scan_entries(bytes)
+                .filter(|entry| entry.operation().has_content() && !entry.is_bare())
+                .find(|entry| ids.iter().any(|id| id == entry.id()));
+            require!("E4", kept.is_none(), "node {writer} keeps {kept:?} in {name}");
+        }
+    }
+
+    fn compact_running_nodes(&mut self) {
+        for node in self.list_nodes() {
+            if self.is_responsive(node) {
+                self.start_compaction(node);
+            }
+        }
+        self.run_for(PARTIAL_PURGE_DURATION);
     }
 
     fn compact_after_retention(&mut self) {

@@ -41,6 +41,8 @@ pub fn check_partitioned_writes(simulation: &mut Simulation) {
     simulation.partition_nodes(&[node, peer], Duration::MAX);
     simulation.run_for(DETECTION_DURATION);
     check_writes(simulation, [node, peer]);
+    // E2 needs no other member either, and those writes have left dead versions.
+    simulation.compact_nodes([node, peer]);
     simulation.partition_nodes(&[node], Duration::MAX);
     simulation.run_for(DETECTION_DURATION);
     let write = simulation.put_memory(node, "probe", "written without a peer");

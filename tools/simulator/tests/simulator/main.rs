@@ -7,6 +7,7 @@ mod concurrent_updates;
 mod conflicts;
 mod damage;
 mod digests;
+mod full_disks;
 mod imports;
 mod losses;
 mod membership;
