@@ -4,7 +4,7 @@ import asyncio
 import subprocess
 
 from tools.blackbox.harness.cluster import find_free_ports
-from tools.blackbox.harness.faults import FaultInjector
+from tools.blackbox.harness.faults import FaultInjector, partition_links
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.operations.backups import Backups
 from tools.blackbox.operations.membership import MEMBERS_PATH, Membership
@@ -35,13 +35,14 @@ async def test_new_member_completes_a_lost_removal(tmp_path):
         await cluster.stop_removed_replica(dead)
         for replica in cluster.replicas:
             await cluster.wait_until_unreachable(replica, dead)
-        # With a full disk, the survivor stays ready and confirms nothing.
-        survivor.set_tuning({"reserved_disk_bytes": 1 << 60})
-        await cluster.restart_replica(survivor)
-        await cluster.wait_until_connected()
 
         async def has_logged_removal():
-            assert not await membership.send_change(coordinator, "force", {"name": dead.name})
+            await cluster.restart_replica(survivor)
+            await cluster.wait_until_connected()
+            # Until the peer timeout, the survivor counts as ready, but it receives nothing.
+            with partition_links(cluster, cluster.get_boundary_links([survivor]), is_reset=False):
+                assert not await membership.send_change(coordinator, "force", {"name": dead.name})
+                await survivor.kill()
             return (await cluster.send_until_accepted(coordinator, "GET", MEMBERS_PATH))["removed"]
 
         await cluster.wait_until("unconfirmed removal", has_logged_removal)
@@ -64,7 +65,6 @@ async def test_new_member_completes_a_lost_removal(tmp_path):
         )
         await coordinator.kill()
         await coordinator.delete_data()
-        survivor.set_tuning({})
         await cluster.restart_replica(survivor)
         await cluster.restart_replica(coordinator)
         # No ready replica is left, so R4 needs a second disk that is not empty.
