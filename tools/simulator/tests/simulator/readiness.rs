@@ -195,16 +195,20 @@ fn an_update_waits_for_its_parent_only_until_all_members_have_lacked_it() {
     let updater = cluster.get_replica(1).config().origin.incarnation;
     let get_sequence =
         |cluster: &Simulation, node| cluster.get_replica(node).get_status().watermark.get(updater);
+    // Both origins then share one link, on which the shorter backlog ends first.
     cluster.heal_network();
+    cluster.partition_nodes(&[0], UNTIL_HEALED);
     assert!(
         cluster
             .run_until(5 * SECOND, |cluster| get_sequence(cluster, 2) == get_sequence(cluster, 1))
     );
+    let complete_watermark = cluster.get_replica(1).get_status().watermark;
     for node in 0..2 {
         cluster.crash_process(node, Crash::PowerLoss);
         cluster.wipe_disk(node);
     }
     cluster.run_for(3 * SECOND);
+    assert_ne!(cluster.get_replica(2).get_status().watermark, complete_watermark);
     assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
     (0..2).for_each(|node| cluster.start_process(node));
     cluster.run_for(10 * SECOND);
