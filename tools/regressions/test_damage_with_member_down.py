@@ -17,12 +17,16 @@ from tools.regressions.support import (
 )
 
 
-async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise):
+@pytest.mark.parametrize(
+    "deleted_id",
+    ["card", pytest.param("intact", marks=mark_known_issue("a salvage file is never rewritten"))],
+)
+async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise, deleted_id):
     async with run_cluster(tmp_path) as cluster:
         torn, peer, absent = cluster.replicas
-        client, secret = ApiClient(cluster), "card number 4111"
+        client, secret = ApiClient(cluster), f"secret of {deleted_id}"
         await purge_replicas(cluster)
-        await client.put_memory(torn, "card", secret)
+        await client.put_memory(torn, "card", "secret of card")
         await cluster.wait_until_replicated()
         await peer.kill()
 
@@ -31,7 +35,9 @@ async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise):
         synced_path = torn.data_directory / "log/synced"
         synced_content = synced_path.read_bytes()
         for memory_id in ("torn", "intact"):
-            await client.put_memory(torn, memory_id, "x" * 3 * BLOCK_BYTES)
+            await client.put_memory(
+                torn, memory_id, "x" * 3 * BLOCK_BYTES + f"secret of {memory_id}"
+            )
         await kill_replicas([torn, absent])
         synced_path.write_bytes(synced_content)
         path, offset = torn.find_in_log(b"x" * BLOCK_BYTES)[0]
@@ -40,7 +46,7 @@ async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise):
 
         torn.start()
         peer.start()
-        await client.delete_memory(torn, "card")
+        await client.delete_memory(torn, deleted_id)
         await cluster.wait_until_replicated([torn, peer])
         await cluster.start_compaction(torn)
 
