@@ -9,7 +9,7 @@ from tools.regressions.partitions import (
     partition_regions,
     wait_for_later_time,
 )
-from tools.regressions.support import DIMENSION, ApiClient
+from tools.regressions.support import DIMENSION, ApiClient, purge_replicas
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -72,7 +72,6 @@ async def repeat_add(client, first, second):
     return memories
 
 
-@mark_known_issue("each attempt of an add with an opaque key has its own dates")
 async def test_attempts_of_add_with_one_etag_have_equal_dates(module_cluster):
     client, (first, second, _) = ApiClient(module_cluster, "etag"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
@@ -81,12 +80,25 @@ async def test_attempts_of_add_with_one_etag_have_equal_dates(module_cluster):
         assert earlier["etag"] != later["etag"] or earlier["created_at"] == later["created_at"]
 
 
-@mark_known_issue("an update keeps the created_at of the attempt that it has read")
 async def test_update_of_repeated_add_keeps_earliest_created_at(module_cluster):
     client, (first, second, _) = ApiClient(module_cluster, "dates"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
         earlier, later = await repeat_add(client, first, second)
-        await client.patch_memory(second, later["id"], {"metadata_patch": {"pinned": True}})
+        patch = await client.patch_memory(second, later["id"], {"metadata_patch": {"pinned": True}})
     memory = await client.get_memory(first, earlier["id"])
-    with check_promise():
-        assert memory["created_at"] == earlier["created_at"]
+    assert memory["created_at"] == earlier["created_at"]
+    assert memory["etag"] != patch["etag"]
+
+    await purge_replicas(module_cluster)
+    query = {"filter": {"$created_at": {"$lt": later["created_at"]}}}
+    for replica in (first, second):
+        page = await client.send_until_ok(replica, "POST", "list", query)
+        search = await client.send_until_ok(replica, "POST", "search", query | {"text": "tea"})
+        for [each] in (page["memories"], search["results"]):
+            assert (each["created_at"], each["etag"]) == (memory["created_at"], memory["etag"])
+        scope = {"assistants": [client.assistant]}
+        export = await client.send_until_ok(replica, "POST", "/v1/export", scope)
+        assert memory["created_at"] in export["invalid_json"]
+        assert (await client.send_until_ok(replica, "POST", "/v1/audit"))["ok"]
+    await client.patch_memory(second, memory["id"], {"text": "coffee"}, if_match=memory["etag"])
+    assert (await client.get_memory(second, memory["id"]))["created_at"] == memory["created_at"]

@@ -148,9 +148,12 @@ fn get_text_fields(entry: Entry<'_>) -> [&str; 3] {
     [entry.assistant(), entry.id(), metadata.unwrap_or_default()]
 }
 
-/// Only an update can keep a field against a greater version, so other entries need no revisions.
+/// Only an update can keep a field against a greater version, so other entries need no revisions,
+/// except for the date of an add's attempt.
 fn get_history(entry: Entry<'_>) -> FieldRevisions<'_> {
-    if entry.version().is_update() { entry.field_revisions() } else { FieldRevisions::default() }
+    let revisions = entry.field_revisions();
+    let is_needed = entry.version().is_update() || revisions.find_attempt_date().is_some();
+    if is_needed { revisions } else { FieldRevisions::default() }
 }
 
 /// An embedding of the wrong length is not indexed, because this step has no error path.

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use bytemuck::{Pod, Zeroable};
 use recallstore_model::{
     FieldId, FieldRevisions, Incarnation, Lineage, LogLocation, LogPosition, Sequence, Sibling,
-    SiblingRole, Timestamp, Version, assign_roles, find_sibling_source,
+    SiblingRole, Timestamp, Version, assign_roles, find_earliest_attempt_date, find_sibling_source,
 };
 use recallstore_vector::CodeFactors;
 use smallvec::SmallVec;
@@ -171,10 +171,16 @@ fn build_merged_record(records: &[Record<'_>], sources: &[Source<'_>]) -> Merged
     let (winner, embedded) = (sources[0].0, find_record(FieldId::TEXT));
     let is_bare = headers.clone().any(|header| header.is_bare != 0);
     let lineages = sources.iter().map(|source| to_sibling(source).lineage);
+    let siblings = Vec::from_iter(sources.iter().map(to_sibling));
+    let date_source = &siblings[find_sibling_source(&siblings, FieldId::CREATED_AT)];
+    let created_at = match date_source.revisions.find_attempt_date() {
+        Some(date) => find_earliest_attempt_date(&siblings).unwrap_or(date),
+        None => find_record(FieldId::CREATED_AT).slot.created_at,
+    };
     let slot = Slot {
         version: winner.version,
         creation: sources[Lineage::find_creation_index(lineages)].0.creation,
-        created_at: find_record(FieldId::CREATED_AT).slot.created_at,
+        created_at,
         updated_at: find_record(FieldId::UPDATED_AT).slot.updated_at,
         // A view loads the chunks with a position that it has not seen, so this is the latest.
         position: headers.clone().map(|header| header.position).fold(winner.position, Ord::max),

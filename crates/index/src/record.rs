@@ -92,6 +92,8 @@ impl<'a> Record<'a> {
 
     pub fn compute_hash(&self) -> u64 {
         let Self { slot, id, history, metadata, factors, code } = *self;
+        // During an upgrade, release 0.3.0 indexes an add without its history.
+        let history = if slot.is_merged() || slot.version.is_update() { history } else { &[] };
         let fields =
             [bytemuck::bytes_of(slot), id, history, metadata, bytemuck::bytes_of(&factors), code];
         fields.iter().fold(0, |seed, field| xxhash_rust::xxh3::xxh3_64_with_seed(field, seed))

@@ -40,8 +40,8 @@ pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, merge_mem
 pub use state::{
     FieldId, FieldName, FieldRevision, FieldRevisions, FieldWriter, Fields, HasLineage, Heads,
     Lineage, LostFields, Provenance, ReplacedState, Revision, Sibling, SiblingRole, WriteSummary,
-    WriterId, assign_roles, find_conflicts, find_sibling_source, is_erased, list_field_writers,
-    merge_entries, select_content_sources,
+    WriterId, assign_roles, find_conflicts, find_earliest_attempt_date, find_sibling_source,
+    is_erased, list_field_writers, merge_entries, select_content_sources,
 };
 pub use timestamped_key::{MAX_CLOCK_ERROR, TimestampedKey, choose_request_timestamp};
 pub use token::{ReadPosition, Token, TokenKey};

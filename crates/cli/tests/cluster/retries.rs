@@ -54,7 +54,9 @@ fn repeat_on_a_replica_without_the_first_attempt_undoes_no_later_write() {
         };
         let receipt = send_attempt(first);
         build_write(first, assistant, later, "later").send().expect_ok();
-        assert_eq!(send_attempt(other)["etag"], receipt["etag"], "{assistant}");
+        // The attempts of an opaque key have different dates, which the ETag covers.
+        let has_same_tag = send_attempt(other)["etag"] == receipt["etag"];
+        assert_eq!(has_same_tag, assistant != "opaque", "{assistant}");
     }
     cluster.heal_network();
     assert_converged(&cluster, 4);

@@ -94,7 +94,8 @@ impl<'a> Listing<'a> {
     /// Keeps only the first match after the page.
     fn drop_excess_matches(&mut self) {
         while let Some((_, (locations, _))) = self.matches.last_key_value() {
-            let last_bytes: u32 = locations.iter().map(|location| location.byte_count).sum();
+            let last_bytes: u32 =
+                locations.entries.iter().map(|location| location.byte_count).sum();
             let remaining_bytes = self.byte_count - last_bytes as usize;
             if !self.exceeds_page(self.matches.len() - 1, remaining_bytes) {
                 break;
@@ -211,7 +212,7 @@ impl<'a> Listing<'a> {
         if self.is_full() && last_key < Some(key) {
             return Ok(false);
         }
-        let (locations, mut entry) = (data.get_record(slot_index).iter_locations().collect(), None);
+        let (locations, mut entry) = (Locations::from_slot(data, slot_index), None);
         if self.matcher.is_undecided(data, slot_index) {
             let entry =
                 entry.insert(self.matcher.read_merged_entries([&locations].into_iter())?.remove(0));

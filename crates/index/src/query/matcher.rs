@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
-use recallstore_model::{Entry, LogLocation, LogPosition, OwnedEntry, merge_entries};
+use recallstore_model::{DateTime, Entry, LogLocation, LogPosition, OwnedEntry, merge_entries};
 use recallstore_storage::{Damage, ReadMode, StorageError, StorageResult};
 
 use crate::budget::{Work, WorkBudget};
@@ -16,7 +16,18 @@ use crate::{AssistantView, EntrySource};
 const TYPICAL_HEAP_BYTES: usize = 128;
 
 /// The log entries that supply one memory.
-pub(super) type Locations = smallvec::SmallVec<[LogLocation; 1]>;
+pub(super) struct Locations {
+    pub entries: smallvec::SmallVec<[LogLocation; 1]>,
+    /// An entry that supplies no content can determine this.
+    created_at: DateTime,
+}
+
+impl Locations {
+    pub fn from_slot(data: &ChunkData<'_>, slot_index: usize) -> Self {
+        let record = data.get_record(slot_index);
+        Self { entries: record.iter_locations().collect(), created_at: record.slot.created_at }
+    }
+}
 
 pub(super) struct Matcher<'a> {
     filter: Option<&'a Filter>,
@@ -74,9 +85,7 @@ impl<'a> Matcher<'a> {
                 slots.map(|(data, index)| data.slots[index].location()),
             ));
         }
-        let groups = Vec::from_iter(
-            slots.map(|(data, index)| data.get_record(index).iter_locations().collect()),
-        );
+        let groups = Vec::from_iter(slots.map(|(data, index)| Locations::from_slot(data, index)));
         self.read_merged_entries(groups.iter())
     }
 
@@ -85,8 +94,11 @@ impl<'a> Matcher<'a> {
         &mut self,
         groups: impl Iterator<Item = &'g Locations> + Clone,
     ) -> StorageResult<Vec<OwnedEntry>> {
-        let locations = Vec::from_iter(groups.clone().flatten().copied());
-        let entries = self.read_entries(&locations)?;
+        let locations = Vec::from_iter(groups.clone().flat_map(|group| &group.entries).copied());
+        let dates = (groups.clone())
+            .flat_map(|group| std::iter::repeat_n(group.created_at, group.entries.len()));
+        let stored = self.read_entries(&locations)?.into_iter().zip(dates);
+        let entries = Vec::from_iter(stored.map(|(entry, date)| entry.with_attempt_date(date)));
         if entries.len() == groups.clone().count() {
             return Ok(entries);
         }
@@ -96,7 +108,7 @@ impl<'a> Matcher<'a> {
         }
         let mut entries = entries.into_iter();
         Ok(groups
-            .map(|group| merge_entries(entries.by_ref().take(group.len()).collect()))
+            .map(|group| merge_entries(entries.by_ref().take(group.entries.len()).collect()))
             .collect())
     }
 

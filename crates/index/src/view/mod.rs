@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 pub(crate) use dropped::DroppedTombstones;
 pub(crate) use parts::ViewParts;
 use recallstore_model::{
-    Dependencies, Incarnation, LogLocation, LogPosition, Sequence, Timestamp, Version,
+    DateTime, Dependencies, Incarnation, LogLocation, LogPosition, Sequence, Timestamp, Version,
 };
 use recallstore_storage::StorageResult;
 pub(crate) use segment::{Segment, ViewChunk};
@@ -68,6 +68,10 @@ impl<'a> LiveMemory<'a> {
     /// The timestamp that an erase must exceed to hide the memory.
     pub fn creation(self) -> Timestamp {
         self.0.slot.creation
+    }
+
+    pub fn created_at(self) -> DateTime {
+        self.0.slot.created_at
     }
 
     /// The timestamp that a put or delete must exceed to follow the memory's last write.

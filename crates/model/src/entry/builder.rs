@@ -10,8 +10,8 @@ use super::header::{
 use super::{Dependencies, Entries, Entry, OwnedEntry};
 use crate::limits::MAX_PARENT_COUNT;
 use crate::{
-    ClusterId, DateTime, FieldRevision, FieldRevisions, Fields, Incarnation, Origin, Provenance,
-    RequestKey, Sequence, Timestamp, Version,
+    ClusterId, DateTime, FieldId, FieldRevision, FieldRevisions, Fields, Incarnation, Origin,
+    Provenance, RequestKey, Revision, Sequence, Timestamp, Version,
 };
 
 /// Placeholders that `finish_frame` replaces. Neither is a valid value.
@@ -101,6 +101,8 @@ impl FrameBuilder {
     pub const MAX_DEPENDENCY_COUNT: usize = (u8::MAX >> DEPENDENCY_COUNT_SHIFT) as usize;
     /// In a revision, stands for the timestamp that the frame gets at its commit.
     pub const COMMIT_TIMESTAMP: Timestamp = Timestamp(u64::MAX);
+    /// In [`Revision::for_attempt_date`], stands for the default date of the frame.
+    pub const COMMIT_DATE: DateTime = UNDATED;
 
     pub fn new(origin: Origin, request: Option<RequestIdentity>) -> Self {
         Self {
@@ -206,7 +208,7 @@ impl FrameBuilder {
             header.creation = fill_timestamp(header.creation);
             header.created_at = fill_date(header.created_at);
             header.updated_at = fill_date(header.updated_at);
-            fill_revision_timestamps(&mut remaining[..byte_count], stamp.timestamp);
+            fill_revision_timestamps(&mut remaining[..byte_count], stamp.timestamp, date);
             write_checksum(&mut remaining[..byte_count]);
             remaining = &mut remaining[byte_count..];
             sequence = sequence.next();
@@ -228,6 +230,26 @@ impl Entry<'_> {
         let names = [origin.replica.as_str(), self.assistant(), self.id()];
         write_entry(header, names, fields.as_content(), &sections, &mut bytes);
         OwnedEntry(bytes.into())
+    }
+}
+
+impl OwnedEntry {
+    /// Replaces `created_at` by `date` if it is the date of one attempt of an add. No log may hold
+    /// the result.
+    pub fn with_attempt_date(self, date: DateTime) -> Self {
+        let entry = self.as_entry();
+        if entry.created_at() == date || entry.field_revisions().find_attempt_date().is_none() {
+            return self;
+        }
+        let mut bytes = entry.as_bytes().to_vec();
+        bytemuck::from_bytes_mut::<Header>(&mut bytes[..HEADER_BYTES]).created_at = date;
+        for item in get_revisions_mut(&mut bytes) {
+            if { item.field } == FieldId::CREATED_AT {
+                item.revision = Revision::for_attempt_date(date);
+            }
+        }
+        write_checksum(&mut bytes);
+        Self(bytes.into())
     }
 }
 
@@ -260,17 +282,22 @@ fn write_entry(
     write_sections(sections, output);
 }
 
-/// Replaces `COMMIT_TIMESTAMP` in the field revisions of the encoded entry that fills `bytes`.
-fn fill_revision_timestamps(bytes: &mut [u8], timestamp: Timestamp) {
-    let entry = Entry::from_verified(bytes);
-    let byte_count = entry.field_revisions().as_bytes().len();
-    let start = entry.header().locate_field(Field::Extension).start + WORD_BYTES;
-    let table = bytes.get_mut(start..start + byte_count).unwrap_or_default();
-    for item in bytemuck::cast_slice_mut::<_, FieldRevision>(table) {
+/// Replaces the placeholders in the field revisions of the encoded entry that fills `bytes`.
+fn fill_revision_timestamps(bytes: &mut [u8], timestamp: Timestamp, date: DateTime) {
+    for item in get_revisions_mut(bytes) {
         if { item.revision }.timestamp == UNSTAMPED {
             item.revision.timestamp = timestamp;
+        } else if { item.revision } == Revision::for_attempt_date(UNDATED) {
+            item.revision = Revision::for_attempt_date(date);
         }
     }
+}
+
+fn get_revisions_mut(entry_bytes: &mut [u8]) -> &mut [FieldRevision] {
+    let entry = Entry::from_verified(entry_bytes);
+    let byte_count = entry.field_revisions().as_bytes().len();
+    let start = entry.header().locate_field(Field::Extension).start + WORD_BYTES;
+    bytemuck::cast_slice_mut(entry_bytes.get_mut(start..start + byte_count).unwrap_or_default())
 }
 
 fn convert_length<T: TryFrom<usize>>(length: usize) -> T {

@@ -19,7 +19,7 @@ pub use heads::{HasLineage, Heads, Lineage, is_erased};
 pub use provenance::{FieldWriter, Provenance, ReplacedState};
 pub use revisions::{FieldId, FieldRevision, FieldRevisions, Revision, WriterId};
 pub use siblings::{
-    FieldName, Sibling, SiblingRole, assign_roles, find_sibling_source, list_field_writers,
-    merge_entries, select_content_sources,
+    FieldName, Sibling, SiblingRole, assign_roles, find_earliest_attempt_date, find_sibling_source,
+    list_field_writers, merge_entries, select_content_sources,
 };
 pub use write_summary::WriteSummary;

@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use bytemuck::{Pod, Zeroable};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::Timestamp;
 use crate::limits::MAX_BATCH_OPERATIONS;
+use crate::{DateTime, Timestamp};
 
 /// Set in the timestamp of an imported text for which an update has written an embedding. That text
 /// then ranks above every unprotected import, and below every update of the text.
@@ -90,6 +90,12 @@ impl Revision {
         Self { timestamp, writer: WriterId(u64::MAX) }
     }
 
+    /// Records the default `date` of an add whose other attempts can have other dates. It makes the
+    /// ETag cover that date, and has no rank.
+    pub fn for_attempt_date(date: DateTime) -> Self {
+        Self { timestamp: Timestamp(0), writer: WriterId(!date.0.cast_unsigned()) }
+    }
+
     /// The revisions of imports count from zero. Those of all other writes are times, far above.
     pub fn is_from_import(self) -> bool {
         self.timestamp.0 <= u32::MAX.into()
@@ -130,6 +136,13 @@ impl<'a> FieldRevisions<'a> {
     pub fn get_revision(&self, field: FieldId) -> Revision {
         let index = self.0.binary_search_by_key(&field, |item| item.field);
         index.map(|index| self.0[index].revision).unwrap_or_default()
+    }
+
+    /// Returns `created_at` if it is the date of one attempt. See [`Revision::for_attempt_date`].
+    pub fn find_attempt_date(&self) -> Option<DateTime> {
+        let revision = self.get_revision(FieldId::CREATED_AT);
+        (revision != Revision::default() && revision.timestamp == Timestamp(0))
+            .then(|| DateTime((!revision.writer.0).cast_signed()))
     }
 
     /// Returns `field` if it has a revision, or else its container if that has one, or else `ROOT`.
@@ -193,6 +206,9 @@ impl<'a> FieldRevisions<'a> {
     }
 
     pub(super) fn get_rank(&self, field: FieldId) -> Rank {
+        if field == FieldId::CREATED_AT && self.find_attempt_date().is_some() {
+            return Rank::default();
+        }
         let field = if field == FieldId::TEXT { FieldId::EMBEDDING } else { field };
         let container = field.get_container().map(|field| self.get_revision(field));
         let latest = self.get_revision(field).max(container.unwrap_or_default());

@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use super::revisions::find_field_source;
 use super::{FieldId, FieldRevisions, Fields, HasLineage, Lineage};
 use crate::metadata::split_members;
-use crate::{Entry, Origin, OwnedEntry, Sequence, VersionVector};
+use crate::{DateTime, Entry, Origin, OwnedEntry, Sequence, VersionVector};
 
 /// What the merge needs to know about one entry. A header-only entry still has all of it.
 #[derive(Clone, Debug)]
@@ -82,14 +82,26 @@ fn iter_update_tables<'a, 'b>(
     siblings.iter().take_while(is_current_update).map(|sibling| &sibling.revisions)
 }
 
-/// Keeps those of a live memory's `entries` that supply its content. Their versions must descend.
+/// Returns the date of the earliest attempt of the add that `siblings` descend from, if its attempts
+/// can differ. It replaces the dates of the others.
+pub fn find_earliest_attempt_date(siblings: &[Sibling<'_>]) -> Option<DateTime> {
+    let index = Lineage::find_creation_index(siblings.iter().map(|sibling| sibling.lineage));
+    siblings[index].revisions.find_attempt_date()
+}
+
+/// Keeps those of a live memory's `entries` that supply its content, and gives them the result of
+/// [`find_earliest_attempt_date`]. Their versions must descend.
 ///
 /// If one of the results is header-only, the content is unknown until its superseder arrives.
 pub fn select_content_sources(mut entries: Vec<OwnedEntry>) -> Vec<OwnedEntry> {
     if entries.len() > 1 {
         let siblings = Vec::from_iter(entries.iter().map(|entry| entry.as_entry().into()));
         let mut roles = assign_roles(&siblings).into_iter();
+        let date = find_earliest_attempt_date(&siblings);
         entries.retain(|_| roles.next() == Some(SiblingRole::Content));
+        if let Some(date) = date {
+            return entries.into_iter().map(|entry| entry.with_attempt_date(date)).collect();
+        }
     }
     entries
 }

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 
 use recallstore_index::AssistantView;
-use recallstore_model::{ErrorCode, LogLocation, OwnedEntry, StoreError, Token, merge_entries};
+use recallstore_model::{
+    DateTime, ErrorCode, LogLocation, OwnedEntry, StoreError, Token, merge_entries,
+};
 use recallstore_storage::{
     LogReader, ReadMode, StorageResult, charge_memory, reduce_memory_charge,
 };
@@ -17,8 +19,8 @@ const TARGET_PAGE_BYTES: usize = 4 << 20;
 /// Bounds the work of a page whose assistants are small or erased.
 const MAX_ASSISTANT_COUNT: usize = 2000;
 /// What a page keeps of one memory, and what sorting needs for it.
-const PINNED_BYTES_PER_MEMORY: usize = 20;
-const SORT_BYTES_PER_MEMORY: usize = 60;
+const PINNED_BYTES_PER_MEMORY: usize = 28;
+const SORT_BYTES_PER_MEMORY: usize = 72;
 
 /// The unread memories of whole assistants, in order. It holds open segment files, but neither the
 /// snapshot's tails nor a view.
@@ -30,6 +32,8 @@ pub struct PinnedMemories {
     log_generation: u64,
     /// For each memory, the number of its `locations`.
     source_counts: VecDeque<u32>,
+    /// For each of `locations`, the `created_at` of its memory.
+    creation_dates: VecDeque<DateTime>,
     locations: VecDeque<LogLocation>,
 }
 
@@ -44,15 +48,20 @@ impl PinnedMemories {
         charge_memory(memory_count * (PINNED_BYTES_PER_MEMORY + SORT_BYTES_PER_MEMORY))?;
         let mut sources = Vec::with_capacity(memory_count);
         for memory in view.iter_live() {
-            sources.extend(memory.iter_locations().map(|location| (memory.id(), location)));
+            sources.extend(
+                memory
+                    .iter_locations()
+                    .map(|location| (memory.id(), location, memory.created_at())),
+            );
         }
         // The sort is stable, because the sources of one memory are in the order of their versions.
-        sources.sort_by(|(first, _), (second, _)| first.cmp(second));
-        let memories = sources.chunk_by(|(first, _), (second, _)| first == second);
+        sources.sort_by(|(first, ..), (second, ..)| first.cmp(second));
+        let memories = sources.chunk_by(|(first, ..), (second, ..)| first == second);
         self.source_counts.extend(memories.map(|sources| sources.len() as u32));
-        self.locations.extend(sources.iter().map(|(_, location)| *location));
+        self.locations.extend(sources.iter().map(|(_, location, _)| *location));
+        self.creation_dates.extend(sources.iter().map(|(.., date)| *date));
         reduce_memory_charge(self.memory_count() * PINNED_BYTES_PER_MEMORY);
-        Ok(sources.iter().map(|(_, location)| location.byte_count as usize).sum())
+        Ok(sources.iter().map(|(_, location, _)| location.byte_count as usize).sum())
     }
 }
 
@@ -108,7 +117,9 @@ impl Replica {
             let message = "a purge has removed content that the export includes";
             return Err(StoreError::new(ErrorCode::Repairing, message).into());
         }
-        let mut entries = result.map_err(|error| self.convert_failure(error))?.into_iter();
+        let mut entries = (result.map_err(|error| self.convert_failure(error))?.into_iter())
+            .zip(pinned.creation_dates.drain(..locations.len()))
+            .map(|(entry, date)| entry.with_attempt_date(date));
         let merge_sources = |count| merge_entries(entries.by_ref().take(count).collect());
         Ok(source_counts.into_iter().map(merge_sources).collect())
     }

@@ -34,6 +34,7 @@ impl TaggedState {
         self.generation == record.generation
             && self.fields.has_same_ranks(&record.fields)
             && self.fields.has_same_content(&record.fields)
+            && self.fields.find_attempt_date() == record.fields.find_attempt_date()
     }
 }
 
@@ -47,7 +48,7 @@ impl EntityTags {
     /// `memories` are the model's states of the entries in `answer`.
     pub fn check_served_tags(&mut self, answer: &Answer, memories: &[Memory<'_>]) {
         for (entry, memory) in answer.entries.iter().zip(memories) {
-            if memory.is_merged() {
+            if memory.is_merged() || memory.has_earlier_attempt() {
                 tracing::debug!("check: a read of merged updates");
                 let tag = entry.as_entry().entity_tag();
                 self.check_tag(tag, &memory.to_record(), list_source_ids(memory));
@@ -76,6 +77,7 @@ impl EntityTags {
 
 fn list_source_ids(memory: &Memory<'_>) -> Vec<EntryId> {
     let mut ids = Vec::from_iter(memory.iter_content_sources().map(Record::get_id));
+    ids.extend(memory.has_earlier_attempt().then(|| memory.creation_source.get_id()));
     ids.sort_unstable();
     ids.dedup();
     ids
@@ -160,6 +162,9 @@ pub fn observe_merge_frame(simulation: &mut Simulation, node: usize, frame: &Ent
         let mut sources =
             Vec::from_iter(memory.iter_content_sources().map(|source| source.entry.clone()));
         sources.sort_by_key(|source| std::cmp::Reverse(source.as_entry().version()));
+        if let Some(date) = base.fields.find_attempt_date() {
+            sources = sources.into_iter().map(|source| source.with_attempt_date(date)).collect();
+        }
         let record = base.merge_with(entry);
         let is_equal = record.fields.matches_entry(entry)
             && (entry.version().generation, entry.creation()) == (base.generation, base.creation)

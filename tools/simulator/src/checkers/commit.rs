@@ -104,7 +104,9 @@ impl<'a> Commit<'a> {
                 None => stored.as_ref().map(Memory::to_record),
             };
             c3_delete_wins::check_update(entry, base.as_ref());
-            let record = match base.as_ref().filter(|_| entry.operation() == OperationKind::Update)
+            let mut record = match base
+                .as_ref()
+                .filter(|_| entry.operation() == OperationKind::Update)
             {
                 Some(base) if matches!(self.write.input.action, WriteAction::Import(_)) => {
                     base.apply_import(entry, &changes, dimension)
@@ -114,6 +116,13 @@ impl<'a> Commit<'a> {
                 }
                 None => Record::for_replacement(entry, &changes, dimension),
             };
+            let has_opaque_key = entry.request().is_some() && self.write.key_timestamp.is_none();
+            if entry.operation() == OperationKind::Add
+                && has_opaque_key
+                && changes.created_at.is_none()
+            {
+                record.fields.mark_attempt_date();
+            }
             let (is_repeated_id, is_base_merged) =
                 (previous.is_some(), stored.is_some_and(|stored| stored.is_merged()));
             derived.push(Change { record, changes, base, is_repeated_id, is_base_merged });

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use recallstore_model::{Dependencies, OperationKind, VersionVector};
+use recallstore_model::{Dependencies, FieldId, OperationKind, Revision, VersionVector};
 use recallstore_replica::WriteAction;
 
 use super::commit::{Change, Commit};
@@ -21,8 +21,8 @@ pub struct Provenances(BTreeMap<EntryId, Provenance>);
 /// Equal for the attempts of one write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WriteId {
-    /// The ETag, which imports of equal content share.
-    Add(u128),
+    /// The `ROOT` revision, which imports of equal content share.
+    Add(Revision),
     /// A put or delete with the updates that follow it in its batch, or an erase.
     Replacement(usize),
     /// The request and the index in its batch.
@@ -134,7 +134,9 @@ impl Provenances {
         for (batch_index, Change { record, changes, base, .. }) in changes.iter().enumerate() {
             let entry = record.entry.as_entry();
             let id = match (&commit.write.input.action, record.get_operation()) {
-                (_, OperationKind::Add) => WriteId::Add(entry.entity_tag().0),
+                (_, OperationKind::Add) => {
+                    WriteId::Add(entry.field_revisions().get_revision(FieldId::ROOT))
+                }
                 _ if !record.is_update() => WriteId::Replacement(write.0),
                 (WriteAction::Import(_), _) => WriteId::ImportedUpdate(record.order),
                 _ => WriteId::Update(write.0, batch_index),

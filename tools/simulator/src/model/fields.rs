@@ -39,7 +39,7 @@ pub const PROTECTED_IMPORTS: Range<Timestamp> = Timestamp(1 << 31)..Timestamp(1 
 pub type FieldRank = (UpdateOrder, UpdateOrder);
 
 /// The values in one operation.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Values {
     pub text: String,
     pub embedding_kind: EmbeddingKind,
@@ -48,6 +48,8 @@ pub struct Values {
     metadata: String,
     created_at: DateTime,
     updated_at: DateTime,
+    /// Whether `created_at` is the default date of an add with an opaque key.
+    has_attempt_date: bool,
 }
 
 impl Values {
@@ -80,6 +82,7 @@ impl Values {
             metadata: metadata.unwrap_or("{}").to_owned(),
             created_at: changes.created_at.unwrap_or(entry.created_at()),
             updated_at: changes.updated_at.unwrap_or(entry.updated_at()),
+            has_attempt_date: false,
         }
     }
 }
@@ -109,6 +112,15 @@ impl Fields {
                 (*rank, *source) = (new_rank, values.clone());
             }
         }
+    }
+
+    pub fn mark_attempt_date(&mut self) {
+        Rc::make_mut(&mut self.0[CREATED_AT].1).has_attempt_date = true;
+    }
+
+    pub fn find_attempt_date(&self) -> Option<DateTime> {
+        let values = &self.0[CREATED_AT].1;
+        values.has_attempt_date.then_some(values.created_at)
     }
 
     /// Ranks an imported text above every unprotected one. `root` identifies the first import.

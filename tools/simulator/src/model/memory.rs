@@ -1,7 +1,7 @@
 //! The state of one memory, as a function of a set of its entries.
 
 use super::Record;
-use super::fields::{FIELD_COUNT, Fields};
+use super::fields::{CREATED_AT, FIELD_COUNT, Fields};
 
 #[derive(Clone)]
 pub struct Memory<'a> {
@@ -49,8 +49,19 @@ impl<'a> Memory<'a> {
         self.field_sources.iter().any(|source| source.get_id() != self.winner.get_id())
     }
 
+    /// Whether the earliest attempt of an add replaces the `created_at` of another attempt.
+    pub fn has_earlier_attempt(&self) -> bool {
+        let sources = [self.field_sources[CREATED_AT], self.creation_source];
+        let dates = sources.map(|source| source.fields.find_attempt_date());
+        matches!(dates, [Some(own), Some(earliest)] if own != earliest)
+    }
+
     pub fn merge_fields(&self) -> Fields {
-        Fields::from_sources(self.field_sources.map(|source| &source.fields))
+        let mut sources = self.field_sources;
+        if self.has_earlier_attempt() {
+            sources[CREATED_AT] = self.creation_source;
+        }
+        Fields::from_sources(sources.map(|source| &source.fields))
     }
 
     /// Returns the state that an update reads.

@@ -269,7 +269,16 @@ impl<'a> Planner<'a> {
             previous
                 .map_or(Ok(()), |previous| check_embedding_kind(operation, &previous.fields))?;
             let root = (operation.kind == OperationKind::Put).then_some(revision);
-            let fields = build_fields(operation, root, dimension);
+            let mut fields = build_fields(operation, root, dimension);
+            if operation.kind == OperationKind::Add && self.has_opaque_key() {
+                let dates = [
+                    (FieldId::CREATED_AT, fields.created_at),
+                    (FieldId::UPDATED_AT, fields.updated_at),
+                ];
+                let field = dates.iter().find_map(|(field, date)| date.is_none().then_some(*field));
+                let revision = Revision::for_attempt_date(FrameBuilder::COMMIT_DATE);
+                fields.revisions.record_write(field, revision);
+            }
             return Ok(Record {
                 fields,
                 ancestor: None,

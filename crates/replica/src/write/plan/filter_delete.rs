@@ -100,9 +100,7 @@ impl Planner<'_> {
         }
         // Without a stored attempt, a repeat would evaluate the filter again. An opaque key has no
         // time that keeps such a repeat from deleting what was put since.
-        let has_opaque_key =
-            self.context.identity.is_some() && !self.draft.timing.has_timestamped_key();
-        if has_opaque_key && self.draft.builder.byte_count() == 0 {
+        if self.has_opaque_key() && self.draft.builder.byte_count() == 0 {
             tracing::debug!("storing the attempt of a delete by filter that has no match");
             let history = EntryHistory { parents: &stored_reads, ..EntryHistory::default() };
             self.push_tombstone(OperationKind::Delete, NO_MATCH_ID, &history);

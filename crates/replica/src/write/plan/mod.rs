@@ -127,6 +127,10 @@ impl<'a> Planner<'a> {
         Ok(StoredMemory { assistant: self.assistant, key, heads, erase: self.erase })
     }
 
+    fn has_opaque_key(&self) -> bool {
+        self.context.identity.is_some() && !self.draft.timing.has_timestamped_key()
+    }
+
     /// Whether `memory` is live, and has an update after the key's time in a generation before it.
     fn has_later_update(&self, memory: &StoredMemory<'_>) -> bool {
         let is_later = |timestamp| self.draft.timing.is_later_write(timestamp);
