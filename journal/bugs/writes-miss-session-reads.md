@@ -8,7 +8,7 @@
 
 **Fix.** Reads record all of these, and those writes wait for them. A view keeps the last delete or erase of each origin, and for filters the last put or update. Beyond 48 origins, a token omits the finished ones and stores the time of that; its updates then wait until all members agree on every finished origin. `Recall-Read-For-Update` applies the same wait to a read.
 
-**Undone.** A scan of a prefix first recorded its whole watermark, because it skips an erased assistant after a compaction. Another tenant's unreplicated write then blocked the session's updates. So such an erase is still not recorded.
+**Undone.** A scan of a prefix first recorded its whole watermark, because it skips an erased assistant after a compaction. Another tenant's unreplicated write then blocked the session's updates. The scan now also visits each empty assistant that has a record which some member may lack. While a member is down, that costs one read for each assistant that was emptied since.
 
 **Open.** A put without an embedding is refused only where the memory's client embedding is held. A token has a bounded size, so two sessions that wrote embeddings for different ids can have equal knowledge in it. A cut-off replica must then either refuse a valid put, which breaks W4, or accept the other.
 

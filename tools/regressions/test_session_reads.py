@@ -66,7 +66,7 @@ async def test_update_waits_for_an_exported_memory(tmp_path):
 async def test_update_waits_for_the_removal_that_a_list_showed(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         local, _, remote, _ = cluster.replicas
-        # A removal that the first purge has compacted is the known issue below.
+        # A removal that the first purge has compacted has its own test below.
         await purge_replicas(cluster)
         deleted, erased = clients = [ApiClient(cluster, name) for name in ("deleted", "erased")]
         for client in clients:
@@ -76,14 +76,7 @@ async def test_update_waits_for_the_removal_that_a_list_showed(tmp_path):
             await deleted.delete_memory(local, "m")
             await erased.erase_assistant(local)
             for client in clients:
-                for path, body in [
-                    ("list", {}),
-                    ("search", {"text": "first"}),
-                    ("/v1/list", {"assistant_prefix": client.assistant}),
-                ]:
-                    token = (await client.send_until_ok(local, "POST", path, body))["token"]
-                    code = await send_until_ready(client, remote, *PATCH, token=token)
-                    assert code == "behind_token", (client.assistant, path)
+                await assert_update_waits_after_scans(client, local, remote)
 
 
 @mark_known_issue("Only a replica that holds a client embedding refuses a put that lacks one.")
@@ -123,7 +116,6 @@ async def test_update_after_a_prefix_scan_waits_for_no_other_assistant(tmp_path)
             assert await patch_after_prefix_scan(client, local, remote) == "ok"
 
 
-@mark_known_issue("A prefix scan skips a compacted, empty assistant.", is_deterministic=False)
 @pytest.mark.parametrize("is_erase", [True, False], ids=["erase", "delete"])
 async def test_update_waits_for_a_compacted_removal_that_a_prefix_scan_showed(tmp_path, is_erase):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
@@ -133,9 +125,18 @@ async def test_update_waits_for_a_compacted_removal_that_a_prefix_scan_showed(tm
         with isolate_region(cluster, "r2"):
             await (client.erase_assistant(local) if is_erase else client.delete_memory(local, "m"))
             await cluster.compact_log(local)
-            code = await patch_after_prefix_scan(client, local, remote)
-        with check_promise():
-            assert code == "behind_token"
+            await assert_update_waits_after_scans(client, local, remote)
+
+
+async def assert_update_waits_after_scans(client, reader, writer):
+    for path, body in [
+        ("list", {}),
+        ("search", {"text": "first"}),
+        ("/v1/list", {"assistant_prefix": client.assistant}),
+    ]:
+        token = (await client.send_until_ok(reader, "POST", path, body))["token"]
+        code = await send_until_ready(client, writer, *PATCH, token=token)
+        assert code == "behind_token", (client.assistant, path)
 
 
 async def patch_after_prefix_scan(client, reader, writer):

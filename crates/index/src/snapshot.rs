@@ -33,6 +33,8 @@ pub enum AssistantSelection {
     All,
     /// At least those that have a live memory, or one whose content has not arrived.
     PossiblyLive,
+    /// The same, and those that have a record at or after this position.
+    PossiblyLiveOrWrittenSince(LogPosition),
 }
 
 /// The index as of the log position `end`.

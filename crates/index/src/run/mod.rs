@@ -56,7 +56,15 @@ impl IndexRun {
         let names = &self.directory.assistants;
         let start = find_partition_point(0..names.len(), |index| names.get_name(index) < first);
         let is_selected = move |index: &usize| {
-            selection == AssistantSelection::All || !self.directory.has_only_tombstones[*index]
+            !self.directory.has_only_tombstones[*index]
+                || match selection {
+                    AssistantSelection::All => true,
+                    AssistantSelection::PossiblyLive => false,
+                    AssistantSelection::PossiblyLiveOrWrittenSince(position) => {
+                        (self.directory.get_block_indexes(*index))
+                            .any(|block| self.directory.last_positions[block] >= position)
+                    }
+                }
         };
         (start..names.len()).filter(is_selected).map(|index| names.get_name(index))
     }

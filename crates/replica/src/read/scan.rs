@@ -302,12 +302,14 @@ fn iter_assistants<'a>(
             .extend(result?.1.iter().map(Entry::assistant).filter(is_selected).map(str::to_owned));
         reduce_memory_charge(0);
     }
+    // The token must record each removal that some member may lack, even if no memory is left.
+    let unreplicated_start = find_unreplicated_start(snapshot);
     let list_page = move |after: Option<&str>| {
         snapshot.index().list_assistants(
             prefix,
             after,
             NAME_PAGE_SIZE,
-            AssistantSelection::PossiblyLive,
+            AssistantSelection::PossiblyLiveOrWrittenSince(unreplicated_start),
         )
     };
     let pages = std::iter::successors(Some(list_page(start)), move |page| {
@@ -315,6 +317,19 @@ fn iter_assistants<'a>(
     });
     let names = itertools::Itertools::dedup(itertools::merge(pages.flatten(), unindexed));
     Ok(names.filter(|name| name != KEY_ASSISTANT))
+}
+
+/// Returns a position before which every member has held all entries of the log.
+fn find_unreplicated_start(snapshot: &Snapshot) -> LogPosition {
+    let starts = snapshot.watermark.iter().filter_map(|(origin, last)| {
+        let origin = origin.incarnation;
+        let held =
+            snapshot.cluster.held_by_all.get(origin).max(snapshot.aged.held_by_all.get(origin));
+        let (range, _) =
+            (held < last).then(|| snapshot.rows().locate_sequence(origin, held.next()))??;
+        Some(range.start)
+    });
+    starts.min().unwrap_or(snapshot.log.end())
 }
 
 pub(super) fn stop_if(condition: bool) -> ControlFlow<()> {
