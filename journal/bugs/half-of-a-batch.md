@@ -6,12 +6,14 @@
 
 **Cause.** An update stores the whole state that it read, and origins are applied independently.
 
-**Fix.** Each snapshot lists the missing parents of its updates by assistant. Gets, lists, searches and exports of that assistant wait for them, until all members report that they lack them.
+**Fix.** Each snapshot lists the missing parents of its updates by assistant. Gets, traces, lists, searches and exports of that assistant wait for them, until all members report that they lack them.
 Holding the update back was rejected, because it would hold all later writes of its origin too.
 
 **Cost.** Those reads get `catching_up` during a replay or a partition that separates the two entries. The list takes RAM for each such assistant meanwhile.
 
-**Open.** The list is not stored, so a replica that restarts in such a partition shows the half. While a member is unreachable, only an update's first parent counts,
-because the entry does not say which of the others were known only to its session. Waiting for those would stop reads after every failover into a cut-off region.
+**Second fix.** The first one forgot the list at a restart, and counted only an update's first parent while a member was unreachable. A flush now saves the list, and a start adds the parents of the unflushed entries, which it reads once more for that.
+A separator follows the parents that an update has read. The others are known only to its session, and waiting for those would stop reads after every failover into a cut-off region.
+
+**Limit.** Updates of 0.3.0 lack the separator, and a corrupt `log/parents` counts as empty.
 
 **Test.** `tools/regressions/test_batch_visibility.py`. The simulator's W3 checker now requires the parents of served updates.

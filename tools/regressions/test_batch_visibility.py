@@ -5,12 +5,8 @@ import os
 import pytest
 
 from tools.blackbox.tests.scenario import KIB
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import connect_regions, cut_off_regions, wait_for_later_time
 from tools.regressions.support import ApiClient, run_cluster
-
-AFTER_RESTART = pytest.param(
-    True, marks=mark_known_issue("a restart forgets missing parents", is_deterministic=False)
-)
 
 
 async def put_pair(client, replica, text):
@@ -18,40 +14,77 @@ async def put_pair(client, replica, text):
     return await client.commit_batch(replica, operations)
 
 
-@pytest.mark.parametrize("is_restarted", [False, AFTER_RESTART], ids=["running", "restarted"])
-async def test_later_update_does_not_expose_half_of_batch(tmp_path, is_restarted):
+async def write_backlog(cluster, replica):
+    for index in range(60):
+        metadata = {"padding": os.urandom(16 * KIB).hex()}
+        await ApiClient(cluster, "filler").put_memory(replica, f"m{index}", "", metadata)
+
+
+async def wait_for_entry(cluster, replica, receipt):
+    def has_entry(status):
+        return status["watermark"].get(receipt["origin"], 0) >= receipt["sequence"]
+
+    await cluster.wait_for_status(replica, "entry", has_entry)
+
+
+async def assert_texts_are_equal(client, replica):
+    response = await client.send_once(replica, "POST", "list", {})
+    if not response.is_retryable:
+        assert len({memory["text"] for memory in response.body["memories"]}) == 1
+    traces = [await client.send_once(replica, "GET", f"memories/{each}/trace") for each in "ab"]
+    texts = [each.body["current"]["text"] for each in traces if not each.is_retryable]
+    assert texts != ["new", "old"]
+
+
+@pytest.mark.parametrize("state", ["running", "restarted", "flushed"])
+async def test_later_update_does_not_expose_half_of_batch(tmp_path, state):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         updater, writer, *remote = cluster.replicas
         client, reader = ApiClient(cluster), remote[0]
         await put_pair(client, writer, "old")
         await cluster.wait_until_replicated()
 
-        async def assert_texts_are_equal():
-            response = await client.send_once(reader, "POST", "list", {})
-            with check_promise():
-                if not response.is_retryable:
-                    assert len({memory["text"] for memory in response.body["memories"]}) == 1
-
         # The batch waits behind a backlog of its origin, which the update overtakes.
         with cluster.network.limit_bandwidth(cluster.get_inbound_links(remote), 60 * KIB):
-            for index in range(60):
-                metadata = {"padding": os.urandom(16 * KIB).hex()}
-                await ApiClient(cluster, "filler").put_memory(writer, f"m{index}", "", metadata)
+            await write_backlog(cluster, writer)
             token = (await put_pair(client, writer, "new"))["token"]
             patch = {"metadata_patch": {"pinned": True}}
             update = await client.patch_memory(updater, "a", patch, token=token)
-            await cluster.wait_for_status(
-                reader,
-                "update",
-                lambda status: status["watermark"].get(update["origin"], 0) >= update["sequence"],
-            )
-            await assert_texts_are_equal()
+            await wait_for_entry(cluster, reader, update)
+            await assert_texts_are_equal(client, reader)
             cluster.network.reset_links(cluster.get_boundary_links(remote))
             await cluster.wait_until_unreachable(reader, writer)
-        if is_restarted:
+        if state == "flushed":
+            await cluster.compact_log(reader)
+        if state in ("restarted", "flushed"):
             await cluster.restart_replica(reader)
             await cluster.wait_until_ready(reader)
-        await assert_texts_are_equal()
+        await assert_texts_are_equal(client, reader)
         await client.delete_memory(reader, "unrelated")
         cluster.network.heal_links()
         assert (await client.get_memory(reader, "b"))["text"] == "new"
+
+
+async def test_update_of_merged_memory_does_not_expose_half_of_batch(tmp_path):
+    async with run_cluster(tmp_path, region_count=3, replicas_per_region=2) as cluster:
+        updater, writer, patcher, _, *remote = cluster.replicas
+        client, reader = ApiClient(cluster), remote[0]
+        await put_pair(client, writer, "old")
+        await cluster.wait_until_replicated()
+        cut_off_regions(cluster, "r1")
+        await write_backlog(cluster, writer)
+        operations = [{"op": "update", "id": memory_id, "text": "new"} for memory_id in "ab"]
+        await client.commit_batch(writer, operations)
+        # This concurrent patch has the greater version, so the batch is the second parent.
+        await wait_for_later_time(cluster, patcher, writer)
+        patch = await client.patch_memory(patcher, "a", {"metadata_patch": {"pinned": True}})
+        await wait_for_entry(cluster, reader, patch)
+        cut_off_regions(cluster, "r3")
+        await connect_regions(cluster, "r1", "r2")
+        update = await client.patch_memory(updater, "a", {"metadata_patch": {"seen": True}})
+        with cluster.network.limit_bandwidth(cluster.get_inbound_links(remote), 60 * KIB):
+            cluster.network.heal_links()
+            await wait_for_entry(cluster, reader, update)
+            cut_off_regions(cluster, "r3")
+            await cluster.wait_until_unreachable(reader, writer)
+        await assert_texts_are_equal(client, reader)

@@ -5,17 +5,25 @@
 
 use imbl::{OrdMap, OrdSet};
 use recallstore_model::{
-    Entry, ErrorCode, Incarnation, OperationKind, Sequence, StoreError, VersionVector,
+    Entry, ErrorCode, Incarnation, LogPosition, OperationKind, Sequence, StoreError, VersionVector,
 };
 use recallstore_replication::ClusterView;
-use recallstore_storage::RowKey;
+use recallstore_storage::{Directory, LogRange, RowKey, StateFile, StorageResult, Volume};
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+use crate::snapshot::Snapshot;
+
+/// Among the parents of an update, follows those that it read. It names no entry.
+pub(crate) const READ_PARENTS_END: (Incarnation, Sequence) = (Incarnation(0), Sequence(0));
+/// Covers at least the flushed updates. It is absent if they lack no parent.
+const PARENTS_FILE: StateFile = StateFile { name: "parents" };
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct ParentKey {
     assistant_hash: u64,
     origin: Incarnation,
-    /// An update has read its first parent. Of the others, some may be known only to its session.
-    is_first_parent: bool,
+    /// False if the parent may be known only to the update's session.
+    is_read: bool,
 }
 
 /// The parents of applied updates that are not applied themselves.
@@ -27,24 +35,68 @@ pub(crate) struct MissingParents {
     by_sequence: OrdSet<(Incarnation, Sequence, ParentKey)>,
 }
 
+impl Snapshot {
+    /// Loads the saved parents, and adds those of the entries from `unflushed_start` on.
+    pub fn recover_missing_parents(
+        &self,
+        volume: &Volume,
+        unflushed_start: LogPosition,
+    ) -> MissingParents {
+        let (mut parents, Snapshot { log, watermark, .. }) = (MissingParents::default(), self);
+        let saved: Vec<(ParentKey, Sequence)> = PARENTS_FILE.read_value(volume).unwrap_or_default();
+        for (key, sequence) in saved {
+            if !watermark.contains(key.origin, sequence) {
+                parents.insert_parent(key, sequence);
+            }
+        }
+        let range = LogRange { start: unflushed_start, end: log.end() };
+        // The recovery of the layout has just verified these frames.
+        for (_, frames) in log.scan_frames(range).map_while(Result::ok) {
+            frames.iter().for_each(|entry| parents.record_entry(entry, watermark));
+        }
+        if unflushed_start < self.layout.flushed_range().end
+            && let Err(error) = parents.save_to_file(volume)
+        {
+            tracing::warn!(%error, "the missing parents stay unsaved until the next flush");
+        }
+        parents
+    }
+}
+
 impl MissingParents {
+    /// Call before rows are flushed, because a start reads only the unflushed entries.
+    pub fn save_to_file(&self, volume: &Volume) -> StorageResult<()> {
+        if self.latest.is_empty() {
+            // The file rarely exists, and a start ignores its applied parents.
+            _ = volume.disk.remove_file(Directory::Log, PARENTS_FILE.name);
+            return Ok(());
+        }
+        PARENTS_FILE.write_value(volume, &Vec::from_iter(&self.latest))
+    }
+
     /// Call for each applied entry, with a `watermark` that includes it.
     pub fn record_entry(&mut self, entry: Entry<'_>, watermark: &VersionVector) {
         if entry.operation() != OperationKind::Update {
             return;
         }
+        // Without the separator, as in release 0.3.0, only the first parent was certainly read.
+        let read_count =
+            entry.iter_parents().position(|each| each == READ_PARENTS_END).unwrap_or(1);
         for (index, (origin, sequence)) in entry.iter_parents().enumerate() {
-            if watermark.contains(origin, sequence) {
-                continue;
+            if !watermark.contains(origin, sequence) {
+                let assistant_hash = RowKey::for_erase(entry.assistant()).assistant_hash;
+                let key = ParentKey { assistant_hash, origin, is_read: index < read_count };
+                self.insert_parent(key, sequence);
             }
-            let assistant_hash = RowKey::for_erase(entry.assistant()).assistant_hash;
-            let key = ParentKey { assistant_hash, origin, is_first_parent: index == 0 };
-            let previous = self.latest.get(&key).copied().unwrap_or_default();
-            if sequence > previous {
-                self.latest.insert(key, sequence);
-                self.by_sequence.remove(&(origin, previous, key));
-                self.by_sequence.insert((origin, sequence, key));
-            }
+        }
+    }
+
+    fn insert_parent(&mut self, key: ParentKey, sequence: Sequence) {
+        let previous = self.latest.get(&key).copied().unwrap_or_default();
+        if sequence > previous {
+            self.latest.insert(key, sequence);
+            self.by_sequence.remove(&(key.origin, previous, key));
+            self.by_sequence.insert((key.origin, sequence, key));
         }
     }
 
@@ -86,7 +138,7 @@ impl MissingParents {
         let awaited = (self.latest.range(ParentKey { assistant_hash, ..ParentKey::default() }..))
             .take_while(|(key, _)| key.assistant_hash == assistant_hash)
             // A session that fails over must not stop its assistant's reads in a cut-off region.
-            .filter(|(key, _)| key.is_first_parent || cluster.unreached_replicas.is_empty())
+            .filter(|(key, _)| key.is_read || cluster.unreached_replicas.is_empty())
             .find(|(key, _)| cluster.may_receive_entries(key.origin));
         let Some((&ParentKey { origin: incarnation, .. }, &sequence)) = awaited else {
             return Ok(());

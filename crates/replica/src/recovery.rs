@@ -20,7 +20,7 @@ use crate::{ReplicaConfig, Settings};
 
 pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Snapshot> {
     let mut log = open_log(volume)?;
-    let layout = loop {
+    let (layout, unflushed_start) = loop {
         match recover_layout(volume, config, &log) {
             Err(StorageError::Damaged(Damage::LogEntry(position))) => {
                 log = truncate_log(volume, &log, position)?;
@@ -59,18 +59,21 @@ pub(crate) fn recover_snapshot(volume: &Volume, config: &ReplicaConfig) -> Stora
     let mut keys = KeyTable::default();
     // After a failure the scrub worker reports the damage, and tries again until its repair.
     _ = keys.load_entries(&snapshot);
-    Ok(Snapshot { keys, ..snapshot })
+    let missing_parents = snapshot.recover_missing_parents(volume, unflushed_start);
+    Ok(Snapshot { keys, missing_parents, ..snapshot })
 }
 
+/// Also returns the end of the runs that the previous process had flushed.
 fn recover_layout(
     volume: &Volume,
     config: &ReplicaConfig,
     log: &LogReader,
-) -> StorageResult<Layout> {
+) -> StorageResult<(Layout, LogPosition)> {
     let mut row_runs = RunSet::<RowRun>::open(volume, Directory::Rows, log)?;
     finish_interrupted_purge(volume)?;
     let mut index_runs = RunSet::<IndexRun>::open(volume, Directory::Index, log)?;
-    let mut tail_start = get_end(&row_runs).max(get_end(&index_runs));
+    let flushed_end = get_end(&row_runs).max(get_end(&index_runs));
+    let mut tail_start = flushed_end;
     if log.end() - tail_start > 2 * config.settings.tail_bytes {
         // Too much for memory: write its rows now, and leave its index to the rebuild.
         tail_start = log.end();
@@ -106,7 +109,7 @@ fn recover_layout(
     if log.end() - tail_start >= config.settings.tail_bytes {
         layout.start_tail(log.end(), config);
     }
-    Ok(layout)
+    Ok((layout, flushed_end))
 }
 
 fn get_end<R: Run>(runs: &RunSet<R>) -> LogPosition {

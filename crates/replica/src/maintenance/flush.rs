@@ -15,6 +15,7 @@ impl Replica {
             return Ok(false);
         };
         let range = LogRange { start: rows.start(), end: next.start() };
+        snapshot.missing_parents.save_to_file(&self.volume)?;
         let create_writer = |directory| {
             RunWriter::create(&self.volume, directory, snapshot.log.get_coverage(range))
                 .map(|writer| writer.with_cache_policy(self.select_cache_policy()))

@@ -49,6 +49,7 @@ impl Replica {
         let mut response =
             self.execute_read(token, |attempt @ ReadAttempt { snapshot, .. }| {
                 require_blocking(mode)?;
+                snapshot.check_parents(assistant)?;
                 let memory = attempt.find_memory(assistant, id, mode)?;
                 let Some(&winner) = memory.heads.winner() else { return Ok(None) };
                 let mut rows = snapshot.rows().select_rows(

@@ -21,21 +21,19 @@ pub fn check_watermark(simulation: &Simulation, watermark: &VersionVector) {
 }
 
 /// A served update carries the state of its parent, so the parent's whole frame must be visible. A
-/// running origin still holds that frame. A replica forgets missing parents when it restarts.
+/// running origin still holds that frame.
 pub fn check_served_parents(
     simulation: &Simulation,
     node: usize,
     entry: Entry<'_>,
     watermark: &VersionVector,
 ) {
-    let recovered = &simulation.get_process(node).watermark_at_start;
-    let parents = (entry.iter_source_versions())
-        .filter(|version| {
-            version.is_update() && !recovered.contains(version.incarnation, version.sequence)
-        })
-        .filter_map(|version| {
-            simulation.model.find_entry(version.entry_id())?.iter_parents().next()
-        });
+    let updates = (entry.iter_source_versions().filter(|version| version.is_update()))
+        .filter_map(|version| simulation.model.find_entry(version.entry_id()));
+    let parents = updates.flat_map(|update| {
+        let separator_index = update.iter_parents().position(|(_, sequence)| sequence.0 == 0);
+        update.iter_parents().take(separator_index.unwrap_or(1))
+    });
     for (origin, sequence) in
         parents.filter(|&(origin, sequence)| !watermark.contains(origin, sequence))
     {

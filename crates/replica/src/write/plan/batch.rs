@@ -307,11 +307,14 @@ impl<'a> Planner<'a> {
         let stored = stored.filter(|_| operation != OperationKind::Add);
         let heads = stored.iter().flat_map(|stored| stored.heads.iter());
         let mut parents = self.list_parents(heads.map(|row| row.version));
-        if operation != OperationKind::Add && self.iter_session_parents().next().is_some() {
-            // The first parent of an update is superseded by it, so it must be one that it read.
-            if parents.is_empty() && operation == OperationKind::Update {
-                parents.push(Default::default());
-            }
+        // The first parent of an update is superseded by it, so it must be one that it read.
+        let has_session_parents = self.iter_session_parents().next().is_some();
+        if operation == OperationKind::Update
+            && (parents.len() > 1 || parents.is_empty() && has_session_parents)
+        {
+            parents.push(crate::missing_parents::READ_PARENTS_END);
+        }
+        if operation != OperationKind::Add {
             parents.extend(self.iter_session_parents());
         }
         // An update contains the state that it read, so even a late one has a greater version.
