@@ -40,9 +40,6 @@ async def test_import_whose_text_is_gone_is_reported_as_its_loser(module_cluster
         assert loser_names == {first.name, second.name} - {memory["text"]}
 
 
-@mark_known_issue(
-    "a merging update decides anew between concurrent imports", is_deterministic=False
-)
 async def test_erasure_keeps_text_of_concurrently_imported_memory(module_cluster):
     client, writers = ApiClient(module_cluster, "erasure"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
@@ -59,6 +56,24 @@ async def test_erasure_keeps_text_of_concurrently_imported_memory(module_cluster
     actual = await client.get_memory(writers[2], "drink")
     with check_promise():
         assert (actual["text"], actual["etag"]) == (expected["text"], expected["etag"])
+
+
+@mark_known_issue("an update of the embedding protects only an imported text from imports")
+async def test_replacing_import_keeps_embedding_update_of_added_memory(module_cluster):
+    client, (first, second, _) = ApiClient(module_cluster, "added"), module_cluster.replicas[::2]
+    embedding = [1.0] * DIMENSION
+    async with partition_regions(module_cluster):
+        added = await client.commit_write(first, "POST", "memories", {"text": "tea"})
+        memory_id = added["id"]
+        await client.patch_memory(
+            first, memory_id, {"embedding": embedding}, if_match=added["etag"]
+        )
+        await import_memory(client, second, id=memory_id)
+        etag = (await client.get_memory(second, memory_id))["etag"]
+        await import_memory(client, second, id=memory_id, text="coffee", replaces=etag)
+    memory = await client.get_memory(first, f"{memory_id}?include_embedding=true")
+    with check_promise():
+        assert memory["embedding"] == embedding
 
 
 async def repeat_add(client, first, second):

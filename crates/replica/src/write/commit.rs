@@ -305,7 +305,11 @@ impl Replica {
             }
             // A held version can equal the clock's reading, and each write takes longer than this.
             clock_time = clock_time + Duration::from_nanos(1);
-            let timestamp = draft.timing.key_timestamp().unwrap_or(clock_time);
+            let timestamp = match request.action {
+                // Each entry then directly follows its base, and overtakes no later update.
+                crate::WriteAction::Merge(_) => Timestamp(0),
+                _ => draft.timing.key_timestamp().unwrap_or(clock_time),
+            };
             draft.builder.set_default_date(date_offset.convert_timestamp(timestamp));
             let frame = draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
             for (entry, key) in frame.iter().zip(draft.written_keys) {
