@@ -8,6 +8,8 @@
 
 **Fix.** The put's frame ends with a merging update that stores the later fields in the new generation (`plan/late_put.rs`). The merge order is unchanged, so replicas of 0.3.0 derive the same state. A write that overrides a value with a later timestamp is now always reported. It lists `UPDATED_AT` among its lost fields, which lets the index of conflicts find it by its row.
 
+A later update of only the embedding is kept too, by a put or an update that has the same text. With another text, that embedding would make searches find the memory by words that it no longer has, so it is dropped and reported (C4).
+
 **Rejected.** A refusal leaves a first attempt that wins later. A put that is stored as an update of the old generation loses to an earlier delete or erase that its replica lacks. A late delete that changes nothing would be acknowledged and leave its text searchable.
 
 **Open.** An attempt on a replica that lacks the update still wins, with a report, unless another attempt meets the update. Fixing that needs a merge across generations, which changes stored answers and can need purged content.

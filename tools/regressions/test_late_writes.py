@@ -267,18 +267,28 @@ async def test_late_put_without_embedding_is_refused_despite_a_later_patch(tmp_p
         assert response.code == "embedding_mismatch"
 
 
-@mark_known_issue("A late put keeps an embedding only with a later text.")
-async def test_late_put_of_the_same_text_keeps_a_later_embedding(tmp_path):
+async def test_late_write_of_the_same_text_keeps_a_later_embedding(tmp_path):
     embedding = [1.0] * DIMENSION
+    operations = {
+        "built-in": {"op": "put"},
+        "put": {"op": "put", "embedding": [-1.0] * DIMENSION},
+        "update": {"op": "update", "embedding": [-1.0] * DIMENSION},
+    }
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
-        client, replica = ApiClient(cluster), cluster.replicas[0]
-        etag = (await client.put_memory(replica, "m", "first"))["etag"]
-        key = await client.create_timestamped_key(replica)
-        await client.patch_memory(replica, "m", {"embedding": embedding}, if_match=etag)
-        await client.put_memory(replica, "m", "first", idempotency_key=key)
-        memory = await client.get_memory(replica, "m?include_embedding=true")
-        with check_promise():
-            assert memory["embedding"] == embedding
+        for assistant, operation in operations.items():
+            client, replica = ApiClient(cluster, assistant), cluster.replicas[0]
+            etag = (await client.put_memory(replica, "m", "first"))["etag"]
+            key = await client.create_timestamped_key(replica)
+            update = await client.patch_memory(
+                replica, "m", {"embedding": embedding}, if_match=etag
+            )
+            batch = [operation | {"id": "m", "text": "first", "metadata": {"late": True}}]
+            [late] = (await client.commit_batch(replica, batch, idempotency_key=key))["receipts"]
+
+            memory = await client.get_memory(replica, "m?include_embedding=true")
+            assert (memory["embedding"], memory["metadata"]) == (embedding, {"late": True})
+            assert late["superseded"], assistant
+            assert await list_conflicts(client, replica) == [(late["sequence"], update["sequence"])]
 
 
 async def test_kept_update_that_a_session_replaces_knowingly_is_not_reported(tmp_path):

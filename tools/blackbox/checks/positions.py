@@ -34,6 +34,17 @@ def list_positions(entry: Entry, field: str) -> set[Position]:
     return {(generation, text, timestamp) for text in texts}
 
 
+def can_keep_embedding(entry: Entry, update: Entry) -> bool:
+    """Whether `update` later wrote only an embedding, for the text that the update `entry` has."""
+    text = entry.change.operation.get("text") if entry.change and entry.op == "update" else None
+    return (
+        list_written_fields(update) & {"text", "embedding"} == {"embedding"}
+        and entry.version[0] == update.version[0]
+        and entry.write_timestamp < update.write_timestamp < entry.timestamp
+        and any(state.body["text"] == text for state in update.states)
+    )
+
+
 def list_overridden_fields(winner: Entry, loser: Entry, is_certain: bool = False) -> set[str]:
     """Unless `is_certain`, includes ties and the fields whose order the history does not show."""
     if loser.op == "erase" or winner is loser:
@@ -48,7 +59,8 @@ def list_overridden_fields(winner: Entry, loser: Entry, is_certain: bool = False
         creations = [state.creation_timestamp for state in loser.states] or [loser.timestamp]
         is_hidden = combine(each < winner.timestamp for each in creations)
         return set(list_written_fields(loser)) if is_hidden else set()
-    return {
+    kept = {"embedding"} if not is_certain and can_keep_embedding(loser, winner) else set()
+    return kept | {
         field
         for field in list_written_fields(winner) | list_written_fields(loser)
         if winner.op != "add"

@@ -136,9 +136,14 @@ impl WriteSummary {
             && self.find_replaced_generation() <= Some(self.version.generation)
     }
 
-    /// Whether this is a late put that started its generation, but kept a later value of `field`.
+    /// Whether this is a late put that started its generation, or a late update that wrote its
+    /// text, but kept a later value of `field`.
     pub(super) fn keeps_field(&self, field: FieldId) -> bool {
-        !self.version.is_update() && self.is_late(field) && !self.is_late(FieldId::ROOT)
+        let has_new_position = !self.version.is_update()
+            || field == FieldId::EMBEDDING
+                && self.writes_field(FieldId::TEXT)
+                && self.find_replaced_position(field) < Some(self.get_position(field));
+        has_new_position && self.is_late(field) && !self.is_late(FieldId::ROOT)
     }
 
     /// Whether this attempt arrived superseded in `field`.

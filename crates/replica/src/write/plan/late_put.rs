@@ -21,21 +21,38 @@ impl Planner<'_> {
         operations: impl Iterator<Item = OperationFields<'a>>,
         targets: &'t BTreeMap<&'a str, Target<'_>>,
     ) -> BTreeMap<&'a str, Record<'t>> {
-        let replacements = operations.filter(|operation| operation.kind != OperationKind::Update);
-        let mut last_kinds = BTreeMap::<&str, OperationKind>::new();
-        last_kinds.extend(replacements.filter_map(|each| Some((each.id?, each.kind))));
-        (last_kinds.into_iter().filter(|(_, kind)| *kind == OperationKind::Put))
-            .filter_map(|(id, _)| Some((id, self.select_later_fields(&targets[id])?)))
+        // The text of each last put, unless an update of the batch replaces it or its embedding.
+        let mut puts = BTreeMap::new();
+        for operation in operations {
+            let Some(id) = operation.id else { continue };
+            if operation.kind == OperationKind::Put {
+                puts.insert(id, operation.text);
+            } else if operation.kind == OperationKind::Delete {
+                puts.remove(id);
+            } else if operation.text.is_some() || operation.embedding.is_some() {
+                puts.entry(id).and_modify(|text| *text = None);
+            }
+        }
+        (puts.into_iter())
+            .filter_map(|(id, text)| Some((id, self.select_later_fields(&targets[id], text)?)))
             .collect()
     }
 
     /// Returns the state of `target` with only the revisions that a put must keep, if there are any.
-    /// Its ancestor is that put.
-    fn select_later_fields<'t>(&self, target: &'t Target<'_>) -> Option<Record<'t>> {
+    /// Its ancestor is that put. A later embedding of an earlier text is kept if the put has that `text`.
+    fn select_later_fields<'t>(
+        &self,
+        target: &'t Target<'_>,
+        text: Option<&str>,
+    ) -> Option<Record<'t>> {
         let timestamp = self.draft.timing.key_timestamp();
         let timestamp = timestamp.filter(|_| self.has_later_update(&target.memory))?;
         let mut later = target.to_record()?;
+        let embedding = later.fields.revisions.get_revision(FieldId::EMBEDDING);
         later.fields.revisions = later.fields.revisions.select_later_than(timestamp);
+        if embedding.timestamp > timestamp && text == Some(later.fields.text) {
+            later.fields.revisions.record_write([FieldId::EMBEDDING], embedding);
+        }
         later.ancestor = Some(Ancestor { generation: timestamp, creation: timestamp });
         (!list_kept_fields(&later).is_empty()).then_some(later)
     }

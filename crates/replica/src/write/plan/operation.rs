@@ -62,6 +62,12 @@ pub(super) fn apply_update<'a>(
     fields.revisions.record_write(written.iter().copied().chain(embedding), revision);
     if let Some(later_state) = later_state {
         tracing::debug!("keeping fields that are later than a repeated update");
+        let embedding = later_state.revisions.get_revision(FieldId::EMBEDDING);
+        if embedding.timestamp > revision.timestamp && operation.text == Some(later_state.text) {
+            fields.embedding_kind = later_state.embedding_kind;
+            fields.embedding_bytes = later_state.embedding_bytes.clone();
+            fields.revisions.record_write([FieldId::EMBEDDING], embedding);
+        }
         fields = Fields::merge_states(&[later_state, fields]);
     }
     if written.contains(&FieldId::EMBEDDING) {
