@@ -196,15 +196,31 @@ def test_opaque_key_keeps_its_time_while_an_attempt_is_in_doubt():
 
 
 @pytest.mark.parametrize("has_precise_sample", [False, True])
-def test_slow_response_does_not_backdate_the_next_key(has_precise_sample):
+@pytest.mark.parametrize("response_delay_s", [0.015, 0.4])
+def test_slow_response_does_not_backdate_the_next_key(has_precise_sample, response_delay_s):
     simulation = Simulation()
     if has_precise_sample:
         simulation.run_write(["ok"])
-    simulation.response_delay_s = 0.4
+    simulation.response_delay_s = response_delay_s
     simulation.run_write(["ok"])
     started_at_ns = 10**18 + round(simulation.time * 1e9)
     simulation.run_write(["ok"])
     assert parse_timestamp(simulation.attempts[0]["Idempotency-Key"]) >= started_at_ns
+
+
+def test_lead_of_keys_does_not_grow_with_the_latency_of_writes():
+    simulation = Simulation()
+
+    def commit_slowly():
+        simulation.time += 0.015
+        yield "ok"
+
+    for _ in range(800):
+        started_at_ns = 10**18 + round(simulation.time * 1e9)
+        simulation.run_write(commit_slowly())
+        lead_ns = parse_timestamp(simulation.attempts[0]["Idempotency-Key"]) - started_at_ns
+        assert 0 <= lead_ns < MILLISECOND
+    assert simulation.status_request_count == 3
 
 
 def test_erase_delete_by_filter_and_new_key_fetch_the_time():
@@ -327,7 +343,7 @@ def test_error_reports_a_replica_answer_rather_than_a_connection_failure():
 def test_server_time_is_fetched_when_stale_even_if_the_status_is_forbidden():
     simulation = Simulation()
     simulation.status_result = "forbidden"
-    for idle_seconds, expected_count in [(0, 1), (4, 1), (4, 1), (6, 2)]:
+    for idle_seconds, expected_count in [(0, 1), (4, 1), (4, 2), (6, 3)]:
         simulation.time += idle_seconds
         simulation.run_write(["ok"])
         assert simulation.status_request_count == expected_count

@@ -28,6 +28,8 @@ pub(crate) struct WriteAttempts {
     /// Empty before the first attempt, unless the caller has chosen it.
     key: HeaderValue,
     pub timestamp: Timestamp,
+    /// Bounds the timestamps of the writes that were acknowledged before the call.
+    pub min_timestamp: Timestamp,
     /// `None` for a request outside a session.
     pub session_timestamp: Option<LatestKeyTimestamp>,
     is_generated: bool,
@@ -48,6 +50,7 @@ impl WriteAttempts {
         let is_opaque = matches!(parsed_key, Some(Ok(None)));
         Self {
             timestamp: parsed_key.and_then(Result::ok).flatten().unwrap_or_default(),
+            min_timestamp: Timestamp(0),
             session_timestamp: None,
             is_generated: key.is_none(),
             is_opaque,
@@ -67,9 +70,10 @@ impl WriteAttempts {
     pub fn start_attempt(&mut self, server_time: Timestamp, token_timestamp: Timestamp) -> Attempt {
         let mut is_first = false;
         if self.can_replace_key() {
+            let preceding = token_timestamp.max(self.min_timestamp);
             is_first = self.required_timestamp.is_none();
             self.timestamp = (self.required_timestamp.take())
-                .unwrap_or_else(|| choose_request_timestamp(server_time, token_timestamp));
+                .unwrap_or_else(|| choose_request_timestamp(server_time, preceding));
             match &self.session_timestamp {
                 Some(latest) if is_first => {
                     self.timestamp = advance_key_timestamp(latest, self.timestamp)

@@ -194,6 +194,11 @@ impl Cluster {
         estimate.estimate_time(Instant::now())
     }
 
+    pub fn compute_min_timestamp(&self, started_at: Instant) -> Timestamp {
+        let estimate = self.time_estimate.lock().expect("refresh_server_time has succeeded");
+        estimate.compute_min_timestamp(started_at)
+    }
+
     /// Whether the call from `started_at` must fetch `Recall-Time` before it chooses a timestamp.
     pub fn needs_server_time(&self, started_at: Instant, requires_new_sample: bool) -> bool {
         let estimate = *self.time_estimate.lock();
@@ -218,8 +223,9 @@ impl Cluster {
         let response = endpoint.send_request(connection, request.class, http_request).await?;
         let (head, frames) = response.into_parts();
         if let Some(time) = parse_integer_header(&head.headers, headers::TIME) {
-            let mut estimate = self.time_estimate.lock();
-            *estimate = Some(TimeEstimate::from_sample(*estimate, Timestamp(time), sent_at));
+            let (mut estimate, is_write) = (self.time_estimate.lock(), request.attempts.is_some());
+            *estimate =
+                Some(TimeEstimate::from_sample(*estimate, Timestamp(time), sent_at, is_write));
         } else if request.requires_time
             && matches!(head.status, StatusCode::OK | StatusCode::FORBIDDEN)
         {

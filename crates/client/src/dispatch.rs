@@ -44,6 +44,9 @@ pub(crate) async fn dispatch_in_call<B: FromBody>(
     if request.attempts.is_some() && cluster.needs_server_time(started_at, requires_new_sample) {
         Box::pin(refresh_server_time(client, started_at, requires_new_sample)).await?;
     }
+    if let Some(attempts) = &request.attempts {
+        attempts.lock().min_timestamp = cluster.compute_min_timestamp(started_at);
+    }
     Dispatch::new(client, request).run_until(started_at + cluster.options.timeout).await
 }
 

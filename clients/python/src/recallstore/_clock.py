@@ -20,35 +20,48 @@ class ServerClock:
         """The replicas' time, and the monotonic time of the same instant."""
         self._requested_at = -math.inf
         """The start of the latest request with a sample. The estimate is not below that time."""
-        self._precise_at = -math.inf
-        """The arrival of the last sample with a short round trip, unless another contradicts it."""
+        self._upper_bound = 0, 0.0
+        """A time that the replicas had not passed, and the monotonic time of the same instant."""
+        self._upper_bound_expires_at = -math.inf
         self._lock = ProcessLocalLock()
 
-    def record_sample(self, server_time_ns: int, sent_at: float) -> None:
+    def record_sample(self, server_time_ns: int, sent_at: float, *, is_write: bool) -> None:
         """Records the `Recall-Time` of a request that was sent at `sent_at`."""
         with self._lock:
             now = self._monotonic_clock()
             is_precise = now - sent_at <= MAX_PRECISE_ROUND_TRIP_S
+            if server_time_ns > self._compute_upper_bound(now):
+                self._upper_bound_expires_at = -math.inf
+            # A write waits for the time of its key, so its sample would raise each bound further.
+            is_renewal = not is_write and now > self._upper_bound_expires_at
+            if (is_precise and is_renewal) or server_time_ns < self._compute_upper_bound(sent_at):
+                self._upper_bound = server_time_ns, sent_at
+                self._upper_bound_expires_at = now + MAX_SAMPLE_AGE_S if is_precise else -math.inf
             # A slow or reordered sample only bounds the time.
             if self._estimate and (not is_precise or sent_at < self._requested_at):
                 expected_ns = self._estimate_time(now)
                 upper_bound_ns = server_time_ns + round((now - sent_at) * 1e9)
                 server_time_ns = min(max(expected_ns, server_time_ns), upper_bound_ns)
-                if server_time_ns != expected_ns:
-                    self._precise_at = -math.inf
-            if is_precise:
-                self._precise_at = now
             self._estimate = server_time_ns, now
             self._requested_at = max(self._requested_at, sent_at)
 
     def covers_call(self, started_at: float, requires_new_sample: bool) -> bool:
-        """Whether the estimate has reached the replicas' time at `started_at`.
+        """Whether a key can reach the replicas' time at `started_at` without a further sample.
 
-        Unless `requires_new_sample` is set, it may lag by `MAX_PRECISE_ROUND_TRIP_S`.
+        Unless `requires_new_sample` is set, it may exceed the time by `MAX_PRECISE_ROUND_TRIP_S`.
         """
         with self._lock:
-            is_precise = self._monotonic_clock() - self._precise_at <= MAX_SAMPLE_AGE_S
-            return self._requested_at >= started_at or (is_precise and not requires_new_sample)
+            has_bound = self._monotonic_clock() <= self._upper_bound_expires_at
+            return self._requested_at >= started_at or (has_bound and not requires_new_sample)
+
+    def compute_min_timestamp(self, started_at: float) -> int:
+        """Returns what a key must exceed to follow all writes before the call at `started_at`."""
+        with self._lock:
+            return 0 if self._requested_at >= started_at else self._compute_upper_bound(started_at)
+
+    def _compute_upper_bound(self, now: float) -> int:
+        server_time_ns, sent_at = self._upper_bound
+        return server_time_ns + round((now - sent_at) * 1e9)
 
     def _estimate_time(self, now: float) -> int:
         assert self._estimate, "`synchronize_clock` has succeeded"

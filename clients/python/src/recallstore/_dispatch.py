@@ -59,6 +59,7 @@ class Dispatcher:
         self.budgets.record_request(self.clock())
         if request.write:
             yield from self.synchronize_clock(started_at, request.requires_new_time_sample)
+            request.write.min_timestamp_ns = self.server_clock.compute_min_timestamp(started_at)
         return (yield from Dispatch(self, request, started_at + self.timeout_s).run_attempts())
 
     def synchronize_clock(self, started_at: float, requires_new_sample: bool) -> Steps[None]:
@@ -249,7 +250,9 @@ class Dispatch:
         if isinstance(result, Response):
             time_ns = result.parse_integer_header(b"recall-time")
             if time_ns is not None:
-                self._dispatcher.server_clock.record_sample(time_ns, started_at)
+                self._dispatcher.server_clock.record_sample(
+                    time_ns, started_at, is_write=bool(write)
+                )
         outcome = self._dispatcher.record_result(self._request, endpoint, result, is_late=False)
         if not isinstance(outcome, ErrorDetail):
             endpoint.health[self._class].record_latency(now - started_at)

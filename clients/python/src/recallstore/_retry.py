@@ -31,6 +31,8 @@ class WriteAttempts:
         """The attempts that were started and not refused."""
         self.token_timestamp_ns = 0
         """The timestamp of the token that every attempt sends."""
+        self.min_timestamp_ns = 0
+        """Bounds the timestamps of the writes that were acknowledged before the call."""
         self._is_generated = key is None
         self._has_fixed_timestamp = key_timestamp_ns is not None
         self._is_opaque = key is not None and key_timestamp_ns is None
@@ -53,7 +55,8 @@ class WriteAttempts:
         is_first = False
         if self.can_change_key():
             is_first = required_timestamp is None
-            self.timestamp_ns = self._draw_timestamp(self.token_timestamp_ns, required_timestamp)
+            preceding_ns = max(self.token_timestamp_ns, self.min_timestamp_ns)
+            self.timestamp_ns = self._draw_timestamp(preceding_ns, required_timestamp)
             if self._is_generated:
                 self.key = generate_key(self.timestamp_ns)
         headers = [(b"Idempotency-Key", encode_header("idempotency_key", self.key))]

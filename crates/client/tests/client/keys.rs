@@ -125,6 +125,22 @@ async fn slow_response_does_not_backdate_the_next_key() {
 }
 
 #[tokio::test]
+async fn key_covers_the_round_trip_of_a_fast_response() {
+    const DELAY: Duration = Duration::from_millis(10);
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let search = spawn_search(&session);
+    let request = replica.receive_request().await;
+    tokio::time::sleep(DELAY).await;
+    request.send_success("a");
+    search.await.unwrap().unwrap();
+    let _write = spawn_write(&session);
+    let key_time = Timestamp(replica.receive_request().await.get_key_time());
+    // On a loaded machine the response is slow, and the client fetches the time instead.
+    let has_new_sample = replica.status_request_count.load(Ordering::Relaxed) > 0;
+    assert!(has_new_sample || key_time >= Timestamp(SERVER_TIME) + DELAY);
+}
+
+#[tokio::test]
 async fn key_is_later_than_that_of_a_cancelled_write() {
     let ([mut replica], session) = start_replicas(build_untimed_options());
     let write = spawn_write(&session);
