@@ -70,7 +70,6 @@ async def replace_ca(cluster):
     await wait_for_new_client(cluster)
 
 
-@mark_known_issue("the Python client reads the CA file once")
 async def test_python_client_connects_after_replacement_of_ca(https_cluster, wait_for_promise):
     with open_https_client(https_cluster) as client:
         await https_cluster.wait_until("first read", lambda: not get_read_error(client))
@@ -82,15 +81,18 @@ async def test_python_client_connects_after_replacement_of_ca(https_cluster, wai
         await wait_for_promise(assert_client_reads)
 
 
-@mark_known_issue("the MCP server reads the CA file once")
-async def test_mcp_server_connects_after_replacement_of_ca(https_cluster):
-    endpoints = https_cluster.transport.endpoints
+def open_mcp_host(cluster):
+    endpoints = cluster.transport.endpoints
     server = StdioServerParameters(
-        command=str(https_cluster.binary),
-        args=["mcp", f"--assistant={ASSISTANT}", f"--ca-cert={get_ca_path(https_cluster)}"],
+        command=str(cluster.binary),
+        args=["mcp", f"--assistant={ASSISTANT}", f"--ca-cert={get_ca_path(cluster)}"],
         env={"RECALLSTORE_URL": endpoints.urls["r1-1"], "RECALLSTORE_API_KEY": endpoints.api_key},
     )
-    async with Client(server, read_timeout_seconds=https_cluster.options.timeout_s) as host:
+    return Client(server, read_timeout_seconds=cluster.options.timeout_s)
+
+
+async def test_mcp_server_connects_after_replacement_of_ca(https_cluster):
+    async with open_mcp_host(https_cluster) as host:
         await host.list_tools()
         await replace_ca(https_cluster)
         result = await host.call_tool("add_memory", {"text": "tea"})
@@ -117,16 +119,27 @@ async def test_certificate_without_host_is_not_loaded(https_cluster, wait_for_pr
     await wait_for_promise(assert_new_client_reads)
 
 
-@mark_known_issue("a client keeps a token whose signature is refused")
 async def test_session_continues_after_replacement_of_token_key(tmp_path):
-    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+    async with (
+        run_cluster(tmp_path, replicas_per_region=2) as cluster,
+        open_mcp_host(cluster) as host,
+    ):
+        errors = []
+
+        async def add_through_mcp():
+            result = await host.call_tool("add_memory", {"text": "tea"})
+            errors.extend([str(result.content)] * bool(result.is_error))
+            return not result.is_error
+
+        await cluster.wait_until("first add", add_through_mcp)
         client = open_python_client(cluster, cluster.replicas[0])
         client.add_memory(ASSISTANT, "tea")
         token_key = secrets.token_urlsafe(32)
         for replica in cluster.replicas:
             (replica.directory / "token.key").write_text(token_key)
         await cluster.restart_in_turn()
-        # One error may tell the caller that the session has ended.
-        get_read_error(client)
-        with check_promise():
-            assert not (error := get_read_error(client)), str(error)
+
+        assert get_read_error(client).code == "invalid_token"
+        assert not (error := get_read_error(client)), str(error)
+        await cluster.wait_until("add in a new session", add_through_mcp)
+        assert sum("Recall-Token" in error for error in errors) == 1, errors

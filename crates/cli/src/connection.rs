@@ -102,6 +102,7 @@ impl ClientArguments {
             self.ca_certificate_file.as_deref().or(cluster.map(LocalCluster::ca_certificate_file));
         let options = ClientOptions {
             ca_certificates_pem: ca_certificate_file.map(read_file).transpose()?.map(Vec::from),
+            ca_certificate_file: ca_certificate_file.map(Path::to_owned),
             timeout: self.timeout(),
             // A stopped cluster is reported within a second.
             max_round_count: 6,

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::attempts::Attempt;
 use crate::body::{FromBody, OpenBody};
 use crate::budget::AttemptBudgets;
 use crate::clock::TimeEstimate;
-use crate::connection::{Connection, ConnectionPool, TlsConnectors};
+use crate::connection::{Authorities, Connection, ConnectionPool};
 use crate::dispatch::dispatch_request;
 use crate::endpoint::{Endpoint, parse_integer_header};
 use crate::request::Request;
@@ -32,6 +33,8 @@ const MAX_DURATION: Duration = Duration::from_hours(24);
 pub struct ClientOptions {
     /// The certificate authorities that `https` URLs are verified against.
     pub ca_certificates_pem: Option<Vec<u8>>,
+    /// The source of `ca_certificates_pem`. Each new connection uses its current content.
+    pub ca_certificate_file: Option<PathBuf>,
     /// Limit for one call, with all of its attempts.
     pub timeout: Duration,
     /// How often a call may fail on every replica before it ends ahead of `timeout`.
@@ -54,6 +57,7 @@ impl Default for ClientOptions {
     fn default() -> Self {
         Self {
             ca_certificates_pem: None,
+            ca_certificate_file: None,
             timeout: Duration::from_secs(10),
             max_round_count: u32::MAX,
             hedge_delay: Duration::from_millis(20),
@@ -97,7 +101,9 @@ impl Client {
                  but one is {longest:?}"
             )));
         }
-        let tls = options.ca_certificates_pem.as_deref().map(TlsConnectors::new).transpose()?;
+        let tls = (options.ca_certificates_pem.as_deref())
+            .map(|pem| Authorities::new(pem, options.ca_certificate_file.clone()))
+            .transpose()?;
         let (mut endpoints, mut region_ranges) = (Vec::new(), Vec::new());
         for urls in regions {
             let start = endpoints.len();

@@ -47,7 +47,15 @@ pub(crate) async fn dispatch_in_call<B: FromBody>(
     if let Some(attempts) = &request.attempts {
         attempts.lock().min_timestamp = cluster.compute_min_timestamp(started_at);
     }
-    Dispatch::new(client, request).run_until(started_at + cluster.options.timeout).await
+    let result =
+        Dispatch::new(client, request).run_until(started_at + cluster.options.timeout).await;
+    // The caller is told once, as after a new token key, and a new session begins.
+    if let (Err(error), Some(session_token)) = (&result, &request.session_token)
+        && error.refusal_code() == Some(ErrorCode::InvalidToken)
+    {
+        session_token.discard_parts(request.token.as_ref());
+    }
+    result
 }
 
 pub(crate) async fn refresh_server_time(

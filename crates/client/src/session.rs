@@ -337,13 +337,15 @@ impl Session {
         let writes = &self.client.cluster.unresolved_writes;
         let find_write = || writes.lock().find_write(write_set);
         while let Some(write) = find_write() {
-            let repeat = write.request.to_repeat();
+            let mut repeat = write.request.to_repeat();
+            // The caller does not see a refusal of the repeat, so that must not change a token.
+            let original_token = repeat.session_token.take();
             match dispatch_in_call::<Bytes>(&self.client, &repeat, started_at).await {
                 Ok(body) => {
                     let WriteResponse { token } =
                         parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)?;
                     // The updates of both sessions must wait for the write from now on.
-                    for session_token in repeat.session_token.iter().chain([&self.token]) {
+                    for session_token in original_token.iter().chain([&self.token]) {
                         session_token.merge_response(None, &token);
                     }
                 }

@@ -33,6 +33,13 @@ impl SessionToken {
         self.0.lock().clone()
     }
 
+    pub(crate) fn discard_parts(&self, refused: Option<&HeaderValue>) {
+        let mut current = self.0.lock();
+        let is_kept = |text: &&str| as_text(refused).split(',').all(|other| other != *text);
+        let kept = Vec::from_iter(as_text(current.as_ref()).split(',').filter(is_kept)).join(",");
+        *current = parse_header(&kept).filter(|header| !header.is_empty());
+    }
+
     /// Replaces the tokens in `sent` by `received`, which includes them, and keeps all others.
     pub(crate) fn merge_response(&self, sent: Option<&HeaderValue>, received: &str) {
         let sent = as_text(sent);

@@ -57,7 +57,7 @@ class BaseClient(Generic[Transport]):
             raise ValueError(f"max_concurrency is {max_concurrency}, but must be at least 1")
         settings = load_settings(urls, api_key, directory, region, ca_file)
         self._session = Session(Dispatcher(settings, timeout), SessionToken(token), durability)
-        options = TransportOptions(settings.ssl_context, max_concurrency, timeout)
+        options = TransportOptions(settings.authority, max_concurrency, timeout)
         self._transport: Transport = self._transport_type(options)
         self._owns_transport = True
 

@@ -419,7 +419,13 @@ class Session:
             request.headers += build_token_headers(sent_parts)
         if request.write:
             request.write.token_timestamp_ns = find_latest_timestamp(sent_parts)
-        envelope, body = yield from self.dispatcher.dispatch_request(request, started_at)
+        try:
+            envelope, body = yield from self.dispatcher.dispatch_request(request, started_at)
+        except RefusedError as error:
+            # The caller is told once, as after a new token key, and a new session begins.
+            if error.code == "invalid_token":
+                self.token.discard_parts(sent_parts)
+            raise
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())
         if envelope.error and envelope.error.code == "session_write_lost":

@@ -2,7 +2,6 @@
 
 import ipaddress
 import os
-import ssl
 import tomllib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -10,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import urlsplit
 
+from recallstore._authority import AuthorityFile
 from recallstore._inputs import encode_header
 
 Urls = str | Sequence[str] | Mapping[str, str | Sequence[str]]
@@ -28,7 +28,7 @@ class Settings:
     address_groups: list[list[Address]]
     """In failover order. The replicas of one group are equally near."""
     authorization: bytes = field(repr=False)
-    ssl_context: ssl.SSLContext | None
+    authority: AuthorityFile | None
     """`None` selects the system's certificate store."""
 
 
@@ -60,8 +60,8 @@ def load_settings(
     if not groups:
         raise ValueError("urls is empty, but must name at least one replica")
     uses_tls = any(address.scheme == b"https" for group in groups for address in group)
-    ssl_context = ssl.create_default_context(cafile=ca_file) if uses_tls and ca_file else None
-    return Settings(groups, b"Bearer " + encode_header("api_key", api_key.strip()), ssl_context)
+    authority = AuthorityFile(ca_file) if uses_tls and ca_file else None
+    return Settings(groups, b"Bearer " + encode_header("api_key", api_key.strip()), authority)
 
 
 def read_members(directory: Path) -> tuple[dict[str, list[str]], Path]:

@@ -35,6 +35,10 @@ class SessionToken:
         with self._lock:
             self.parts = (*[part for part in self.parts if part not in replaced], received)
 
+    def discard_parts(self, refused_parts: tuple[bytes, ...]) -> None:
+        with self._lock:
+            self.parts = tuple(part for part in self.parts if part not in refused_parts)
+
 
 def count_sendable_parts(parts: tuple[bytes, ...]) -> int:
     """Returns how many of the first `parts` fit in one request. A merge needs at least two."""

@@ -15,6 +15,7 @@ from typing import Any, Generic, NamedTuple, TypeVar, cast
 import httpcore2
 
 from recallstore._attempt_groups import TaskAttemptGroup, ThreadAttemptGroup
+from recallstore._authority import AuthorityFile
 from recallstore._cancellation import raise_if_cancelled
 from recallstore._errors import UnavailableError
 from recallstore._settings import Address
@@ -33,7 +34,7 @@ Connection = TypeVar("Connection", httpcore2.HTTPConnection, httpcore2.AsyncHTTP
 
 @dataclass(frozen=True)
 class TransportOptions:
-    ssl_context: ssl.SSLContext | None
+    authority: AuthorityFile | None
     max_concurrency: int
     timeout_s: float
 
@@ -50,7 +51,7 @@ class ConnectionPool(Generic[Connection]):
 
     def __init__(self, connection_type: type[Connection], options: TransportOptions) -> None:
         self._connection_type: type[Connection] = connection_type
-        self._ssl_context = options.ssl_context
+        self._authority = options.authority
         self._idle: dict[Address, list[Connection]] = defaultdict(list)
 
     def take_connection(self, address: Address) -> Connection:
@@ -58,7 +59,8 @@ class ConnectionPool(Generic[Connection]):
             return self._idle[address].pop()
         except IndexError:
             origin = build_url(address, b"/").origin
-            return self._connection_type(origin, ssl_context=self._ssl_context)
+            ssl_context = self._authority.load_context() if self._authority else None
+            return self._connection_type(origin, ssl_context=ssl_context)
 
     def release_connection(self, address: Address, connection: Connection) -> None:
         if connection.is_available():

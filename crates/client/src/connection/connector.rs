@@ -1,8 +1,10 @@
 //! Opens TCP and TLS streams to one replica.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use recallstore_api::{ReplicaUrl, is_loopback_host};
 use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
@@ -22,13 +24,13 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 
 /// Two configurations that differ only in the protocols which they offer.
 #[derive(Clone)]
-pub(crate) struct TlsConnectors {
+struct TlsConnectors {
     http1: TlsConnector,
     http2: TlsConnector,
 }
 
 impl TlsConnectors {
-    pub fn new(ca_certificates_pem: &[u8]) -> Result<Self, Error> {
+    fn new(ca_certificates_pem: &[u8]) -> Result<Self, Error> {
         let mut roots = rustls::RootCertStore::empty();
         // After a byte order mark, the parser would silently skip the first certificate.
         let pem =
@@ -56,6 +58,32 @@ impl TlsConnectors {
     }
 }
 
+/// The trusted certificate authorities, which follow the changes of their file.
+#[derive(Clone)]
+pub(crate) struct Authorities {
+    file: Option<PathBuf>,
+    /// The PEM text, and the connectors that trust it.
+    loaded: Arc<Mutex<(Vec<u8>, TlsConnectors)>>,
+}
+
+impl Authorities {
+    pub fn new(pem: &[u8], file: Option<PathBuf>) -> Result<Self, Error> {
+        Ok(Self { file, loaded: Arc::new(Mutex::new((pem.to_vec(), TlsConnectors::new(pem)?))) })
+    }
+
+    /// Keeps the previous connectors if the file is unusable, or is a pipe.
+    fn load_connectors(&self) -> TlsConnectors {
+        let mut loaded = self.loaded.lock();
+        if let Some(Ok(pem)) = self.file.as_ref().filter(|file| file.is_file()).map(std::fs::read)
+            && pem != loaded.0
+            && let Ok(connectors) = TlsConnectors::new(&pem)
+        {
+            *loaded = (pem, connectors);
+        }
+        loaded.1.clone()
+    }
+}
+
 /// What the TLS handshake has selected.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Protocol {
@@ -68,12 +96,12 @@ pub(super) enum Protocol {
 pub(super) struct Connector {
     host: String,
     port: u16,
-    tls: Option<(TlsConnectors, ServerName<'static>)>,
+    tls: Option<(Authorities, ServerName<'static>)>,
 }
 
 impl Connector {
     /// The error completes a sentence that starts with the URL.
-    pub fn new(url: &ReplicaUrl, tls: Option<&TlsConnectors>) -> Result<Self, &'static str> {
+    pub fn new(url: &ReplicaUrl, tls: Option<&Authorities>) -> Result<Self, &'static str> {
         let host = url.host().to_owned();
         let tls = if url.uses_tls {
             Some((
@@ -91,9 +119,10 @@ impl Connector {
     pub async fn open_stream(&self, offers_http2: bool) -> io::Result<(Box<dyn Stream>, Protocol)> {
         let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
         stream.set_nodelay(true)?;
-        let Some((connectors, name)) = &self.tls else {
+        let Some((authorities, name)) = &self.tls else {
             return Ok((Box::new(stream), Protocol::Unknown));
         };
+        let connectors = authorities.load_connectors();
         let connector = if offers_http2 { &connectors.http2 } else { &connectors.http1 };
         let stream = connector.connect(name.clone(), stream).await?;
         let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2_PROTOCOL);

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use recallstore_api::ReplicaUrl;
 use tokio::time::{Instant, timeout};
 
-pub(crate) use self::connector::TlsConnectors;
+pub(crate) use self::connector::Authorities;
 use self::connector::{Connector, Protocol};
 use self::http1::{Http1Connection, Http1Pool};
 use self::http2::{ConnectResult, Http2Pool, Http2Stream, StreamSlot};
@@ -67,7 +67,7 @@ pub(crate) struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    pub fn new(url: &str, tls: Option<&TlsConnectors>) -> Result<Self, Error> {
+    pub fn new(url: &str, tls: Option<&Authorities>) -> Result<Self, Error> {
         let reject_url = |reason: &str| Error::InvalidArgument(format!("URL {url:?} {reason}"));
         let reject_syntax = || reject_url(&format!("must be {}", ReplicaUrl::SYNTAX));
         let parsed_url = ReplicaUrl::parse(url).ok_or_else(reject_syntax)?;
