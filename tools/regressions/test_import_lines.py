@@ -44,12 +44,12 @@ async def test_line_with_rewritten_number_is_not_duplicated(import_records):
         assert len(memories) == 1
 
 
-@mark_known_issue("lines that differ only in their dates count as equal")
 async def test_last_line_of_an_id_sets_the_dates(import_records):
     first = {"id": "drink", "created_at": CREATED_AT, "updated_at": CREATED_AT}
-    [memory] = await import_records(first, first | {"updated_at": "2025-01-01T00:00:00Z"})
-    with check_promise():
-        assert get_update_year(memory) == 2025
+    records = first, first | {"updated_at": "2025-01-01T00:00:00Z"}
+    [memory] = await import_records(*records)
+    assert get_update_year(memory) == 2025
+    assert await import_records(*records) == [memory]
 
 
 @mark_known_issue("the default of updated_at is the time of the import")

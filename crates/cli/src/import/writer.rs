@@ -45,12 +45,20 @@ impl BatchWriter {
         let mut history = self.history.lock().await;
         for ((&number, memory), outcome) in line_numbers.iter().zip(request.memories).zip(outcomes)
         {
-            let version = LineVersion {
-                hash: hash_line(&memory),
-                is_found: outcome == ImportOutcome::Unchanged,
-            };
+            let hash = hash_line(&memory);
+            let version = LineVersion { hash, is_found: outcome == ImportOutcome::Unchanged };
             let previous = history.record_line(assistant, &memory.id, version);
-            match (outcome, previous.context(TEMPORARY_FILE_ERROR)?.filter(|_| !self.overwrite)) {
+            let previous = previous.context(TEMPORARY_FILE_ERROR)?.filter(|_| !self.overwrite);
+            let has_dates = memory.created_at.or(memory.updated_at).is_some();
+            // The outcome ignores the dates, in which an earlier line can still differ.
+            let comparison =
+                if outcome == ImportOutcome::Unchanged && previous.is_some() && has_dates {
+                    different_lines.remove(&memory.id);
+                    (ImportOutcome::Different, Some(LineVersion { hash, is_found: true }))
+                } else {
+                    (outcome, previous)
+                };
+            match comparison {
                 (
                     ImportOutcome::Created | ImportOutcome::Unchanged | ImportOutcome::Replaced,
                     _,
@@ -135,9 +143,9 @@ impl BatchWriter {
         let (id, mut outcome) = (line.memory.id.clone(), ImportOutcome::Different);
         if let Some(replaceable) = line.replaceable
             && let Some(stored) = self.session.get_memory_with_embedding(assistant, &id).await?
-            && has_version(&stored.memory, replaceable)
         {
-            let memory = ImportedMemory { replaces: Some(stored.memory.etag), ..line.memory };
+            let replaces = has_version(&stored.memory, replaceable).then_some(stored.memory.etag);
+            let memory = ImportedMemory { replaces, ..line.memory };
             let request = ImportRequest { memories: vec![memory], overwrite: false };
             outcome = self.send_request(assistant, &request).await?[0];
         }

@@ -78,7 +78,13 @@ impl Planner<'_> {
         let is_replaceable = replaces == base.entity_tag
             && is_written_by_imports(&base.fields)
             && !self.draft.written_keys.contains(&target.memory.key);
-        if outcome == ImportOutcome::Unchanged || !is_replaceable {
+        let has_same_dates = [
+            (fields.created_at, base.fields.created_at),
+            (fields.updated_at, base.fields.updated_at),
+        ]
+        .iter()
+        .all(|(imported, stored)| imported.is_none() || imported == stored);
+        if outcome == ImportOutcome::Unchanged && has_same_dates || !is_replaceable {
             return Ok(outcome);
         }
         let revision = Revision {
