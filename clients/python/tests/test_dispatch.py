@@ -17,13 +17,13 @@ from recallstore import (
     SessionWriteLostError,
     UnavailableError,
     UnknownOutcomeError,
+    Update,
 )
 from recallstore._dispatch import Dispatcher
 from recallstore._session import Session
 from recallstore._settings import load_settings
 from recallstore._steps import NoResponse, Response
 from recallstore._token import SessionToken
-from tools.regressions.known_issues import check_promise, mark_known_issue
 
 URLS = [f"http://127.0.0.1:{port}" for port in (1, 2, 3)]
 MILLISECOND = 1_000_000
@@ -100,7 +100,9 @@ class Simulation:
             "outcome": "unknown" if name == "replication_timeout" else "refused",
             "retryable": name in IN_DOUBT + REFUSALS,
         }
-        status, body = (200, RECEIPT) if name == "ok" else (503, {"error": error})
+        status, body = (
+            (200, RECEIPT | {"receipts": []}) if name == "ok" else (503, {"error": error})
+        )
         if name == "invalid_timestamp":
             status = 409
             error |= {"retryable": False, "timestamp": str(REQUIRED_TIMESTAMP)}
@@ -261,27 +263,20 @@ def test_unknown_delete_is_not_repeated():
     assert "If-Match" in simulation.attempts[0]
 
 
-def send_update_after_unknown_batch():
-    """Returns the key of a batch with a put and a delete, and the attempts of a later update."""
+def test_update_fails_until_an_unknown_batch_with_a_delete_is_repeated():
     simulation = Simulation()
-    batch = simulation.session.write_batch("a", [Put("m", "text"), Delete("other-id")])
-    with pytest.raises(UnknownOutcomeError):
+    operations = [Put("m", "text"), Update("m", metadata={}), Delete("other-id")]
+    batch = simulation.session.write_batch("a", operations)
+    with pytest.raises(UnknownOutcomeError) as unknown:
         simulation.run_steps(batch, itertools.repeat("lost"))
-    key = simulation.attempts[-1]["Idempotency-Key"]
-    simulation.run_update(["ok", "ok"])
-    return key, simulation.attempts
-
-
-def test_unknown_batch_with_a_delete_is_not_repeated():
-    key, attempts = send_update_after_unknown_batch()
-    assert all(attempt["Idempotency-Key"] != key for attempt in attempts)
-
-
-@mark_known_issue("the put of an unknown batch with a delete can undo a later update")
-def test_put_of_an_unknown_batch_with_a_delete_is_resolved_before_an_update():
-    _, attempts = send_update_after_unknown_batch()
-    with check_promise():
-        assert "If-Match" not in attempts[0]
+    key = unknown.value.idempotency_key
+    simulation.run_update(["ok"], "other-id")
+    with pytest.raises(UnavailableError, match=key):
+        simulation.run_update(["ok"])
+    assert simulation.attempts == []
+    repeat = simulation.session.write_batch("a", operations, idempotency_key=key)
+    simulation.run_steps(repeat, ["ok"])
+    simulation.run_update(["ok"])
 
 
 def test_refused_superseded_or_expired_write_is_not_repeated():

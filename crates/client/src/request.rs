@@ -137,6 +137,10 @@ impl Request {
         }
     }
 
+    pub fn get_key(&self) -> String {
+        self.attempts.as_ref().map(|attempts| attempts.lock().get_key()).unwrap_or_default()
+    }
+
     pub fn get_key_timestamp(&self) -> Timestamp {
         self.attempts.as_ref().map(|attempts| attempts.lock().timestamp).unwrap_or_default()
     }

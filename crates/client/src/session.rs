@@ -76,7 +76,9 @@ impl Session {
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
         let request = build_memory_request(Method::PUT, assistant, id)?;
-        let request = request.with_write_set(WriteSet::for_replacement(assistant, id));
+        let put_ids = vec![id.to_owned()];
+        let request = request
+            .with_write_set(WriteSet { put_ids, ..WriteSet::for_replacement(assistant, id) });
         self.send_request(request.with_body(memory)?.into_write(options)?).await
     }
 
@@ -146,6 +148,9 @@ impl Session {
         let mut write_set = WriteSet::new(assistant);
         for operation in &batch.operations {
             write_set.has_delete |= matches!(operation.op, BatchOperationKind::Delete);
+            if matches!(operation.op, BatchOperationKind::Put) {
+                write_set.put_ids.extend(operation.id.clone());
+            }
             let ids = match operation.op {
                 BatchOperationKind::Add => continue,
                 BatchOperationKind::Put | BatchOperationKind::Delete => &mut write_set.replaced_ids,
@@ -167,6 +172,7 @@ impl Session {
         let mut write_set = WriteSet::new(assistant);
         if import.overwrite {
             write_set.replaced_ids.extend(import.memories.iter().map(|memory| memory.id.clone()));
+            write_set.put_ids.clone_from(&write_set.replaced_ids);
         }
         let request = build_assistant_request(assistant, "/import")?.with_write_set(write_set);
         self.send_request(request.with_body(import)?.into_write(options)?).await
@@ -304,7 +310,7 @@ impl Session {
     ) -> Result<T, Error> {
         let started_at = Instant::now();
         if !request.write_set.updated_ids.is_empty() {
-            Box::pin(self.resolve_writes(&request.write_set, started_at)).await?;
+            Box::pin(self.resolve_writes(&request, started_at)).await?;
         }
         self.attach_session(&mut request);
         let mut guard = OutcomeGuard::new(&self.client.cluster.unresolved_writes, &request);
@@ -332,11 +338,18 @@ impl Session {
         }
     }
 
-    /// Repeats the client's unresolved puts of the ids that `write_set` updates.
-    async fn resolve_writes(&self, write_set: &WriteSet, started_at: Instant) -> Result<(), Error> {
+    /// Repeats the client's unresolved puts of the ids that `request` updates.
+    async fn resolve_writes(&self, request: &Request, started_at: Instant) -> Result<(), Error> {
         let writes = &self.client.cluster.unresolved_writes;
-        let find_write = || writes.lock().find_write(write_set);
+        let find_write = || writes.lock().find_write(request);
         while let Some(write) = find_write() {
+            if write.request.write_set.has_delete {
+                return Err(Error::InvalidArgument(format!(
+                    "the update was not sent, because a batch with a put of its id has an unknown \
+                     outcome; repeat that batch with idempotency key {:?}, or put the memory again",
+                    write.request.get_key()
+                )));
+            }
             let mut repeat = write.request.to_repeat();
             // The caller does not see a refusal of the repeat, so that must not change a token.
             let original_token = repeat.session_token.take();

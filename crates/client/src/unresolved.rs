@@ -2,7 +2,8 @@
 //!
 //! Such an attempt starts a generation of its id, which overrides every update of the previous one,
 //! even a later update. So the client repeats the write before it updates that id.
-//! It never repeats a delete, which would remove the updates that others have made since.
+//! It never repeats a delete, which would remove the updates that others have made since. So if the
+//! put shares its batch with a delete, the update fails instead.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub(crate) struct WriteSet {
     pub assistant: String,
     /// The ids of its puts and deletes.
     pub replaced_ids: Vec<String>,
+    pub put_ids: Vec<String>,
     pub updated_ids: Vec<String>,
     pub is_erase: bool,
     pub has_delete: bool,
@@ -67,11 +69,12 @@ pub(crate) struct UnresolvedWrites {
 }
 
 impl UnresolvedWrites {
-    /// Returns a write that would override an update of `write_set`.
-    pub fn find_write(&mut self, write_set: &WriteSet) -> Option<Arc<UnresolvedWrite>> {
+    /// Returns a write that would override an update in `request`, and has another key.
+    pub fn find_write(&mut self, request: &Request) -> Option<Arc<UnresolvedWrite>> {
         self.evict_writes();
-        let by_id = self.latest.get(&write_set.assistant)?;
-        write_set.updated_ids.iter().find_map(|id| by_id.get(id)).cloned()
+        let by_id = self.latest.get(&request.write_set.assistant)?;
+        let mut writes = request.write_set.updated_ids.iter().filter_map(|id| by_id.get(id));
+        writes.find(|write| write.request.get_key() != request.get_key()).cloned()
     }
 
     pub fn remove_write(&mut self, write: &Arc<UnresolvedWrite>) {
@@ -83,7 +86,7 @@ impl UnresolvedWrites {
         let write =
             Arc::new(UnresolvedWrite { request: request.to_repeat(), timestamp, recorded_at });
         let by_id = self.latest.entry(request.write_set.assistant.clone()).or_default();
-        for id in &request.write_set.replaced_ids {
+        for id in &request.write_set.put_ids {
             if by_id.get(id).is_none_or(|other| other.timestamp <= timestamp) {
                 by_id.insert(id.clone(), Arc::clone(&write));
             }
@@ -148,7 +151,7 @@ impl Drop for OutcomeGuard<'_> {
         if self.is_acknowledged && (replaces_ids || write_set.is_erase) {
             let timestamp = self.request.get_key_timestamp();
             self.writes.lock().remove_matches(write_set, |write| write.timestamp <= timestamp);
-        } else if replaces_ids && !write_set.has_delete && self.request.is_in_doubt() {
+        } else if !write_set.put_ids.is_empty() && self.request.is_in_doubt() {
             self.writes.lock().record_write(self.request);
         }
     }

@@ -29,6 +29,7 @@ class Request(msgspec.Struct):
     """For a write whose receipt would not show that its timestamp precedes an earlier write."""
     replaced_ids: Sequence[str] = ()
     """The ids of its puts and deletes."""
+    put_ids: Sequence[str] = ()
     updated_ids: Sequence[str] = ()
     is_erase: bool = False
     has_delete: bool = False

@@ -137,7 +137,7 @@ class Session:
         body.pop("id", None)
         request = build_request(b"PUT", assistant, MEMORY_PATH, body, id)
         if if_match is None:
-            request.replaced_ids = [id]
+            request.replaced_ids = request.put_ids = [id]
         else:
             request.updated_ids = [id]
             request.headers.append((b"If-Match", encode_header("if_match", if_match)))
@@ -187,6 +187,7 @@ class Session:
             return []
         request = build_request(b"POST", assistant, "/batch", {"operations": encoded})
         request.replaced_ids = select_ids(encoded, "put", "delete")
+        request.put_ids = select_ids(encoded, "put")
         request.updated_ids = select_ids(encoded, "update")
         request.has_delete = bool(select_ids(encoded, "delete"))
         return (yield from self._send_write(request, BatchResponse, **options)).receipts
@@ -360,7 +361,7 @@ class Session:
         except RefusedError:
             raise
         except BaseException:
-            if request.replaced_ids and not request.has_delete and request.is_in_doubt():
+            if request.put_ids and request.is_in_doubt():
                 unresolved_writes.record_write(request, self.token)
             raise
         unresolved_writes.record_acknowledgement(request)
@@ -370,6 +371,13 @@ class Session:
     def _resolve_write(self, write: UnresolvedWrite, started_at: float) -> Steps[None]:
         """Repeats `write`, and raises `UnavailableError` if its outcome stays unknown."""
         repeat = write.request.build_repeat()
+        if repeat.has_delete and repeat.write:
+            raise UnavailableError(
+                "the update was not sent, because a batch with a put of its id has an unknown "
+                f"outcome; repeat that batch with idempotency_key {repeat.write.key!r}, "
+                "or put the memory again",
+                UNAVAILABLE,
+            )
         try:
             envelope, _ = yield from self.dispatcher.dispatch_request(repeat, started_at)
         except (UnavailableError, UnknownOutcomeError) as error:

@@ -2,7 +2,8 @@
 
 Such an attempt starts a generation of its id, which overrides every update of the previous one,
 even a later update. So the client repeats the write before it updates that id.
-It never repeats a delete, which would remove the updates that others have made since.
+It never repeats a delete, which would remove the updates that others have made since. So if the
+put shares its batch with a delete, the update fails instead.
 """
 
 from collections import deque
@@ -29,6 +30,11 @@ class UnresolvedWrite:
     def count_bytes(self) -> int:
         return len(self.request.body or b"") + OVERHEAD_BYTES
 
+    def has_same_key(self, request: Request) -> bool:
+        assert self.request.write
+        assert request.write
+        return self.request.write.key == request.write.key
+
     def is_superseded_by(self, request: Request) -> bool:
         assert self.request.write
         assert request.write
@@ -50,13 +56,14 @@ class UnresolvedWrites:
         with self._lock:
             self._evict_writes()
             by_id = self._latest.get(update.assistant, {})
-            return next(filter(None, map(by_id.get, update.updated_ids)), None)
+            writes = filter(None, map(by_id.get, update.updated_ids))
+            return next((write for write in writes if not write.has_same_key(update)), None)
 
     def record_write(self, request: Request, session_token: SessionToken) -> None:
         write = UnresolvedWrite(request, session_token, self._monotonic_clock())
         with self._lock:
             by_id = self._latest.setdefault(request.assistant, {})
-            for id in request.replaced_ids:
+            for id in request.put_ids:
                 if id not in by_id or by_id[id].is_superseded_by(request):
                     by_id[id] = write
             self._byte_count += write.count_bytes()

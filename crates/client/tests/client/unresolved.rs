@@ -86,3 +86,25 @@ async fn unknown_delete_is_not_repeated() {
     assert!(matches!(delete.await.unwrap(), Err(Error::Unknown(_))));
     check_update_is_sent_first(&mut replica, &session, "id").await;
 }
+
+#[tokio::test]
+async fn unknown_batch_with_a_delete_blocks_updates_of_its_puts() {
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let ([mut replica], session) = start_replicas(options);
+    let batch = r#"{"operations": [
+        {"op": "put", "id": "id", "text": ""}, {"op": "delete", "id": "other-id"}
+    ]}"#;
+    let batch = serde_json::from_str(batch).unwrap();
+    let (result, ()) =
+        tokio::join!(session.write_batch("assistant", &batch, Default::default()), async {
+            replica.receive_request().await.send_error(ErrorCode::ReplicationTimeout);
+        });
+    assert!(matches!(result, Err(Error::Unknown(_))));
+    check_update_is_sent_first(&mut replica, &session, "other-id").await;
+    assert!(matches!(spawn_update(&session, "id").await.unwrap(), Err(Error::InvalidArgument(_))));
+
+    let put = spawn_put(&session);
+    replica.receive_request().await.send_success("put");
+    put.await.unwrap().unwrap();
+    check_update_is_sent_first(&mut replica, &session, "id").await;
+}
