@@ -88,7 +88,6 @@ async def test_first_attempt_with_slow_upload_is_accepted(module_cluster, wait_f
     await wait_for_promise(assert_upload_is_accepted)
 
 
-@mark_known_issue("the header Recall-Not-After of release 0.1.0 is ignored")
 async def test_delayed_put_with_retired_header_does_not_undo_delete(module_cluster):
     client, replica = ApiClient(module_cluster, "retired"), module_cluster.replicas[0]
     server_time = (await client.send_until_final(replica, "GET", "/v1/status")).server_time

@@ -38,6 +38,11 @@ fn precedes_restore(text: &str, api: &Api) -> bool {
 }
 
 pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {
+    // A client of 0.1.0 relies on this header to keep a delayed attempt from undoing a later write.
+    if let Some(value) = headers.get("recall-not-after") {
+        let expected = "absent; upgrade the client, or send a timestamped Idempotency-Key";
+        return Err(build_value_error("Recall-Not-After", &decode_value(value), expected));
+    }
     let durability = match headers.get(names::DURABILITY).map(decode_value).as_deref() {
         None | Some("replica") => Durability::Replica,
         Some("region") => Durability::Region,
