@@ -24,15 +24,16 @@ def get_entry_id(entry):
     return entry["origin"], entry["sequence"]
 
 
-@mark_known_issue("a write that arrived superseded can be named as a winner")
 async def test_late_put_is_not_reported_as_winner(module_cluster):
     client, replica = ApiClient(module_cluster, "late"), module_cluster.replicas[0]
+    delete_key = await client.create_timestamped_key(replica)
     earlier_key = await client.create_timestamped_key(replica)
     later_key = await client.create_timestamped_key(replica)
     await client.erase_assistant(replica)
     late_put = await client.put_memory(replica, "drink", "coffee", idempotency_key=later_key)
     assert late_put["superseded"]
     await client.put_memory(replica, "drink", "tea", idempotency_key=earlier_key)
+    await client.delete_memory(replica, "drink", idempotency_key=delete_key)
     await module_cluster.wait_until_replicated()
     winners = [get_entry_id(each["winner"]) for each in await list_conflicts(client, replica)]
     assert winners
@@ -40,7 +41,6 @@ async def test_late_put_is_not_reported_as_winner(module_cluster):
         assert get_entry_id(late_put) not in winners
 
 
-@mark_known_issue("a loss to an erase is reported only while the id has no live version")
 async def test_report_of_erased_write_outlasts_later_put(module_cluster):
     client, (eraser, writer) = ApiClient(module_cluster, "erased"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
@@ -67,7 +67,6 @@ async def test_current_version_in_trace_equals_merged_memory(module_cluster):
         assert (current["text"], current["metadata"]) == ("coffee", {"pinned": True})
 
 
-@mark_known_issue("each attempt of a lost write is counted", is_deterministic=False)
 async def test_retried_write_is_counted_once(tmp_path):
     async with run_cluster(tmp_path, region_count=3, replicas_per_region=2) as cluster:
         client, (*losers, winner) = ApiClient(cluster), cluster.replicas[::2]

@@ -305,7 +305,6 @@ async def test_kept_update_that_a_session_replaces_knowingly_is_not_reported(tmp
         assert {lost for lost, _ in await list_conflicts(client, local)} == {put["sequence"]}
 
 
-@mark_known_issue("The report names the merging update in which a late put kept the update.")
 async def test_kept_update_that_a_late_delete_removes_is_named_as_the_loser(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]

@@ -141,6 +141,7 @@ class ConflictModel:
             each
             for each in self._history.list_versions(loser.assistant, loser.id)
             if each.version[0] >= loser.version[0]
+            and (winner.op != "erase" or each.version[0] < winner.timestamp)
             and not can_be_late(each)
             and writes_field(each, field)
             and all(
@@ -169,15 +170,24 @@ def list_updates_kept_by(history: TenantHistory, entry: Entry) -> list[Entry]:
     return [update for merge in merges for update in merge.kept_updates] if is_put else []
 
 
+def can_hide(erase: Entry, entry: Entry, versions: list[Entry]) -> bool:
+    """The earliest attempt of an add counts for all entries of generation 0."""
+    adds = (each.timestamp for each in versions if each.op == "add")
+    return (entry.version[0] or min(adds, default=0)) < erase.timestamp
+
+
 def iterate_successors(
     versions: list[Entry], erases: list[Entry], field: str
 ) -> Iterator[tuple[Entry, Entry]]:
-    """Pairs each write of `field` with the next one, and the last with the erase that hides it."""
+    """Pairs each write of `field` with the next one, or with an earlier erase that hides it."""
     positions = {e: list_positions(e, field) for e in versions if writes_field(e, field)}
     ambiguous = {entry.version[0] for entry, each in positions.items() if len(each) > 1}
     writers = sorted(positions, key=lambda entry: min(positions[entry]))
-    writers += [each for each in erases if list_overridden_fields(each, writers[-1])][:1]
-    for loser, winner in itertools.pairwise(writers):
+    for index, loser in enumerate(writers):
+        candidates = [each for each in erases if can_hide(each, loser, versions)][:1]
+        candidates += writers[index + 1 : index + 2]
+        if not (winner := min(candidates, key=lambda each: each.version[0], default=None)):
+            continue
         is_overridden = field in list_overridden_fields(winner, loser, is_certain=True)
         if is_overridden and loser.version[0] not in ambiguous:
             yield loser, winner
@@ -224,13 +234,35 @@ def verify_reported_conflicts(
         if not loser or not winner or not is_covered:
             yield f"{read} reports a conflict between {entry_ids}, but does not reflect both"
             continue
-        report = f"{read} reports that {loser} lost {sorted(fields)} to {winner}"
-        if problem := model.verify_report(loser, winner, fields):
-            yield f"{report}, {problem}"
-        for field in fields - {UNNAMED_KEY}:
-            for entry in model.list_intermediates(loser, winner, field):
-                if is_retained(history, read, entry):
-                    yield f"{report}, but {entry} wrote {field} before that"
+        # The loss of a value that a late put has kept is reported under the update that wrote it.
+        merges = [
+            each
+            for each in history.list_versions(loser.assistant, loser.id)
+            if any(kept.entry_id == loser.entry_id for kept in each.kept_updates)
+        ]
+        problems = [
+            list(verify_conflict(history, model, read, (each, winner), fields))
+            for each in (loser, *merges)
+        ]
+        if all(problems):
+            yield from problems[0]
+
+
+def verify_conflict(
+    history: TenantHistory,
+    model: ConflictModel,
+    read: Read,
+    entries: tuple[Entry, Entry],
+    fields: frozenset[str],
+) -> Iterator[str]:
+    loser, winner = entries
+    report = f"{read} reports that {loser} lost {sorted(fields)} to {winner}"
+    if problem := model.verify_report(loser, winner, fields):
+        yield f"{report}, {problem}"
+    for field in fields - {UNNAMED_KEY}:
+        for entry in model.list_intermediates(loser, winner, field):
+            if is_retained(history, read, entry):
+                yield f"{report}, but {entry} wrote {field} before that"
 
 
 def verify_required_conflicts(

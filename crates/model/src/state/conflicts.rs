@@ -174,10 +174,23 @@ impl<'a> FieldHistory<'a> {
             BTreeMap::from_iter(effective.map(|each| (each.get_position(self.field), *each)));
         let mut loss = None;
         for attempt in effective.into_values() {
-            loss = Some((attempt, self.find_winner(attempt, attempts)?));
+            let lost = self.find_kept_update(attempt).unwrap_or(attempt);
+            loss = Some((lost, self.find_winner(attempt, attempts)?));
         }
         let greatest = *attempts.last()?;
         loss.or_else(|| Some((greatest, self.find_superseder(greatest)?)))
+    }
+
+    /// Returns the update whose value `merge` has, if that is the merging update of a late put.
+    fn find_kept_update(&self, merge: &WriteSummary) -> Option<&'a WriteSummary> {
+        let is_merge = |write: &WriteSummary| matches!(write.id, WriteId::KeptFields(_));
+        let position = is_merge(merge).then(|| merge.get_position(self.field))?;
+        let writes =
+            self.overriders.range(..position).filter(|(other, _)| other.has_same_rank(position));
+        writes
+            .flat_map(|(_, writes)| writes)
+            .copied()
+            .rfind(|write| !is_merge(write) && write.writes_field(self.field))
     }
 
     /// Returns the write that overrode `write` without having seen it or one of its `attempts`.
@@ -188,6 +201,13 @@ impl<'a> FieldHistory<'a> {
     ) -> Option<&'a WriteSummary> {
         let position = write.get_position(self.field);
         let next = self.overriders.range(position..).find(|(other, _)| **other > position);
+        // A write that follows an erase did not override what the erase had already hidden.
+        let erases = self.history.find_hiding_erases(write);
+        let next = next.filter(|(_, winners)| {
+            erases
+                .first()
+                .is_none_or(|erase| is_erased(winners[0].version.generation, erase.creation))
+        });
         let can_conflict = |winner: &&WriteSummary| {
             (write.operation.has_content() || winner.operation.has_content())
                 && (winner.replaced.is_some() || winner.operation == OperationKind::Add)
@@ -209,7 +229,7 @@ impl<'a> FieldHistory<'a> {
         }
         let winners = match next {
             Some((_, winners)) => winners,
-            None => &Vec::from_iter(self.history.find_hiding_erases(write)),
+            None => &Vec::from_iter(erases),
         };
         let may_have_seen = |winner: &&WriteSummary| {
             let replaced = winner.find_replaced_position(self.field);
@@ -257,16 +277,19 @@ impl<'a> FieldHistory<'a> {
             }
         });
         let held = held.filter(|held| is_kept || *held >= late.get_position(self.field));
+        let erases = self.history.find_hiding_erases(late);
         let writer = held.and_then(|held| {
             let writers =
                 self.overriders.get(&held).into_iter().flatten().copied().filter(is_other);
             // Another attempt can have been made after `late`, and does not show that it held it.
             let writer = writers.max_by_key(|write| late.has_seen_entry(write.version));
             // If compaction has removed the writer, an update that kept its value can remain.
-            let mut seen = self.history.iter_seen_entries(late).filter(is_other);
+            let seen = self.history.iter_seen_entries(late).filter(is_other);
+            // A write that arrived hidden by an erase was never readable, so it beat nothing.
+            let mut seen = seen.filter(|write| erases.is_empty() || !write.is_late(FieldId::ROOT));
             writer.or_else(|| seen.find(|write| write.get_position(self.field) == held))
         });
-        let mut erases = self.history.find_hiding_erases(late).iter();
+        let mut erases = erases.iter().filter(|_| late.operation.has_content());
         writer.or_else(|| erases.rfind(|erase| !erase.has_seen_entry(late.version)))
     }
 }

@@ -58,9 +58,28 @@ impl ConflictCounter {
             let is_new = |(lost, winner): &(Version, Version)| {
                 range.contains(rows[lost].position.max(rows[winner].position))
             };
-            let new_conflicts = findings.lost_fields.into_keys().filter(is_new);
-            lost_count += new_conflicts.map(|(lost, _)| lost).dedup().count();
+            let pairs = findings.lost_fields.keys().copied();
+            let new_count = count_losers(pairs.clone().filter(is_new));
+            if new_count == 0 {
+                continue;
+            }
+            // A further attempt of the loser or the winner makes a new pair for a counted loss.
+            let select_earlier = |rows: &[Row]| {
+                Vec::from_iter(rows.iter().copied().filter(|row| row.position < range.start))
+            };
+            let earlier = MemoryHistory {
+                rows: select_earlier(&history.rows),
+                erases: select_earlier(&history.erases),
+            };
+            let earlier_count =
+                count_losers(reader.find_conflicts(&earlier)?.lost_fields.into_keys());
+            lost_count += new_count.min(count_losers(pairs).saturating_sub(earlier_count));
         }
         Ok(lost_count)
     }
+}
+
+/// Counts the distinct first versions of the sorted `pairs`.
+fn count_losers(pairs: impl Iterator<Item = (Version, Version)>) -> usize {
+    pairs.map(|(lost, _)| lost).dedup().count()
 }

@@ -128,7 +128,8 @@ impl<'a> History<'a> {
             .filter(move |each| each.provenance.written_fields.contains(&field))
     }
 
-    /// Returns the attempts of the next write of `field`, or else of the first hiding erase.
+    /// Returns the attempts of the next write of `field` or of the first hiding erase, whichever
+    /// is earlier.
     fn list_next_writes(&self, lost: &Record, field: usize) -> Vec<Attempt<'a>> {
         // An update of the embedding can raise the position of an imported text.
         let later =
@@ -138,9 +139,10 @@ impl<'a> History<'a> {
                     && !each.provenance.late_fields.contains(&field)
                     && each.provenance.held_positions.get(&field) < Some(&position)
             });
-        let Some(next) = later.clone().map(|each| each.record.get_position(field)).min() else {
-            return self.list_hiding_erases(lost);
-        };
+        let erases = self.list_hiding_erases(lost);
+        let next = (later.clone().map(|each| each.record.get_position(field)).min())
+            .filter(|next| erases.iter().all(|erase| next.0 < erase.record.revision));
+        let Some(next) = next else { return erases };
         later.filter(|each| each.record.get_position(field) == next).collect()
     }
 
@@ -197,7 +199,13 @@ impl<'a> History<'a> {
         }
         let expected = match (lost.is_late(field), winner.get_operation()) {
             (true, OperationKind::Erase) => self.list_hiding_erases(lost.record),
-            (true, _) => return lost.provenance.held_positions.get(&field) == Some(&position),
+            (true, _) => {
+                let erases = self.list_hiding_erases(lost.record);
+                let is_hidden = erases.iter().any(|erase| !self.is_removed(erase.record))
+                    && winner.get_operation().has_content()
+                    && self.writes.iter().any(|each| is_same(each) && each.is_late_replacement());
+                return lost.provenance.held_positions.get(&field) == Some(&position) && !is_hidden;
+            }
             (false, _) => self.list_next_writes(lost.record, field),
         };
         // Once the next write is removed, a replica can name only one that followed it.
@@ -225,7 +233,9 @@ impl<'a> History<'a> {
                 && (!late.is_late_replacement() || each.record.get_rank() > late.record.get_rank())
         });
         let erases = self.list_hiding_erases(late.record);
-        let erases = erases.into_iter().filter(|erase| late.may_have_seen(erase.record));
+        let erases = erases.into_iter().filter(|erase| {
+            late.record.get_operation().has_content() && late.may_have_seen(erase.record)
+        });
         let find_greatest = |attempts: Vec<Attempt<'a>>| {
             let greatest = attempts.iter().rposition(|each| !self.is_removed(each.record))?;
             let seen = attempts[..greatest].iter().filter(|each| late.may_have_seen(each.record));
@@ -337,6 +347,38 @@ impl<'a> History<'a> {
         (!self.is_removed(lost) && !may_be_expired).then_some([lost, winners[0]])
     }
 
+    /// A report names the update that a late put has kept. This returns one report for each field,
+    /// which names the merging update instead, because the model orders the value by that entry.
+    fn substitute_merging_updates(&self, conflict: &Conflict) -> Vec<Conflict> {
+        let find_record =
+            |entry: &OwnedEntry| self.simulation.model.find_record(get_entry_id(entry.as_entry()));
+        let find_merge = |field| {
+            let (lost, winner) = (find_record(&conflict.lost)?, find_record(&conflict.winner)?);
+            let is_match = |merge: &Attempt<'a>| {
+                matches!(merge.provenance.write, WriteId::KeptUpdates(_))
+                    && merge.record.generation > lost.generation
+                    && lost.has_written(field)
+                    && merge.record.has_value_from(lost, field)
+                    && self.is_winner(*merge, winner, field)
+            };
+            self.iter_writers(field).filter(is_match).last()
+        };
+        let empty = Conflict { fields: Vec::new(), keys: Vec::new(), ..conflict.clone() };
+        let fields =
+            conflict.fields.iter().map(|field| Conflict { fields: vec![*field], ..empty.clone() });
+        let keys =
+            conflict.keys.iter().map(|key| Conflict { keys: vec![key.clone()], ..empty.clone() });
+        let merges = Vec::from_iter(convert_fields(conflict).into_iter().map(find_merge));
+        if merges.iter().all(Option::is_none) {
+            return vec![conflict.clone()];
+        }
+        let substitute_loser = |(part, merge): (Conflict, Option<Attempt<'_>>)| match merge {
+            Some(merge) => Conflict { lost: merge.record.entry.as_entry().to_bare_entry(), ..part },
+            None => part,
+        };
+        fields.chain(keys).zip(merges).map(substitute_loser).collect()
+    }
+
     /// Checks one report, and returns the model's lost write and fields.
     fn check_conflict(&self, conflict: &Conflict) -> Option<(Attempt<'a>, Vec<usize>)> {
         let get_record = |entry: &OwnedEntry| {
@@ -411,7 +453,8 @@ pub fn check_conflicts(
 ) {
     let history = History::new(simulation, names, watermark);
     let (mut reported, mut listed) = (BTreeSet::new(), BTreeSet::new());
-    for (lost, mut fields) in conflicts.iter().filter_map(|each| history.check_conflict(each)) {
+    let parts = conflicts.iter().flat_map(|each| history.substitute_merging_updates(each));
+    for (lost, mut fields) in parts.filter_map(|each| history.check_conflict(&each)) {
         let is_new = fields.iter().all(|field| listed.insert((lost.provenance.write, *field)));
         require!("C5", is_new, "{conflicts:?} report a field of {:?} twice", lost.record);
         if fields.contains(&METADATA) {
