@@ -2,11 +2,14 @@
 
 import asyncio
 
+import pytest
+
 import recallstore
 from tools.blackbox.harness.disk import run_command
 from tools.blackbox.tests.scenario import KIB, MIB, isolate_region, require_loop_mounts
 from tools.regressions.entry_loss import create_backup
 from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.python_client import open_python_client
 from tools.regressions.support import ASSISTANT, ApiClient, kill_replicas, poll_until, run_cluster
 
 MAX_HEADER_BYTES = 32 * KIB
@@ -47,18 +50,17 @@ async def test_python_session_can_read_after_burst_of_writes(tmp_path, wait_for_
                 await asyncio.gather(*adds, read, return_exceptions=True)
 
 
-@mark_known_issue("a restored cluster refuses a foreign token that is newer than the restore")
-async def test_restored_cluster_accepts_later_token_of_old_cluster(tmp_path):
+async def test_session_continues_after_restore_with_later_token_of_old_cluster(tmp_path):
     (tmp_path / "restored").mkdir()
     async with run_cluster(tmp_path, replicas_per_region=2) as old:
         await ApiClient(old).put_memory(old.replicas[0], "drink", "tea")
         options = {"replicas_per_region": 2, "backup": await create_backup(old)}
         async with run_cluster(tmp_path / "restored", **options) as restored:
             token = (await ApiClient(old).put_memory(old.replicas[0], "seat", "window"))["token"]
-            request = (restored.replicas[0], "GET", "memories/drink")
-            response = await ApiClient(restored).send_until_final(*request, token=token)
-            with check_promise():
-                assert response.code == "ok"
+            client = open_python_client(restored, restored.replicas[0]).create_session(token)
+            with pytest.raises(recallstore.RefusedError, match="not issued by this cluster"):
+                client.get_memory(ASSISTANT, "seat")
+            assert client.get_memory(ASSISTANT, "drink").text == "tea"
 
 
 def copy_disk_image(replica, source_suffix, target_suffix):

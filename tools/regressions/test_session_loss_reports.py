@@ -37,7 +37,6 @@ async def test_earlier_of_two_lost_versions_is_reported(tmp_path):
             assert response.code == "session_write_lost", response.body.get("text")
 
 
-@mark_known_issue("a token's count of reported losses outlives the loss records")
 async def test_second_loss_is_reported_after_old_disks_return(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, writer = ApiClient(cluster), cluster.replicas[0]
@@ -89,7 +88,6 @@ async def test_loss_of_another_session_is_not_reported(tmp_path):
             assert response.code == "ok"
 
 
-@mark_known_issue("a concurrent put's token names the lost write again", is_deterministic=False)
 async def test_python_client_reports_loss_once_despite_concurrent_put(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         endpoints = cluster.transport.endpoints

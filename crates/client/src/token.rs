@@ -13,7 +13,15 @@ use crate::Error;
 /// Concurrent requests return tokens of which none includes the others, and only a replica can
 /// sign their union. So this holds a comma-separated list, which the next answer collapses.
 #[derive(Clone, Debug, Default)]
-pub struct SessionToken(Arc<Mutex<Option<HeaderValue>>>);
+pub struct SessionToken(Arc<Mutex<TokenParts>>);
+
+#[derive(Debug, Default)]
+struct TokenParts {
+    header: Option<HeaderValue>,
+    /// The tokens whose writes only a merge of several others includes. A merge joins ranges only
+    /// while they are too many, so a further token can make these necessary again.
+    omitted: Vec<(String, Token)>,
+}
 
 impl SessionToken {
     /// Continues the session whose token is `text`, from [`Self::export`] or from any response.
@@ -21,23 +29,26 @@ impl SessionToken {
         let header = parse_header(text).ok_or_else(|| {
             Error::InvalidArgument(format!("token {text:?} must be printable ASCII"))
         })?;
-        Ok(Self(Arc::new(Mutex::new(Some(header).filter(|header| !header.is_empty())))))
+        let header = Some(header).filter(|header| !header.is_empty());
+        Ok(Self(Arc::new(Mutex::new(TokenParts { header, omitted: Vec::new() }))))
     }
 
     /// Returns the value for a `Recall-Token` header. It is empty for a new session.
     pub fn export(&self) -> String {
-        as_text(self.0.lock().as_ref()).to_owned()
+        as_text(self.0.lock().header.as_ref()).to_owned()
     }
 
     pub(crate) fn to_header(&self) -> Option<HeaderValue> {
-        self.0.lock().clone()
+        self.0.lock().header.clone()
     }
 
     pub(crate) fn discard_parts(&self, refused: Option<&HeaderValue>) {
         let mut current = self.0.lock();
         let is_kept = |text: &&str| as_text(refused).split(',').all(|other| other != *text);
-        let kept = Vec::from_iter(as_text(current.as_ref()).split(',').filter(is_kept)).join(",");
-        *current = parse_header(&kept).filter(|header| !header.is_empty());
+        let kept =
+            Vec::from_iter(as_text(current.header.as_ref()).split(',').filter(is_kept)).join(",");
+        current.omitted.clear();
+        current.header = parse_header(&kept).filter(|header| !header.is_empty());
     }
 
     /// Replaces the tokens in `sent` by `received`, which includes them, and keeps all others.
@@ -46,13 +57,16 @@ impl SessionToken {
         if sent == received {
             return;
         }
-        let mut current = self.0.lock();
-        let merged = match as_text(current.as_ref()) {
-            unchanged if unchanged == sent => parse_header(received),
-            changed => parse_header(&merge_tokens(changed, sent, received)),
+        let current = &mut *self.0.lock();
+        let merged = match as_text(current.header.as_ref()) {
+            unchanged if unchanged == sent => {
+                current.omitted.clear();
+                parse_header(received)
+            }
+            changed => parse_header(&merge_tokens(changed, sent, received, &mut current.omitted)),
         };
         if merged.is_some() {
-            *current = merged;
+            current.header = merged;
         }
     }
 }
@@ -68,7 +82,12 @@ pub(crate) fn decode_timestamp(header: Option<&HeaderValue>) -> Timestamp {
 }
 
 /// Leaves out tokens that others include, so that the list does not grow with the concurrency.
-fn merge_tokens(current: &str, sent: &str, received: &str) -> String {
+fn merge_tokens(
+    current: &str,
+    sent: &str,
+    received: &str,
+    omitted: &mut Vec<(String, Token)>,
+) -> String {
     let is_replaced = |text: &str| text == received || sent.split(',').any(|other| other == text);
     let texts = current.split(',').filter(|text| !is_replaced(text)).chain([received]);
     let mut tokens: Vec<_> = texts.map(|text| (text, Token::decode_unverified(text))).collect();
@@ -82,12 +101,25 @@ fn merge_tokens(current: &str, sent: &str, received: &str) -> String {
         }
         // A token that cannot be decoded has the format of a newer server.
         if tokens[index].1.as_ref().is_some_and(|token| others.includes_token(token)) {
-            tokens.remove(index);
+            let (text, token) = tokens.remove(index);
+            omitted.extend(token.map(|token| (text.to_owned(), token)));
         } else {
             index += 1;
         }
     }
-    Vec::from_iter(tokens.iter().map(|(text, _)| *text)).join(",")
+    let mut header = Vec::from_iter(tokens.iter().map(|(text, _)| *text)).join(",");
+    let mut merged = Token::default();
+    for token in tokens.iter().flat_map(|(_, token)| token) {
+        omitted.retain(|(_, other)| !token.includes_write_ranges(other));
+        merged.merge_token(token);
+    }
+    while let Some(index) = omitted.iter().position(|(_, each)| !merged.includes_write_ranges(each))
+    {
+        let (text, token) = omitted.swap_remove(index);
+        header.extend([",", &text]);
+        merged.merge_token(&token);
+    }
+    header
 }
 
 fn parse_header(text: &str) -> Option<HeaderValue> {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use self::write_ranges::WriteRange;
-use self::write_summary::{BloomFilter, WriteSummary};
+use self::write_summary::{BloomFilter, Rollback, WriteSummary};
 use crate::{
     DateTime, Entry, ErrorCode, Incarnation, Loss, LossId, LossTable, Sequence, StoreError,
     Timestamp, Version, VersionVector,
@@ -85,6 +85,10 @@ impl ReadPosition {
 
 impl Token {
     pub fn record_write(&mut self, incarnation: Incarnation, sequence: Sequence) {
+        // A restored disk can return a lost write, whose repeat is then acknowledged.
+        self.summary
+            .rollbacks
+            .retain(|each| each.origin != incarnation || sequence <= each.surviving);
         self.insert_write((incarnation, sequence));
         let range = WriteRange { origin: incarnation, first: sequence, last: sequence };
         self.summary.ranges.insert_range(range);
@@ -118,7 +122,11 @@ impl Token {
     pub fn roll_back_write(&mut self, incarnation: Incarnation, surviving: Sequence) {
         let is_lost =
             |write: (Incarnation, Sequence)| write.0 == incarnation && write.1 > surviving;
-        match self.writes.iter().position(|write| is_lost(*write)) {
+        let index = self.writes.iter().position(|write| is_lost(*write));
+        if let Some((origin, last)) = index.map(|index| self.writes[index]) {
+            self.summary.record_rollback(Rollback { origin, surviving, last });
+        }
+        match index {
             Some(index) if surviving == Sequence(0) => self.remove_write(index),
             Some(index) => {
                 self.writes[index].1 = surviving;
@@ -127,6 +135,21 @@ impl Token {
             None => {}
         }
         self.restore_omitted_writes(is_lost);
+    }
+
+    /// Removes the lost writes that the token of a concurrent request has brought back.
+    fn repeat_rollbacks(&mut self) {
+        let is_pending = |token: &Self, Rollback { origin, surviving, last }| {
+            token
+                .writes
+                .iter()
+                .any(|write| write.0 == origin && surviving < write.1 && write.1 <= last)
+        };
+        while let Some(rollback) =
+            self.summary.rollbacks.iter().copied().find(|each| is_pending(self, *each))
+        {
+            self.roll_back_write(rollback.origin, rollback.surviving);
+        }
     }
 
     /// Lists the writes again that only a lost entry depended on.
@@ -163,11 +186,28 @@ impl Token {
         if self.summary.has_omitted_origins {
             matching.extend(losses.iter_losses().filter(|(loss, _)| may_be_omitted(loss)));
         }
-        // Recovered losses stay in the count, so that it never falls.
-        if matching.len() <= self.summary.reported_loss_count {
+        // Recovered losses stay in the counts, so that only old disks lower them.
+        let origin_counts = Vec::from_iter(self.writes.iter().map(|&(origin, _)| {
+            (
+                origin,
+                matching.iter().filter(|(loss, _)| loss.id.origin.incarnation == origin).count(),
+            )
+        }));
+        let reported = &self.summary.reported_origin_counts;
+        // Release 0.3.0 keeps only the total.
+        let has_new_origin_loss = !reported.is_empty()
+            && origin_counts
+                .iter()
+                .any(|(origin, count)| count > reported.get(origin).unwrap_or(&0));
+        if matching.len() <= self.summary.reported_loss_count && !has_new_origin_loss {
             return Vec::new();
         }
-        self.summary.reported_loss_count = matching.len();
+        self.summary.reported_loss_count = matching.len().max(self.summary.reported_loss_count);
+        // A replica that lacks a loss record must not make another one report it again.
+        let keep_maximum = |(origin, count): (Incarnation, usize)| {
+            (origin, count.max(*reported.get(&origin).unwrap_or(&0)))
+        };
+        self.summary.reported_origin_counts = origin_counts.into_iter().map(keep_maximum).collect();
         matching.retain(|(loss, last_recovered)| *last_recovered < loss.id.last);
         let unreported = Vec::from_iter(matching.iter().map(|(loss, _)| loss.id));
         self.restore_omitted_writes(|entry| unreported.iter().any(|id| id.contains(entry)));
@@ -247,6 +287,7 @@ impl Token {
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
         other.writes.iter().for_each(|write| self.insert_write(*write));
         self.summary.merge_summary(&other.summary);
+        self.repeat_rollbacks();
         other.reads.iter().for_each(|read| self.record_read(*read));
         other.observations.iter().for_each(|observation| self.record_observation(*observation));
     }
@@ -264,6 +305,11 @@ impl Token {
             && self.summary.includes_summary(&other.summary)
             && other.reads.iter().all(|read| self.includes_read(read))
             && other.observations.iter().all(|other| other.is_covered_by(self.iter_entry_ids()))
+    }
+
+    /// Whether a loss of any write that `other` lists would be reported to this token.
+    pub fn includes_write_ranges(&self, other: &Self) -> bool {
+        self.summary.ranges.includes_ranges(&other.summary.ranges)
     }
 
     /// Returns a write of the session that `watermark` lacks.

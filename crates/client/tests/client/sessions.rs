@@ -73,9 +73,8 @@ async fn a_missing_memory_advances_the_token() {
     assert_eq!(session.token().export(), "after-delete");
 }
 
-/// A known issue: a replica reports the loss of a write only if a part of the token names it exactly.
+/// A replica reports the loss of a write only if a part of the token names it exactly.
 #[tokio::test]
-#[should_panic(expected = "the session dropped the token")]
 async fn token_of_each_of_seven_concurrent_writes_is_kept() {
     let ([mut replica], session) = start_replicas(build_untimed_options());
     let mut pending_writes = Vec::new();
@@ -100,9 +99,8 @@ async fn token_of_each_of_seven_concurrent_writes_is_kept() {
     }
 }
 
-/// A known issue: the session's next read is then told of the same loss again.
+/// The session's next read would be told of the same loss again.
 #[tokio::test]
-#[should_panic(expected = "the token names the lost write again")]
 async fn concurrent_write_does_not_restore_a_lost_write_in_the_token() {
     let (mut replica, key) = (MockReplica::start(None), TokenKey([7; 32]));
     let mut lost = Token::default();
@@ -112,10 +110,12 @@ async fn concurrent_write_does_not_restore_a_lost_write_in_the_token() {
     let write = spawn_write(&session);
     let write_request = replica.receive_request().await;
 
+    let mut rolled_back = lost.clone();
+    rolled_back.roll_back_write(Incarnation(1), Sequence(0));
     let search = spawn_search(&session);
     let body = serde_json::json!({
         "error": {"code": "session_write_lost", "message": "", "outcome": "refused", "retryable": false},
-        "replica": "r1-1", "token": Token::default().encode(&key), "watermark": {},
+        "replica": "r1-1", "token": rolled_back.encode(&key), "watermark": {},
     });
     replica.receive_request().await.send_response(410, body);
     search.await.unwrap().unwrap_err();
