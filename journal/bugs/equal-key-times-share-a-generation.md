@@ -8,7 +8,10 @@
 
 **Fix.** A replica refuses such a key with `invalid_timestamp`, and suggests a later time (`WriteTiming::exclude_timestamp`).
 
-**Open.** Two replicas can each accept one of the keys. A hash of the request in the generation would prevent that, but a repeat after the upgrade would then undo the updates of its first attempt.
+**Open.** Two replicas can each accept one of the keys. Neither can refuse, because each sees what it would see without the other request (W4). No store can tell which request the caller meant to be later, since both orders give the same two requests.
+A store could keep an update from changing the winner, by a hash of the request in the generation. That was not built, because a repeat after the upgrade would then undo the updates of its first attempt.
+
+**No bug.** An erase that overlaps a put with the same time can leave that memory. The two calls are concurrent, and this is the result of the erase followed by the put. C2 covers only what the replica held when the erase arrived, and then the erase is refused.
 
 **Cost.** A retry is refused if its time equals another request's to the nanosecond.
 

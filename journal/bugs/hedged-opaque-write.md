@@ -6,3 +6,19 @@
 - **Fix:** Both clients send one `Recall-Key-Time` with all attempts of a call, and the CLI says what a repeat with an opaque key can undo. Disabling hedges was rejected, because one abandoned attempt has the same effect.
 - **Cost:** None. A caller's own second call still has a new time.
 - **Test:** `test_late_attempt_with_an_opaque_key_undoes_no_later_write` in `clients/python/tests/test_partitions.py`, `opaque_key_keeps_its_time_while_an_attempt_is_in_doubt` in `crates/client/tests/client/keys.rs`, and `tools/regressions/test_repeat_advice.py`.
+
+## Why a caller's own repeat stays open
+
+In one history, region A takes a put with key k and then a put of the text X, and the caller repeats the first put in the cut-off region B. In another, B gets that request first.
+B cannot tell them apart, and must acknowledge the second (W4), so it acknowledges both and serves the repeated text. That is a second effect, whatever happens later.
+
+Undoing it at the heal is not always possible. Let B itself have taken X after A's put and before the repeat. The repeat makes X dead on B, so an erasure there must remove its only copies (E2). After the heal the right text is X, which exists nowhere.
+A store could undo only the repeats whose predecessors it still has. That was not built.
+
+## Why a late delete by filter stays open
+
+Region B holds a memory that matches. In one history, A has updated it so that it does not match, has answered the first attempt, and the repeat reaches the cut-off B. In another, A has done nothing, and B gets the first attempt.
+B must delete the memory in the second (W4), so it does in both, and its caller is told so. Restoring the memory at the heal would make searches return a memory whose delete was acknowledged, which S1 and C3 forbid.
+Only refusing every delete by filter during a partition avoids both results.
+
+Both cases have an expected-failure test in `tools/regressions/test_late_writes.py`.

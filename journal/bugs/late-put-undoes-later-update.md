@@ -12,7 +12,10 @@ A later update of only the embedding is kept too, by a put or an update that has
 
 **Rejected.** A refusal leaves a first attempt that wins later. A put that is stored as an update of the old generation loses to an earlier delete or erase that its replica lacks. A late delete that changes nothing would be acknowledged and leave its text searchable.
 
-**Open.** An attempt on a replica that lacks the update still wins, with a report, unless another attempt meets the update. Fixing that needs a merge across generations, which changes stored answers and can need purged content.
+**Open.** An attempt on a replica that lacks the update still wins, with a report, unless another attempt meets the update. No merge rule fixes this and keeps C1, C3 and E2.
+Let three cut-off regions take a delete at time 1, a late put with time 2, and an update of the text at time 3. The last two regions connect. If the update wins there, the put's text is dead, and an erasure removes it (E2).
+Then the delete arrives. It removes the update (C3), but not the later put, so the state of the three entries (C1) is the put's text, which exists nowhere.
+This is no proof for every store: one that gives up C3 for such updates could write a merging update when it meets both entries. That was not built.
 
 **Cost.** Such a put reads the memory and stores a second entry. A replica of 0.3.0 that replays such a batch returns one more receipt for each merging update.
 

@@ -10,7 +10,9 @@
 
 **Undone.** A scan of a prefix first recorded its whole watermark, because it skips an erased assistant after a compaction. Another tenant's unreplicated write then blocked the session's updates. The scan now also visits each empty assistant that has a record which some member may lack. While a member is down, that costs one read for each assistant that was emptied since.
 
-**Open.** A put without an embedding is refused only where the memory's client embedding is held. A token has a bounded size, so two sessions that wrote embeddings for different ids can have equal knowledge in it. A cut-off replica must then either refuse a valid put, which breaks W4, or accept the other.
+**Open, and unavoidable in general.** A put without an embedding is refused only where the memory's client embedding is held. While region B is cut off, let a session put any subset of n ids with embeddings in region A, and the others without.
+Once n exceeds the bits of a token, two subsets give the same token, and some id is in only one of them. The session now puts that id in B without an embedding. B has the same state and request in both histories, so it gives one answer.
+A refusal denies a valid put in a cut-off region in one history (W4), and an acknowledgement replaces the embedding in the other. Keeping that embedding after the heal would pair it with another text. A token could list a few such ids, which would only move the bound.
 
 **Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
 
