@@ -3,6 +3,7 @@
 import json
 
 from tools.blackbox.tests.scenario import isolate_region
+from tools.regressions.partitions import partition_regions
 from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cli, run_cluster
 
 
@@ -93,3 +94,19 @@ async def test_attempts_of_an_embedding_for_two_imported_texts_keep_the_later_te
         await cluster.wait_until_replicated()
         assert len({each["receipts"][0]["etag"] for each in responses}) == 2
         assert (await client.get_memory(remote, "m"))["text"] == "second"
+
+
+async def test_lost_text_of_an_import_is_reported(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.commit_write(local, "POST", "import", {"memories": [{"id": "m", "text": "1"}]})
+        etag = (await client.get_memory(local, "m"))["etag"]
+        async with partition_regions(cluster):
+            memory = {"id": "m", "text": "2", "replaces": etag}
+            await client.commit_write(local, "POST", "import", {"memories": [memory]})
+            await client.commit_batch(local, [{"op": "update", "id": "m", "embedding": None}])
+            await client.patch_memory(remote, "m", {"text": "3"}, if_match=etag)
+
+        assert (await client.get_memory(local, "m"))["text"] == "3"
+        trace = await client.send_until_ok(local, "GET", "memories/m/trace")
+        assert any("text" in conflict["fields"] for conflict in trace["conflicts"])

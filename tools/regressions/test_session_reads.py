@@ -143,3 +143,18 @@ async def patch_after_prefix_scan(client, reader, writer):
     body = {"assistant_prefix": client.assistant}
     token = (await client.send_until_ok(reader, "POST", "/v1/list", body))["token"]
     return await send_until_ready(client, writer, *PATCH, token=token)
+
+
+async def test_update_waits_for_the_winner_of_a_returned_conflict(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(local, "m", "first")
+        await cluster.wait_until_replicated()
+        with isolate_region(cluster, "r2"):
+            earlier_key = await client.create_timestamped_key(local)
+            winner = await client.put_memory(local, "m", "winner")
+            await client.put_memory(local, "m", "loser", idempotency_key=earlier_key)
+            response = await client.send_until_ok(local, "GET", "/v1/conflicts")
+            assert response["conflicts"][0]["winner"]["sequence"] == winner["sequence"]
+            code = await send_until_ready(client, remote, *PATCH, token=response["token"])
+        assert code == "behind_token"

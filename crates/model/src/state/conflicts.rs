@@ -200,7 +200,14 @@ impl<'a> FieldHistory<'a> {
         attempts: &[&WriteSummary],
     ) -> Option<&'a WriteSummary> {
         let position = write.get_position(self.field);
-        let next = self.overriders.range(position..).find(|(other, _)| **other > position);
+        // An update of the embedding raises the position of an imported text, but keeps its value.
+        let keeps_value = |other: &&WriteSummary| {
+            write.version.is_update()
+                && !other.writes_field(self.field)
+                && other.find_replaced_position(self.field) == Some(position)
+        };
+        let next = (self.overriders.range(position..))
+            .find(|(other, winners)| **other > position && !winners.iter().all(keeps_value));
         // A write that follows an erase did not override what the erase had already hidden.
         let erases = self.history.find_hiding_erases(write);
         let next = next.filter(|(_, winners)| {

@@ -67,7 +67,7 @@ impl Replica {
             None => after.map_or(0, |key| key.assistant_hash)..=u64::MAX,
         };
         let is_selected = |key: &RowKey| hashes.contains(&key.assistant_hash) && Some(*key) > after;
-        self.execute_read(token, |ReadAttempt { snapshot, .. }| {
+        let mut response = self.execute_read(token, |ReadAttempt { snapshot, .. }| {
             let mut index = self.conflicts.copy_index();
             index.examine_tails(snapshot)?;
             let Some(keys) = index.iter_candidates(snapshot) else {
@@ -84,7 +84,10 @@ impl Replica {
                 Ok(MemoryHistory { erases: HistoryReader::new(snapshot).find_erases(&rows)?, rows })
             });
             Ok(read_page(snapshot, assistant, limit, histories)?)
-        })
+        })?;
+        let entries = response.value.conflicts.iter().flat_map(|each| [&each.lost, &each.winner]);
+        self.record_entries(&mut response.context, entries);
+        Ok(response)
     }
 }
 

@@ -135,7 +135,7 @@ impl Replica {
     }
 
     /// Adds the entries that a read returns to its token.
-    fn record_entries<'a>(
+    pub(crate) fn record_entries<'a>(
         &self,
         context: &mut ReadContext,
         entries: impl IntoIterator<Item = &'a OwnedEntry>,

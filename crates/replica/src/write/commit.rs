@@ -42,19 +42,19 @@ impl Replica {
     /// Queues `write` for the next commit. It never blocks.
     pub fn submit_write(&self, write: PreparedWrite, callback: WriteCallback) {
         let snapshot = self.snapshot.load();
-        if write.byte_count() == 0 {
-            // A replay appends nothing, so it needs no admission and is never refused.
-            let pending = resolve_without_commit(write, callback, &snapshot);
-            return self.update_core(|core, now| {
-                core.pending.insert_writes([pending], &core.replicator, now)
-            });
-        }
         if let Some(timestamp) = write.get_key_timestamp()
             && timestamp > self.read_version_clock()
         {
             tracing::debug!("waiting for the time of a key");
             return self
                 .update_core(|core, _| core.early_writes.insert_write(timestamp, write, callback));
+        }
+        if write.byte_count() == 0 {
+            // A replay appends nothing, so it needs no admission and is never refused.
+            let pending = resolve_without_commit(write, callback, &snapshot);
+            return self.update_core(|core, now| {
+                core.pending.insert_writes([pending], &core.replicator, now)
+            });
         }
         let backlog = if is_exempt_request(&write.request, &snapshot.keys) {
             IndexBacklog(0.0)

@@ -32,7 +32,7 @@ impl PendingWrite {
         snapshot: &Snapshot,
         callback: WriteCallback,
     ) -> Self {
-        let PlanOutcome { is_replay, relied_on, import_outcomes } = outcome;
+        let PlanOutcome { is_replay, relied_on, min_token_time, import_outcomes } = outcome;
         let relied_on = Vec::from_iter(relied_on.iter().filter(|(origin, sequence)| {
             !snapshot.cluster.held_by_all.contains(*origin, *sequence)
         }));
@@ -40,7 +40,8 @@ impl PendingWrite {
             matches.as_ref().map_or(&options.token, |matches| &matches.context.token).clone();
         // The session's reads on other replicas then show the state that the answer describes.
         relied_on.iter().for_each(|(origin, sequence)| token.record_write(*origin, *sequence));
-        token.timestamp = frame.iter().map(Entry::timestamp).fold(token.timestamp, Ord::max);
+        token.timestamp =
+            frame.iter().map(Entry::timestamp).fold(token.timestamp.max(min_token_time), Ord::max);
         let last = frame.iter().last();
         // This write is not joined with earlier ones yet, because an entry between them can still be lost.
         token.join_write_ranges(&snapshot.keys.losses, &snapshot.watermark);

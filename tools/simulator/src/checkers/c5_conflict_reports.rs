@@ -135,7 +135,12 @@ impl<'a> History<'a> {
         let later =
             self.iter_writers(if field == TEXT_ALONE { TEXT } else { field }).filter(|each| {
                 let position = each.record.get_position(field);
+                let keeps_value = lost.is_update()
+                    && !each.provenance.written_fields.contains(&field)
+                    && each.provenance.held_positions.get(&field)
+                        == Some(&lost.get_position(field));
                 position > lost.get_position(field)
+                    && !keeps_value
                     && !each.provenance.late_fields.contains(&field)
                     && each.provenance.held_positions.get(&field) < Some(&position)
             });

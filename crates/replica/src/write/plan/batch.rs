@@ -17,6 +17,8 @@ use super::operation::{apply_update, build_fields, check_embedding_kind, list_wr
 use super::provenance::describe_update;
 use super::{PlanContext, Planner};
 use crate::error::Failure;
+use crate::missing_parents::READ_PARENTS_END;
+use crate::read::check_token_for_update;
 use crate::stored_memory::{StoredMemory, count_work_bytes};
 use crate::write::validate::{OperationFields, add_operation_index};
 use crate::{EmbeddingInput, Operation, Precondition};
@@ -103,6 +105,10 @@ impl<'a> Planner<'a> {
             targets.iter().filter_map(|(id, target)| Some((*id, (target.to_record()?, None)))),
         );
         let later_records = self.collect_later_records(operations.clone(), &targets);
+        if !later_records.is_empty() {
+            // The session may have removed the version that those updates belong to (C3).
+            check_token_for_update(self.context.snapshot, &self.context.request.options.token)?;
+        }
         for (index, operation) in operations.clone().enumerate() {
             let repeated_add;
             let (id, stored) = match operation.id {
@@ -312,7 +318,7 @@ impl<'a> Planner<'a> {
         if operation == OperationKind::Update
             && (parents.len() > 1 || parents.is_empty() && has_session_parents)
         {
-            parents.push(crate::missing_parents::READ_PARENTS_END);
+            parents.push(READ_PARENTS_END);
         }
         if operation != OperationKind::Add {
             parents.extend(self.iter_session_parents());

@@ -62,6 +62,8 @@ impl Planner<'_> {
         replaces: Option<EntityTag>,
     ) -> Result<ImportOutcome, Failure> {
         let rows = stored.heads.iter().chain(stored.find_hiding_erase());
+        let time = &mut self.draft.outcome.min_token_time;
+        *time = rows.clone().map(|row| row.timestamp()).fold(*time, Ord::max);
         self.draft.outcome.relied_on.extend(rows.map(|row| row.version.entry_id()));
         if stored.find_hiding_erase().is_some() {
             return Ok(ImportOutcome::Erased);

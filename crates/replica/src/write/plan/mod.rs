@@ -15,7 +15,7 @@ pub(super) use attempt::find_attempt;
 pub(super) use filter_delete::{FilterMatches, iter_stored_reads};
 use recallstore_model::{
     Content, Dependencies, EmbeddingKind, EntryDraft, EntryHistory, FrameBuilder, ImportOutcome,
-    Incarnation, OperationKind, RequestIdentity, Sequence, Version,
+    Incarnation, OperationKind, RequestIdentity, Sequence, Timestamp, Version,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 pub(super) use view_summary::ViewSummary;
@@ -56,6 +56,8 @@ pub(super) struct PlanOutcome {
     pub is_replay: bool,
     /// Entries because of which the write changes less. The answer needs their second copy too.
     pub relied_on: Dependencies,
+    /// The least time of the token, even if the write stores no entry.
+    pub min_token_time: Timestamp,
     pub import_outcomes: Vec<ImportOutcome>,
 }
 
@@ -103,6 +105,8 @@ impl<'a> Planner<'a> {
     }
 
     pub fn finish_draft(mut self) -> FrameDraft {
+        let key_time = self.draft.timing.key_timestamp().unwrap_or_default();
+        self.draft.outcome.min_token_time = self.draft.outcome.min_token_time.max(key_time);
         // A retry is not refused for what commits before it, but must record that it lost.
         if self.draft.timing.key_timestamp().is_some() && !self.draft.timing.is_first_attempt() {
             self.draft.read_keys.append(&mut self.draft.ordered_keys);
