@@ -7,7 +7,7 @@ from mcp import Client, StdioServerParameters
 
 import recallstore
 from tools.blackbox.harness.certificates import create_certificate, issue_certificate
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import ASSISTANT, kill_replicas, run_cluster
 
