@@ -6,15 +6,13 @@ import socket
 import urllib.parse
 from pathlib import Path
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
 
 OPEN_FILE_LIMIT = 256
 SEGMENT_BYTES = 4096
 
 
-@mark_known_issue("connections may take the descriptors that the log needs", is_deterministic=False)
-async def test_idle_connections_do_not_end_replica_with_many_files(tmp_path, wait_for_promise):
+async def test_idle_connections_do_not_end_replica_with_many_files(tmp_path):
     tuning = {"segment_bytes": SEGMENT_BYTES, "worker_threads": 1}
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
         limited, writer = cluster.replicas
@@ -25,18 +23,12 @@ async def test_idle_connections_do_not_end_replica_with_many_files(tmp_path, wai
         for index in range(OPEN_FILE_LIMIT // 2):
             await client.put_memory(writer, str(index), text)
         url = urllib.parse.urlsplit(cluster.transport.endpoints.urls[limited.name])
-
-        async def assert_writes_succeed():
-            for _ in range(10):
-                response = await client.send_once(writer, "POST", "memories", {"text": text})
-                last_line = limited.output_path.read_text().splitlines()[-1]
-                assert limited.get_process().poll() is None, last_line
-                assert response.code == "ok"
-
         with contextlib.ExitStack() as stack:
             for _ in range(OPEN_FILE_LIMIT // 2 - 4):
                 stack.enter_context(socket.create_connection((url.hostname, url.port)))
-            await wait_for_promise(assert_writes_succeed)
+            for index in range(OPEN_FILE_LIMIT // 4):
+                await client.put_memory(writer, f"later-{index}", text)
+            assert limited.get_process().poll() is None
 
 
 def has_memory_thread(process_id):
@@ -47,7 +39,6 @@ def has_memory_thread(process_id):
     return "memory" in names
 
 
-@mark_known_issue("the thread that shrinks the cache ends at a failed open", is_deterministic=False)
 async def test_memory_limit_is_enforced_after_descriptor_shortage(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         await purge_replicas(cluster)
@@ -57,5 +48,4 @@ async def test_memory_limit_is_enforced_after_descriptor_shortage(tmp_path):
         resource.prlimit(process_id, resource.RLIMIT_NOFILE, (3, limits[1]))
         await poll_until(lambda: not has_memory_thread(process_id), 1)
         resource.prlimit(process_id, resource.RLIMIT_NOFILE, limits)
-        with check_promise():
-            assert has_memory_thread(process_id)
+        assert has_memory_thread(process_id)

@@ -45,10 +45,14 @@ impl ConnectionTable {
         ConnectionSlot { state, key, connections: self.connections.clone(), _permit: permit }
     }
 
+    pub fn count_connections(&self) -> usize {
+        self.connections.lock().len()
+    }
+
     /// Evicts the least recently active connections of the tenant that has the most. It takes
     /// those with a request in progress only if that tenant has no idle one. It spares those with a
     /// large response, such as an export, whose number the memory budget keeps far below the limit.
-    fn evict_connections(&self) {
+    pub fn evict_connections(&self) {
         let connections = self.connections.lock();
         let mut by_tenant: HashMap<(bool, u16), Vec<&ConnectionState>> = HashMap::new();
         for (_, state) in connections.iter() {

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use rustix::process::{Resource, getrlimit};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
@@ -12,6 +14,12 @@ use crate::connection_table::{ConnectionSlot, ConnectionTable};
 
 const ACCEPT_QUEUE_LENGTH: u32 = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Connections leave this fraction of the open-file limit free, for new files and peer links.
+const DESCRIPTOR_RESERVE_DIVISOR: u64 = 8;
+/// This many connections may use the reserve, so that a replica with many files still answers.
+const MIN_CONNECTION_COUNT: usize = 8;
+const DESCRIPTOR_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Debian and Ubuntu map a host's own name to this address in `/etc/hosts`.
 const OWN_NAME_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 1);
 
@@ -36,7 +44,7 @@ fn resolve_address(address: &str) -> Result<SocketAddr> {
     addresses.min_by_key(SocketAddr::is_ipv6).with_context(describe_failure)
 }
 
-/// The bound limits memory, and keeps file descriptors free for the storage, where a failed open is fatal.
+/// The bound limits memory, and keeps file descriptors free for the storage.
 pub(crate) struct Listener {
     socket: TcpListener,
     connections: ConnectionTable,
@@ -53,7 +61,16 @@ impl Listener {
     /// drop the slot soon after an eviction, because the next connection waits for that.
     pub async fn accept_connection(&self) -> (TcpStream, SocketAddr, ConnectionSlot) {
         loop {
-            match self.socket.accept().await {
+            while self.connections.count_connections() > MIN_CONNECTION_COUNT
+                && !self.has_descriptor_reserve()
+            {
+                self.connections.evict_connections();
+                tokio::time::sleep(EVICTION_POLL_INTERVAL).await;
+            }
+            // The storage can use up the reserve while no connection arrives.
+            let accept = tokio::time::timeout(DESCRIPTOR_CHECK_INTERVAL, self.socket.accept());
+            let Ok(result) = accept.await else { continue };
+            match result {
                 Ok((stream, address)) if stream.set_nodelay(true).is_ok() => {
                     return (stream, address, self.connections.acquire_slot().await);
                 }
@@ -65,6 +82,14 @@ impl Listener {
                 _ => {}
             }
         }
+    }
+
+    /// A new descriptor gets the lowest free number, so a high one shows that all below are in use.
+    fn has_descriptor_reserve(&self) -> bool {
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        rustix::io::fcntl_dupfd_cloexec(&self.socket, 0).is_ok_and(|descriptor| {
+            (descriptor.as_raw_fd() as u64) < limit - limit / DESCRIPTOR_RESERVE_DIVISOR
+        })
     }
 }
 

@@ -3,7 +3,9 @@
 //! The rest is measured as resident memory, so it also covers stacks, fragmentation and every
 //! structure that has no counter (journal/memory-budget.md).
 
-use std::sync::Arc;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{io, thread};
 
@@ -21,23 +23,28 @@ const CHECKS_PER_CORRECTION: u64 = 100;
 /// Makes the allocator return its free pages to the operating system.
 pub type ReleaseFreeMemory = fn();
 
-/// Starts the thread that resizes the cache. It ends at once on systems without procfs.
+/// Starts the thread that resizes the cache. It does nothing on systems without procfs.
 pub(crate) fn enforce_memory_limit(
     replica: Arc<Replica>,
     mut limit: MemoryLimit,
     release_free_memory: ReleaseFreeMemory,
 ) -> io::Result<()> {
-    let resize_cache = move || -> Option<()> {
+    if read_anonymous_bytes().is_none() {
+        return Ok(());
+    }
+    let resize_cache = move || {
         let (cache, max_cache_bytes) = (replica.cache(), replica.cache().capacity_bytes());
         loop {
             for _ in 0..CHECKS_PER_LIMIT_READ {
-                let mut used_bytes = read_anonymous_bytes()?;
-                if used_bytes > limit.critical_bytes() {
-                    release_free_memory();
-                    used_bytes = read_anonymous_bytes()?;
+                if let Some(mut used_bytes) = read_anonymous_bytes() {
+                    if used_bytes > limit.critical_bytes() {
+                        release_free_memory();
+                        used_bytes = read_anonymous_bytes().unwrap_or(used_bytes);
+                    }
+                    let capacity_bytes =
+                        compute_cache_capacity(limit, used_bytes, cache.byte_count());
+                    cache.set_capacity(capacity_bytes.min(max_cache_bytes));
                 }
-                let capacity_bytes = compute_cache_capacity(limit, used_bytes, cache.byte_count());
-                cache.set_capacity(capacity_bytes.min(max_cache_bytes));
                 thread::sleep(CHECK_INTERVAL);
             }
             limit = limit.reload();
@@ -56,7 +63,11 @@ fn compute_cache_capacity(limit: MemoryLimit, used_bytes: u64, cache_bytes: u64)
 
 /// Returns the resident memory that the kernel cannot reclaim without swapping.
 pub(crate) fn read_anonymous_bytes() -> Option<u64> {
-    let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+    // It stays open, so that a lack of descriptors cannot fail a check.
+    static STATM: LazyLock<Option<File>> = LazyLock::new(|| File::open("/proc/self/statm").ok());
+    let mut buffer = [0; 256];
+    let byte_count = STATM.as_ref()?.read_at(&mut buffer, 0).ok()?;
+    let text = str::from_utf8(&buffer[..byte_count]).ok()?;
     let mut fields = text.split_whitespace().skip(1).map(|field| field.parse::<u64>().ok());
     let (resident_pages, file_pages) = (fields.next()??, fields.next()??);
     Some(resident_pages.saturating_sub(file_pages) * rustix::param::page_size() as u64)

@@ -53,8 +53,10 @@ impl MemoryLimit {
         Self::new(physical_bytes, cgroup_bytes, sharing_member_count)
     }
 
+    /// Keeps the limit if it cannot be read.
     pub fn reload(self) -> Self {
-        Self::read(self.sharing_member_count)
+        let Some((physical_bytes, cgroup_bytes)) = read_memory_sizes() else { return self };
+        Self::new(physical_bytes, cgroup_bytes, self.sharing_member_count)
     }
 
     /// The anonymous memory up to which the cache grows.
@@ -182,14 +184,25 @@ fn read_memory_sizes() -> Option<(u64, u64)> {
     let memory_info = std::fs::read_to_string("/proc/meminfo").ok()?;
     let total_kilobytes = memory_info.strip_prefix("MemTotal:")?.split_whitespace().next()?;
     let total_bytes = total_kilobytes.parse::<u64>().ok()? << 10;
-    let memberships = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
-    Some((total_bytes, read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)))
+    let memberships = read_optional_file("/proc/self/cgroup".as_ref())?;
+    Some((total_bytes, read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)?))
+}
+
+/// Returns an empty text if `path` is missing or forbidden, and `None` after a temporary failure.
+#[cfg(target_os = "linux")]
+fn read_optional_file(path: &std::path::Path) -> Option<String> {
+    use rustix::io::Errno;
+
+    match std::fs::read_to_string(path).map_err(|error| Errno::from_io_error(&error)) {
+        Err(Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) => None,
+        result => Some(result.unwrap_or_default()),
+    }
 }
 
 /// Returns the least limit under `root` of the cgroups in `memberships` and their ancestors.
 /// `memory.high` counts, because the kernel throttles a process that exceeds it.
 #[cfg(target_os = "linux")]
-fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> u64 {
+fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> Option<u64> {
     let mut limit = u64::MAX;
     for line in memberships.lines() {
         let (mount, file_names, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
@@ -199,12 +212,12 @@ fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> u64 {
         };
         for ancestor in std::path::Path::new(group.trim_start_matches('/')).ancestors() {
             for file_name in file_names {
-                let text = std::fs::read_to_string(root.join(mount).join(ancestor).join(file_name));
-                limit = limit.min(text.unwrap_or_default().trim().parse().unwrap_or(u64::MAX));
+                let text = read_optional_file(&root.join(mount).join(ancestor).join(file_name))?;
+                limit = limit.min(text.trim().parse().unwrap_or(u64::MAX));
             }
         }
     }
-    limit
+    Some(limit)
 }
 
 #[cfg(not(target_os = "linux"))]
@@ -226,7 +239,7 @@ mod tests {
             ("slice/memory.high", "2000\n", 2000),
         ] {
             std::fs::write(root.path().join(path), content).unwrap();
-            assert_eq!(read_cgroup_limit(root.path(), "0::/slice/service\n"), expected);
+            assert_eq!(read_cgroup_limit(root.path(), "0::/slice/service\n"), Some(expected));
         }
     }
 }

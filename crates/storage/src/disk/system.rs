@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 #[cfg(target_os = "linux")]
 use super::direct::{DirectFile, disable_access_times, read_sectors_at};
@@ -14,6 +14,9 @@ use super::non_blocking::NonBlockingReader;
 use super::read_counters::count_device_read;
 use super::{Directory, Disk, File, ReadMode};
 
+const OPEN_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Connections are closed long before this, so a longer shortage means that the limit is too low.
+const OPEN_RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The largest unit of the page cache with 4 KiB pages. A folio is aligned to its size.
 #[cfg(target_os = "linux")]
 const MAX_FOLIO_BYTES: u64 = 2 << 20;
@@ -55,12 +58,9 @@ impl SystemDisk {
         name: &str,
         create: bool,
     ) -> io::Result<Arc<dyn File>> {
-        let file = fs::File::options()
-            .read(true)
-            .write(true)
-            .create(create)
-            .truncate(create)
-            .open(self.build_path(directory, name))?;
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(create).truncate(create);
+        let file = retry_on_descriptor_shortage(|| options.open(self.build_path(directory, name)))?;
         // Every read names the exact range that it needs, so read-ahead only wastes page cache.
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
@@ -76,9 +76,28 @@ impl SystemDisk {
     }
 }
 
+/// Repeats `open` while it fails with `EMFILE` or `ENFILE`, which would end the replica.
+fn retry_on_descriptor_shortage<T>(open: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    use rustix::io::Errno;
+
+    let deadline = Instant::now() + OPEN_RETRY_TIMEOUT;
+    loop {
+        match open() {
+            Err(error)
+                if matches!(Errno::from_io_error(&error), Some(Errno::MFILE | Errno::NFILE))
+                    && Instant::now() < deadline =>
+            {
+                tracing::warn!(%error, "repeating an open in {OPEN_RETRY_DELAY:?}");
+                std::thread::sleep(OPEN_RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
 impl Disk for SystemDisk {
     fn list_files(&self, directory: Directory) -> io::Result<Vec<String>> {
-        fs::read_dir(self.root.join(directory.as_str()))?
+        retry_on_descriptor_shortage(|| fs::read_dir(self.root.join(directory.as_str())))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect()
     }
@@ -100,7 +119,8 @@ impl Disk for SystemDisk {
     }
 
     fn sync_directory(&self, directory: Directory) -> io::Result<()> {
-        fs::File::open(self.root.join(directory.as_str()))?.sync_all()
+        retry_on_descriptor_shortage(|| fs::File::open(self.root.join(directory.as_str())))?
+            .sync_all()
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
