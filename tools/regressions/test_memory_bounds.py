@@ -150,11 +150,11 @@ class Http2Uploader:
             events = self._connection.receive_data(data)
 
 
-@mark_known_issue("each HTTP/2 connection can buffer 1 MiB", is_deterministic=False)
 async def test_concurrent_http2_uploads_stay_within_connection_pools(tmp_path):
     tuning = TUNING | {"worker_threads": 1, "connection_timeout_seconds": 1200}
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
         replica, endpoints = cluster.replicas[0], cluster.transport.endpoints
+        await reset_peak_memory(cluster, replica)
         url = urllib.parse.urlsplit(endpoints.urls[replica.name])
         max_growth_bytes = 2 * CONNECTION_POOL_BYTES + REQUEST_POOL_BYTES + BUDGET_MIB * MIB
         with check_peak_growth(replica, max_growth_bytes), contextlib.ExitStack() as stack:

@@ -179,7 +179,6 @@ class Http2Client:
             self._events += self.connection.receive_data(data)
 
 
-@mark_known_issue("a refused stream is reset before its body is sent", is_deterministic=False)
 async def test_http2_refusal_waits_for_flow_control(tmp_path):
     tuning = {"memory_budget_mb": 16}
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
@@ -198,5 +197,4 @@ async def test_http2_refusal_waits_for_flow_control(tmp_path):
         client.receive_event(ResponseReceived | StreamReset, stream_id)
         client.connection.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: 65_535})
         end = client.receive_event(StreamEnded | StreamReset, stream_id)
-        with check_promise():
-            assert isinstance(end, StreamEnded) or end.error_code == ErrorCodes.REFUSED_STREAM
+        assert isinstance(end, StreamEnded) or end.error_code == ErrorCodes.REFUSED_STREAM

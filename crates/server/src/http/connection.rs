@@ -11,6 +11,7 @@ use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use hyper_util::server::conn::auto::Builder;
+use parking_lot::Mutex;
 use recallstore_api::headers::{FIRST_ATTEMPT, IDEMPOTENCY_KEY, KEY_TIME};
 use recallstore_model::{ErrorCode, StoreError};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -32,7 +33,9 @@ const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const BUFFER_BYTES: usize = 32 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 128;
 /// The bytes of bodies that an HTTP/2 client may send before their requests have taken them.
-const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+const LARGE_WINDOW_BYTES: u32 = 1 << 20;
+/// The same without a permit of `large_windows`. The slot of the connection covers it.
+const SMALL_WINDOW_BYTES: u32 = 64 << 10;
 /// Exceeds the idle timeouts of common clients and load balancers, so that they close first. A
 /// write that races with a close by the server has an unknown outcome.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -94,7 +97,14 @@ async fn serve_connection(
 ) {
     let state = slot.state();
     let spawner = StreamSpawner { loops, is_next_refused: Arc::default() };
+    let window_permit = api.pools.large_windows.try_acquire().ok();
+    let window_bytes =
+        if window_permit.is_some() { LARGE_WINDOW_BYTES } else { SMALL_WINDOW_BYTES };
+    let window_permit = Mutex::new(window_permit);
     let service = service_fn(|request: Request<Incoming>| {
+        if request.version() != Version::HTTP_2 && !state.was_used() {
+            *window_permit.lock() = None;
+        }
         let mut caller = api.authenticate_caller(request.headers());
         let tenant = caller
             .as_ref()
@@ -108,7 +118,8 @@ async fn serve_connection(
                 // Proxies report a reset as 500, which would leave a write's outcome unknown.
                 let message = "the key has too many concurrent HTTP/2 requests";
                 caller = Err(StoreError::new(ErrorCode::Overloaded, message));
-                Ok(None)
+                let permit = api.pools.http2_refusals.try_acquire(tenant, 1);
+                permit.map(Some).ok_or(h2::Reason::REFUSED_STREAM)
             } else {
                 permit.map(Some).ok_or(h2::Reason::REFUSED_STREAM)
             }
@@ -130,8 +141,8 @@ async fn serve_connection(
         // A client may cancel all of its streams during a stall, and must keep its connection.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
         .max_header_list_size(BUFFER_BYTES as u32)
-        .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-        .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+        .initial_connection_window_size(window_bytes)
+        .initial_stream_window_size(window_bytes)
         .max_send_buf_size(CHUNK_BYTES);
     let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
     // A connection error concerns only its client, so it is not logged.
@@ -190,8 +201,11 @@ struct StreamSpawner {
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for StreamSpawner {
     fn execute(&self, task: F) {
         if self.is_next_refused.swap(false, Ordering::Relaxed) {
-            // The first poll refuses the stream. Queued tasks would be memory without a permit.
-            task.now_or_never();
+            // The first poll ends the stream, unless flow control delays the body of its 429.
+            let mut task = Box::pin(task);
+            if task.as_mut().now_or_never().is_none() {
+                self.loops.spawn_stream(task);
+            }
         } else {
             self.loops.spawn_stream(task);
         }

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use recallstore_replica::Settings;
+use tokio::sync::Semaphore;
 
 use super::blocking_pool::BlockingPool;
 use super::disk_admission::DiskAdmission;
@@ -14,6 +15,9 @@ use crate::resources::Resources;
 const REQUEST_QUEUE_LENGTH: usize = 1024;
 /// A stream has no TLS state and no buffers, so it needs a quarter of a connection's memory.
 const STREAMS_PER_CONNECTION_SLOT: usize = 4;
+/// One in this many connections can have a large HTTP/2 window.
+const CONNECTION_SLOTS_PER_LARGE_WINDOW: usize = 32;
+const MAX_PENDING_REFUSAL_COUNT: usize = 512;
 
 pub(super) struct Pools {
     pub memory: MemoryBudget,
@@ -27,6 +31,10 @@ pub(super) struct Pools {
     pub small_writes: FairSemaphore,
     pub large_writes: FairSemaphore,
     pub http2_streams: FairSemaphore,
+    /// Streams beyond `http2_streams` whose 429 waits for flow control.
+    pub http2_refusals: FairSemaphore,
+    /// Connections whose HTTP/2 window exceeds the memory of their slot.
+    pub large_windows: Semaphore,
     /// Leaves most connections and streams to the requests that can be answered.
     pub max_token_waiter_count: usize,
 }
@@ -71,6 +79,16 @@ impl Pools {
             small_writes: FairSemaphore::new(write_limits).with_uncontended_limit(),
             large_writes: FairSemaphore::new(write_limits).with_uncontended_limit(),
             max_token_waiter_count: resources.compute_connection_limit() / 4,
+            large_windows: Semaphore::new(
+                resources.compute_connection_limit() / CONNECTION_SLOTS_PER_LARGE_WINDOW,
+            ),
+            http2_refusals: FairSemaphore::new(FairLimits {
+                resource_name: "a refused HTTP/2 stream",
+                capacity: MAX_PENDING_REFUSAL_COUNT,
+                shares: Shares::HALF,
+                queue_length: 0,
+                timeout: None,
+            }),
             http2_streams: FairSemaphore::new(FairLimits {
                 resource_name: "an HTTP/2 stream",
                 capacity: STREAMS_PER_CONNECTION_SLOT * resources.compute_connection_limit(),
