@@ -49,19 +49,15 @@ def receive_response(connection):
         return response.status, response.read()
 
 
-@mark_known_issue("the limit applies only to an incomplete head", is_deterministic=False)
 async def test_headers_above_32_kib_get_431(module_cluster):
     connection = start_request(module_cluster, "GET", "/healthz", "Padding: " + "x" * 33_000)
-    with check_promise():
-        assert receive_response(connection)[0] == 431
+    assert receive_response(connection)[0] == 431
 
 
-@mark_known_issue("the HTTP server accepts only 100 headers")
 async def test_many_headers_below_32_kib_are_accepted(module_cluster):
     headers = [f"Padding-{index}: x" for index in range(101)]
     connection = start_request(module_cluster, "GET", "/healthz", *headers)
-    with check_promise():
-        assert receive_response(connection)[0] == 200
+    assert receive_response(connection)[0] == 200
 
 
 @mark_known_issue("the end of the input cancels a request", is_deterministic=False)

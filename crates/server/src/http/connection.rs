@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use http::{HeaderMap, Request, Version};
+use http::{HeaderMap, Request, StatusCode, Version};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Api;
+use super::response::build_response;
 use super::response_body::{CHUNK_BYTES, ResponseBody};
 use crate::Tuning;
 use crate::connection_table::{ConnectionSlot, ConnectionState};
@@ -31,6 +32,8 @@ use crate::tenant::Tenant;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The size of a connection's buffers for HTTP/1.1 and for TLS output, and so of a request's head.
 const BUFFER_BYTES: usize = 32 << 10;
+/// Each parsed header of HTTP/1.1 takes about 100 bytes of the connection's slot, however short it is.
+const MAX_HEADER_COUNT: usize = 256;
 const MAX_CONCURRENT_STREAMS: u32 = 128;
 /// The bytes of bodies that an HTTP/2 client may send before their requests have taken them.
 const LARGE_WINDOW_BYTES: u32 = 1 << 20;
@@ -129,14 +132,20 @@ async fn serve_connection(
         let open_request = state.start_request(tenant);
         async move {
             let stream_permit = stream_permit?;
-            let (response, memory) = api.handle_request(request, caller, tenant).await;
+            let (response, memory) = if count_head_bytes(&request) > BUFFER_BYTES {
+                let mut response = build_response(bytes::Bytes::new());
+                *response.status_mut() = StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE;
+                (response, None)
+            } else {
+                api.handle_request(request, caller, tenant).await
+            };
             Ok::<_, h2::Error>(response.map(|content| {
                 ResponseBody::new(content, memory, stream_permit, open_request.connection())
             }))
         }
     });
     let mut builder = Builder::new(spawner.clone());
-    builder.http1().max_buf_size(BUFFER_BYTES);
+    builder.http1().max_buf_size(BUFFER_BYTES).max_headers(MAX_HEADER_COUNT);
     (builder.http2().max_concurrent_streams(MAX_CONCURRENT_STREAMS))
         // A client may cancel all of its streams during a stall, and must keep its connection.
         .max_pending_accept_reset_streams(MAX_CONCURRENT_STREAMS as usize)
@@ -161,6 +170,15 @@ async fn serve_connection(
         () = wait_for_eviction_deadline(state) => {}
         () = wait_until_idle(state, api.connection_timeout) => {}
     }
+}
+
+/// hyper compares only an incomplete head with its buffer size, so a longer one can pass.
+fn count_head_bytes(request: &Request<Incoming>) -> usize {
+    let headers = request.headers().iter();
+    let header_bytes =
+        headers.map(|(name, value)| name.as_str().len() + value.len() + ": \r\n".len());
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    target_bytes + header_bytes.sum::<usize>()
 }
 
 /// A repeated write must not get a refusal, since this replica may hold its earlier attempt.
