@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from tools.regressions.failing_reads import build_read_fault_prefix
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, poll_until, run_cluster
 
 
@@ -18,7 +17,6 @@ def require_command_prefix(*prefix):
     return list(prefix)
 
 
-@mark_known_issue("the start opens the parent of the data directory to sync it")
 async def test_replica_starts_below_unreadable_parent_directory(tmp_path):
     # Without these capabilities, file modes apply to root too.
     prefix = require_command_prefix(
@@ -35,11 +33,9 @@ async def test_replica_starts_below_unreadable_parent_directory(tmp_path):
             return replica.get_process().poll() is not None or await cluster.fetch_status(replica)
 
         assert await poll_until(has_exited_or_answered, cluster.options.timeout_s)
-        with check_promise():
-            assert replica.get_process().poll() is None, replica.output_path.read_text()[-80:]
+        assert replica.get_process().poll() is None, replica.output_path.read_text()[-80:]
 
 
-@mark_known_issue("the SIGTERM handler is installed after the recovery", is_deterministic=False)
 async def test_pid_1_stops_at_sigterm_during_recovery(tmp_path, wait_for_promise):
     prefix = require_command_prefix("unshare", "--pid", "--kill-child")
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:

@@ -32,7 +32,7 @@ const RECOVERY_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// process: worker threads are not joined, because the storage is safe to stop at any instant.
 pub fn run_server(config: ServerConfig, release_free_memory: ReleaseFreeMemory) -> Result<()> {
     abort_on_panic();
-    ignore_hangup()?;
+    let stop_requests = handle_signals()?;
     let resources = Resources::allocate(&config)?;
     let tls = watch_certificates(&config)?;
     let member = config.get_own_member()?;
@@ -92,9 +92,10 @@ pub fn run_server(config: ServerConfig, release_free_memory: ReleaseFreeMemory) 
     let serve_until_signal = async {
         let handshakes = url.uses_tls.then(|| handshake_runtime.handle());
         let shutdown = watch::Sender::new(());
+        let mut stop_requests = stop_requests.subscribe();
         tokio::select! {
             biased;
-            result = wait_for_signal() => result?,
+            _ = stop_requests.changed() => {}
             () = serve_clients(api, loops, client_listener, handshakes, &shutdown) => {}
         }
         tracing::info!("replica {} is stopping", config.name);
@@ -123,12 +124,32 @@ fn abort_on_panic() {
     }));
 }
 
-/// Hooks that renew certificates or rotate logs often send SIGHUP, and a replica needs no signal.
-fn ignore_hangup() -> std::io::Result<()> {
+/// Sends SIGINT and SIGTERM to the subscribers of the result. Without one, as during the recovery,
+/// it exits the process, because the kernel takes no default action for PID 1.
+fn handle_signals() -> std::io::Result<watch::Sender<()>> {
     let runtime = Builder::new_current_thread().enable_io().build()?;
-    let _context = runtime.enter();
-    // tokio never restores the default action, even after the stream and the runtime are dropped.
-    signal(SignalKind::hangup()).map(drop)
+    let (mut interrupt, mut terminate) = {
+        let _context = runtime.enter();
+        // Hooks that renew certificates or rotate logs often send SIGHUP, and a replica needs no
+        // signal. tokio never restores the default action, even after the stream is dropped.
+        drop(signal(SignalKind::hangup())?);
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?)
+    };
+    let stop_requests = watch::Sender::new(());
+    let sender = stop_requests.clone();
+    let forward_signal = async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        if sender.send(()).is_err() {
+            std::process::exit(0);
+        }
+    };
+    std::thread::Builder::new()
+        .name("signal".into())
+        .spawn(move || runtime.block_on(forward_signal))?;
+    Ok(stop_requests)
 }
 
 fn open_replica(
@@ -168,12 +189,4 @@ fn open_replica(
         None => open_with_retries(Arc::new(disk)),
     };
     result.with_context(describe_failure)
-}
-
-async fn wait_for_signal() -> std::io::Result<()> {
-    let mut terminate = signal(SignalKind::terminate())?;
-    tokio::select! {
-        result = tokio::signal::ctrl_c() => result,
-        _ = terminate.recv() => Ok(()),
-    }
 }

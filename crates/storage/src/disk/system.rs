@@ -44,7 +44,13 @@ impl SystemDisk {
             fs::TryLockError::Error(error) => error,
         })?;
         locked_root.sync_all()?;
-        fs::File::open(root.join(".."))?.sync_all()?;
+        match fs::File::open(root.join("..")) {
+            #[cfg(target_os = "linux")]
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                rustix::fs::syncfs(&locked_root)?;
+            }
+            parent => parent?.sync_all()?,
+        }
         Ok(Self { root: root.to_owned(), locked_root })
     }
 
