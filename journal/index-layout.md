@@ -30,7 +30,7 @@ A write therefore must not read anything, and loading an assistant must not pars
 | One buffer for all of an assistant's chunks in a run | A rewritten chunk could not be freed. There is one read per chunk instead, which is one per run up to 1,024 records; blocking loads prefetch 32 ahead. |
 | Merge a view into one segment when it is loaded | It copies a large assistant twice and does not speed up the scan. Merges beyond one chunk wait until there are more than 32 segments. |
 | A heap of all score bounds | A top 10 reads only 13 to 18 entries. The heap holds the maximum of each 32 bounds instead. |
-| Read every candidate that ties with the k-th hit | 3,000 copies of one embedding would cost 3,000 log reads. Slots hold a 64-bit hash of the embedding, and the test of this case reads 10. Two embeddings count as identical if both the hash and the bound are equal; the hash is not cryptographic. |
+| Skip a candidate whose embedding has the hash and the bound of a scored one | It reads 10 of 3,000 copies of one embedding, but a constructed collision [hid a result](bugs/hash-collision-hid-result.md). |
 
 ## Numbers
 

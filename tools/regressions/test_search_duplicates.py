@@ -1,8 +1,7 @@
-"""A search skips only embeddings that are really identical."""
+"""A search does not treat embeddings with one hash as identical."""
 
 import struct
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, run_cluster
 
 DIMENSION = 384
@@ -18,7 +17,6 @@ def build_colliding_embedding(offset):
     return struct.unpack(f"<{DIMENSION}f", content)
 
 
-@mark_known_issue("embeddings with one unkeyed hash count as identical")
 async def test_search_returns_better_of_two_embeddings_with_one_hash(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2, dimension=DIMENSION) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -35,5 +33,4 @@ async def test_search_returns_better_of_two_embeddings_with_one_hash(tmp_path):
 
         assert await search_best_id(k=2) == "b-better"
         best_id = await search_best_id(k=1)
-        with check_promise():
-            assert best_id == "b-better"
+        assert best_id == "b-better"

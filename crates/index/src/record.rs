@@ -14,7 +14,7 @@ pub(crate) struct Slot {
     pub creation: Timestamp,
     pub created_at: DateTime,
     pub updated_at: DateTime,
-    /// Lets a search score identical embeddings once.
+    /// Lets an audit detect a record of another embedding. It is unkeyed, so no search relies on it.
     pub embedding_hash: u64,
     pub position: LogPosition,
     /// The total size of the entries that a read of this memory takes.

@@ -78,10 +78,6 @@ impl<'a> CandidateQueue<'a> {
         Self { selections, bounds, heap: groups.into() }
     }
 
-    pub fn peek_bound(&self) -> Option<f32> {
-        self.heap.peek().map(|group| group.max_bound)
-    }
-
     /// Takes the best candidate, unless its bound is below `threshold`. Equal bounds come in
     /// scan order, which within a segment is id order.
     pub fn pop_candidate(&mut self, threshold: f64) -> Option<Candidate<'a>> {

@@ -45,13 +45,7 @@ pub struct Search<'a> {
     min_score: f64,
     matcher: Matcher<'a>,
     results: SearchResults,
-    /// Identical embeddings have equal bounds and so are consecutive candidates. Without this,
-    /// each duplicate of the k-th hit would cost a log read.
-    last_scored: Option<(EmbeddingIdentity, f64)>,
 }
-
-/// A 64-bit hash of the embedding, and its upper bound.
-type EmbeddingIdentity = (u64, f32);
 
 impl<'a> Search<'a> {
     pub fn new(
@@ -66,7 +60,7 @@ impl<'a> Search<'a> {
         let min_score = min_score.unwrap_or(f64::NEG_INFINITY);
         let matcher = Matcher::new(filter, source, mode);
         let results = SearchResults::default();
-        Self { query, kind, k, min_score, matcher, results, last_scored: None }
+        Self { query, kind, k, min_score, matcher, results }
     }
 
     /// Call it once per assistant, in any order. After an error, discard the search.
@@ -121,7 +115,7 @@ impl<'a> Search<'a> {
     ) -> StorageResult<()> {
         let mut is_first_batch = true;
         loop {
-            let batch = self.take_batch(assistant, &mut queue, std::mem::take(&mut is_first_batch));
+            let batch = self.take_batch(&mut queue, std::mem::take(&mut is_first_batch));
             if batch.is_empty() {
                 return Ok(());
             }
@@ -136,12 +130,7 @@ impl<'a> Search<'a> {
     }
 
     /// Takes a candidate for each missing hit, and those that the k-th hit is unlikely to exclude.
-    fn take_batch<'q>(
-        &self,
-        assistant: &str,
-        queue: &mut CandidateQueue<'q>,
-        is_first: bool,
-    ) -> Vec<Candidate<'q>> {
+    fn take_batch<'q>(&self, queue: &mut CandidateQueue<'q>, is_first: bool) -> Vec<Candidate<'q>> {
         let mut threshold = self.get_kth_hit().map_or(self.min_score, |hit| hit.score);
         let missing_count = self.k - self.results.hits.len();
         let max_length = MAX_BATCH_LENGTH.min(missing_count + MAX_SPECULATIVE_COUNT);
@@ -149,15 +138,8 @@ impl<'a> Search<'a> {
         while batch.len() < max_length
             && let Some(candidate) = queue.pop_candidate(threshold)
         {
-            if self.is_excluded_duplicate(assistant, candidate) {
-                continue;
-            }
             prefetch_bytes(std::slice::from_ref(candidate.get_slot()));
             batch.push(candidate);
-            // The next one is probably a duplicate, which this one's score excludes without a read.
-            if batch.len() >= missing_count && queue.peek_bound() == Some(candidate.bound) {
-                break;
-            }
             // After the first batch, hits are missing because the filter rejects entries.
             if is_first && batch.len() == missing_count {
                 threshold = threshold.max(candidate.estimate_score().into());
@@ -184,7 +166,6 @@ impl<'a> Search<'a> {
             return Err(Damage::LogEntry(candidate.get_slot().position).into());
         }
         let score = self.query.compute_score(entry.as_entry().embedding_bytes());
-        self.last_scored = Some((identify_embedding(candidate), score));
         let id = entry.as_entry().id().as_bytes();
         if !self.is_excluded(score, assistant, id) {
             let hits = &mut self.results.hits;
@@ -203,15 +184,4 @@ impl<'a> Search<'a> {
         score < self.min_score
             || self.get_kth_hit().is_some_and(|hit| hit.ranks_before(score, assistant, id))
     }
-
-    fn is_excluded_duplicate(&self, assistant: &str, candidate: Candidate<'_>) -> bool {
-        self.last_scored.is_some_and(|(identity, score)| {
-            identity == identify_embedding(candidate)
-                && self.is_excluded(score, assistant, candidate.data.get_id(candidate.slot_index))
-        })
-    }
-}
-
-fn identify_embedding(candidate: Candidate<'_>) -> EmbeddingIdentity {
-    (candidate.get_slot().embedding_hash, candidate.bound)
 }
