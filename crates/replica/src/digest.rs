@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use itertools::Itertools;
-use recallstore_index::{IndexSnapshot, RecordDigest};
+use recallstore_index::{AssistantSelection, IndexSnapshot, RecordDigest};
 use recallstore_model::{
     ErrorCode, Heads, OperationKind, OwnedEntry, StoreError, Timestamp, VersionVector,
     select_content_sources,
@@ -20,6 +20,9 @@ use crate::{Replica, RequestResult};
 
 /// The entries that are read between two calls of `throttle_reads`.
 const BATCH_ENTRY_COUNT: usize = 32;
+/// A search for assistants without rows passes over all names, so one covers 1/256 of the hashes.
+const PARTITION_MASK: u64 = 0xff << 56;
+const NAME_PAGE_SIZE: usize = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct AssistantDigest {
@@ -45,6 +48,7 @@ impl MemoryHeads {
 
 impl Replica {
     /// Digests the assistants whose name hash is in `hashes`, and omits those with an empty digest.
+    /// An assistant without rows belongs to the `hashes` that contain the start of its partition.
     /// `throttle_reads` receives the size of each group of reads, and may block or end the call.
     /// A refusal is retryable with a later `cut`.
     pub fn digest_assistants(
@@ -84,7 +88,7 @@ fn compute_digests(
     cut: &VersionVector,
     throttle_reads: &mut dyn FnMut(u64) -> Result<(), StoreError>,
 ) -> Result<BTreeMap<String, AssistantDigest>, Failure> {
-    let mut digests = BTreeMap::new();
+    let mut digests = digest_assistants_without_rows(snapshot, &hashes, throttle_reads)?;
     let groups = scan_heads(snapshot, hashes, cut)
         .chunk_by(|heads| heads.as_ref().ok().map(|heads| heads.current[0].key.assistant_hash));
     for (_, group) in &groups {
@@ -120,6 +124,42 @@ fn compute_digests(
     Ok(digests)
 }
 
+/// Finds the assistants that have live index records and no row of a memory.
+fn digest_assistants_without_rows(
+    snapshot: &Snapshot,
+    hashes: &RangeInclusive<u64>,
+    throttle_reads: &mut dyn FnMut(u64) -> Result<(), StoreError>,
+) -> Result<BTreeMap<String, AssistantDigest>, Failure> {
+    let is_selected = |hash: u64| hashes.contains(&(hash & PARTITION_MASK));
+    let mut digests = BTreeMap::new();
+    if !is_selected(*hashes.end()) {
+        return Ok(digests);
+    }
+    let list_page = |after: Option<&str>| {
+        snapshot.index().list_assistants("", after, NAME_PAGE_SIZE, AssistantSelection::All)
+    };
+    let pages = std::iter::successors(Some(list_page(None)), |page| {
+        page.last().map(|last| list_page(Some(last)))
+    });
+    for name in pages.flatten() {
+        let hash = RowKey::for_erase(&name).assistant_hash;
+        if !is_selected(hash) {
+            continue;
+        }
+        throttle_reads(0)?;
+        let first_row = snapshot.rows().scan_hash_range(hash..=hash).filter_ok(is_memory).next();
+        if first_row.transpose()?.is_none() {
+            let digest = DigestBuilder::new(snapshot, &name, &snapshot.watermark)?.into_digest();
+            digests.extend(digest.has_index_mismatch.then_some((name, digest)));
+        }
+    }
+    Ok(digests)
+}
+
+fn is_memory(row: &Row) -> bool {
+    row.is_operation() && row.operation() != Some(OperationKind::Erase)
+}
+
 fn is_in_cut(row: &Row, cut: &VersionVector) -> bool {
     cut.contains(row.version.incarnation, row.version.sequence)
 }
@@ -129,7 +169,6 @@ fn scan_heads<'a>(
     hashes: RangeInclusive<u64>,
     cut: &'a VersionVector,
 ) -> impl Iterator<Item = StorageResult<MemoryHeads>> + 'a {
-    let is_memory = |row: &Row| row.is_operation() && row.operation() != Some(OperationKind::Erase);
     group_rows(snapshot.rows().scan_hash_range(hashes).filter_ok(is_memory)).map_ok(move |rows| {
         let collect_heads = |is_included: &dyn Fn(&Row) -> bool| {
             let heads: Heads<Row> = rows.iter().copied().filter(is_included).collect();
