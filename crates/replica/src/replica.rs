@@ -56,6 +56,8 @@ pub struct Replica {
     pub(crate) maintenance: Maintenance,
     /// Makes the ids of adds without an idempotency key unique within this origin.
     pub(crate) anonymous_request_count: AtomicU64,
+    /// Whether the host lacks the RAM for further ids.
+    pub(crate) is_memory_full: AtomicBool,
     /// A copy of `Replicator::is_replaying`, which workers read without the lock.
     pub(crate) is_replaying: AtomicBool,
     /// Whether the disk has each `FillingMarker`. The commit worker keeps them at
@@ -166,6 +168,7 @@ impl Replica {
             core: Mutex::new(core),
             log_writer: Mutex::new(writer),
             anonymous_request_count: 0.into(),
+            is_memory_full: AtomicBool::new(false),
             is_replaying: false.into(),
             has_filling_marker: [has_filling_marker.into(), has_refilling_marker.into()],
             disk_space: DiskSpace::new(settings),

@@ -19,6 +19,9 @@ const CHECKS_PER_LIMIT_READ: u32 = 100;
 /// A small excess is evicted over this many checks. That is about as long as the allocator takes to
 /// return freed memory by itself, so the cache does not pay for one excess several times.
 const CHECKS_PER_CORRECTION: u64 = 100;
+/// New ids are refused only if the stored ones take this fraction of the limit. With the documented
+/// RAM and no deletes, they take under a tenth.
+const ID_MEMORY_DIVISOR: u64 = 4;
 
 /// Makes the allocator return its free pages to the operating system.
 pub type ReleaseFreeMemory = fn();
@@ -44,6 +47,7 @@ pub(crate) fn enforce_memory_limit(
                     let capacity_bytes =
                         compute_cache_capacity(limit, used_bytes, cache.byte_count());
                     cache.set_capacity(capacity_bytes.min(max_cache_bytes));
+                    replica.set_memory_full(is_memory_full(&replica, limit, used_bytes));
                 }
                 thread::sleep(CHECK_INTERVAL);
             }
@@ -51,6 +55,12 @@ pub(crate) fn enforce_memory_limit(
         }
     };
     thread::Builder::new().name("memory".into()).spawn(resize_cache).map(drop)
+}
+
+/// Whether `used_bytes` are critical even without the cache, and the stored ids are a main cause.
+fn is_memory_full(replica: &Replica, limit: MemoryLimit, used_bytes: u64) -> bool {
+    used_bytes.saturating_sub(replica.cache().byte_count()) > limit.critical_bytes()
+        && replica.measure_id_memory().iter().sum::<u64>() > limit.limit_bytes / ID_MEMORY_DIVISOR
 }
 
 /// `used_bytes` is the anonymous memory of the process, of which the cache holds `cache_bytes`.

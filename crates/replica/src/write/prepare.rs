@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use recallstore_model::{
-    Entries, ErrorCode, LogPosition, RequestIdentity, RequestKey, StoreError, Timestamp,
+    Entries, ErrorCode, KEY_ASSISTANT, LogPosition, RequestIdentity, RequestKey, StoreError,
+    Timestamp,
 };
 use recallstore_storage::{ReadMode, Row};
 
@@ -217,6 +218,9 @@ impl Replica {
         draft
             .timing
             .check_key(self.config.settings.history_retention, self.read_version_clock())?;
+        if draft.has_new_id && request.assistant != KEY_ASSISTANT {
+            self.check_memory_for_new_ids()?;
+        }
         draft.builder.push_dependencies(&snapshot.select_omitted_writes(token));
         Ok(Plan::Commit(Box::new(draft)))
     }

@@ -309,6 +309,7 @@ impl<'a> Planner<'a> {
         record: &Record<'_>,
     ) {
         let Record { fields, ancestor, provenance, .. } = record;
+        self.draft.has_new_id |= stored.is_none_or(|stored| stored.heads.is_empty());
         // An add names no version, so it replaces none knowingly.
         let stored = stored.filter(|_| operation != OperationKind::Add);
         let heads = stored.iter().flat_map(|stored| stored.heads.iter());

@@ -44,6 +44,7 @@ impl Planner<'_> {
                     &history,
                 );
                 created.insert(id, fields);
+                self.draft.has_new_id = true;
                 ImportOutcome::Created
             } else {
                 self.import_existing_id(stored, operation, &fields, memory.1.replaces)?

@@ -47,6 +47,8 @@ pub(super) struct FrameDraft {
     pub outcome: PlanOutcome,
     /// The text, metadata and field revisions that the plan has processed, as a measure of its cost.
     pub work_bytes: usize,
+    /// Whether the frame writes an id of which the replica has no row.
+    pub has_new_id: bool,
 }
 
 /// The parts of a write's answer that its entries do not show.
@@ -100,6 +102,7 @@ impl<'a> Planner<'a> {
             written_keys: Vec::new(),
             outcome: PlanOutcome::default(),
             work_bytes: count_content_bytes(context.request),
+            has_new_id: false,
         };
         Ok(Self { context, assistant, erase, erase_key, draft })
     }

@@ -1,0 +1,55 @@
+"""A replica near its memory limit. It reads a mock cgroup, so that the kernel kills nothing."""
+
+import subprocess
+
+import pytest
+
+from tools.blackbox.tests.scenario import KIB, MIB
+from tools.regressions.support import ApiClient, purge_replicas, run_cluster
+
+
+@pytest.fixture
+def cgroup_root(tmp_path):
+    """The root of a mock hierarchy, with the directory that cgroup v1 has for the controller."""
+    root = tmp_path / "cgroup"
+    (root / "memory").mkdir(parents=True)
+    result = subprocess.run([*build_mount_prefix(root), "true"], capture_output=True, text=True)
+    if result.returncode:
+        pytest.skip(result.stderr)
+    return root
+
+
+def build_mount_prefix(cgroup_root):
+    script = 'mount --bind "$0" /sys/fs/cgroup && exec "$@"'
+    return ["unshare", "--mount", "sh", "-c", script, str(cgroup_root)]
+
+
+def set_memory_limit(cgroup_root, limit_bytes):
+    for name in ("memory.max", "memory/memory.limit_in_bytes"):
+        (cgroup_root / name).write_text(str(limit_bytes))
+
+
+async def test_new_ids_are_refused_while_stored_ids_fill_the_memory(tmp_path, cgroup_root):
+    tuning = {"memory_budget_mb": 64}
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+        client, (limited, peer) = ApiClient(cluster), cluster.replicas
+        limited.command_prefix = build_mount_prefix(cgroup_root)
+        await cluster.restart_replica(limited)
+        await client.put_memory(limited, "live", "tea")
+        deletes = [{"op": "delete", "id": str(index)} for index in range(1000)]
+        await client.commit_batch(limited, deletes)
+        await purge_replicas(cluster)
+
+        async def is_add_refused():
+            response = await client.send_once(limited, "POST", "memories", {"text": "new"})
+            return response.code == "overloaded" and "RAM" in response.body["error"]["message"]
+
+        set_memory_limit(cgroup_root, 4 * KIB)
+        await cluster.wait_until("refusal of a new id", is_add_refused)
+        await client.put_memory(limited, "live", "coffee")
+        await client.delete_memory(limited, "live")
+        await client.erase_assistant(limited)
+        await client.put_memory(peer, "foreign", "tea")
+        await cluster.wait_until("further refusal of a new id", is_add_refused)
+        set_memory_limit(cgroup_root, 1024 * MIB)
+        await client.put_memory(limited, "new", "tea")
