@@ -231,6 +231,9 @@ pub struct AssistantsResponse {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceResponse<'a> {
     pub current: LogEntry<'a>,
+    /// `current` with the text and metadata that a get returns, if those differ from its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub live: Option<LogEntry<'a>>,
     /// Absent unless the memory is live.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fields: Option<FieldSources>,

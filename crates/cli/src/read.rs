@@ -201,7 +201,7 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
             let fields = response.fields.as_ref().map_or(Vec::new(), |all| list_fields(all, id));
             let state = match entry.lost_to {
                 Some(EntryId { origin, sequence }) => format!("lost to {origin}:{sequence}"),
-                None if index == 0 => "current".to_owned(),
+                None if index == 0 && response.live.is_none() => "current".to_owned(),
                 None if fields.is_empty() => "superseded".to_owned(),
                 None => "merged".to_owned(),
             };
@@ -217,6 +217,10 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
         },
     );
     print_table(["STATE", "OPERATION", "ORIGIN", "SEQUENCE", "TIMESTAMP", "FIELDS", "TEXT"], rows)?;
+    if let Some(live) = &response.live {
+        let text = truncate_cell(live.text.as_deref().unwrap_or_default());
+        print_line(&format!("The current text, after the merge of these entries: {text}"))?;
+    }
     print_line(&format!("Held by at least {}", join_values(&response.held_by)))
 }
 

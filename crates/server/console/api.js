@@ -27,9 +27,9 @@
 /** @typedef {{replica: string, latency_bounds_seconds: number[], members: Member[]}} Cluster */
 /** @typedef {{id: string, text: string, metadata: object, updated_at: string, score?: number}} Memory */
 /** @typedef {{origin: string, sequence: number}} EntryId */
-/** @typedef {EntryId & {op: string, timestamp: string, text?: string, metadata?: object, lost_to?: EntryId}} Entry */
+/** @typedef {EntryId & {op: string, timestamp: string, text?: string, metadata?: object, lost_to?: EntryId, merged?: boolean}} Entry */
 /** @typedef {{text: EntryId, embedding: EntryId, metadata: EntryId, metadata_keys?: Record<string, EntryId>}} FieldSources */
-/** @typedef {{current: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], fields?: FieldSources}} Trace */
+/** @typedef {{current: Entry, live?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], fields?: FieldSources}} Trace */
 
 const KEY_ITEM = "recallstore-api-key";
 
@@ -55,14 +55,25 @@ export function removeApiKey() {
 }
 
 /**
- * Keeps integers beyond 2^53 as raw JSON, so that metadata and filters are not rounded.
+ * Whether `value` has other significant digits than the JSON `source` that it was parsed from.
+ * @param {number} value
+ * @param {string} source
+ */
+function isRounded(value, source) {
+  /** @param {string} text */
+  const getDigits = (text) => text.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
+  return getDigits(String(value)) !== getDigits(source);
+}
+
+/**
+ * Keeps the numbers that JavaScript would round as raw JSON, so that metadata and filters are exact.
  * @param {string} text
  */
 export function parseJson(text) {
   /** @type {(key: string, value: unknown, context?: {source: string}) => unknown} */
   const reviveValue = (_key, value, context) =>
-    Number.isInteger(value) && !Number.isSafeInteger(value)
-      ? Reflect.get(JSON, "rawJSON")(context?.source)
+    typeof value === "number" && context && isRounded(value, context.source)
+      ? Reflect.get(JSON, "rawJSON")(context.source)
       : value;
   return JSON.parse(text, reviveValue);
 }

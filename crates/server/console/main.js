@@ -9,6 +9,9 @@ import { Overview } from "./overview.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 10_000;
+/** After this wait for a poll, the page no longer shows the previous one as the present state. */
+const STALE_POLL_MS = 3000;
+const SIGN_OUT_CAUSE_ITEM = "recallstore-sign-out-cause";
 
 const overview = new Overview();
 const memoryBrowser = new MemoryBrowser();
@@ -19,9 +22,15 @@ function fetchCluster() {
 }
 
 /** The reload removes the memories from the page. */
-function signOut() {
+function signOut(cause = "") {
+  if (cause) sessionStorage.setItem(SIGN_OUT_CAUSE_ITEM, cause);
   removeApiKey();
   location.reload();
+}
+
+/** @param {unknown} error */
+function isKeyInvalid(error) {
+  return error instanceof ApiError && error.code === "unauthorized";
 }
 
 async function signIn() {
@@ -30,7 +39,7 @@ async function signIn() {
   try {
     overview.showCluster(await fetchCluster());
   } catch (error) {
-    removeApiKey();
+    if (isKeyInvalid(error)) removeApiKey();
     return showSignInForm(formatError(error));
   }
   form.remove();
@@ -48,12 +57,15 @@ function showSignInForm(errorMessage) {
 }
 
 async function pollCluster() {
+  const staleError = new Error(`No response within ${STALE_POLL_MS / 1000} s`);
+  const staleTimer = setTimeout(() => overview.showFailure(staleError), STALE_POLL_MS);
   try {
     overview.showCluster(await fetchCluster());
   } catch (error) {
-    if (error instanceof ApiError && error.code === "unauthorized") return signOut();
+    if (isKeyInvalid(error)) return signOut(formatError(error));
     overview.showFailure(error);
   }
+  clearTimeout(staleTimer);
   setTimeout(pollCluster, POLL_INTERVAL_MS);
 }
 
@@ -66,11 +78,12 @@ function showSelectedView() {
   if (selected === "#memories") memoryBrowser.showAssistants();
 }
 
-getElement("sign-out").onclick = signOut;
+getElement("sign-out").onclick = () => signOut();
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
   storeApiKey(getInput("api-key").value.trim());
   signIn();
 };
 if (hasApiKey()) signIn();
-else showSignInForm("");
+else showSignInForm(sessionStorage.getItem(SIGN_OUT_CAUSE_ITEM) ?? "");
+sessionStorage.removeItem(SIGN_OUT_CAUSE_ITEM);

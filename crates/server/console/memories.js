@@ -10,6 +10,7 @@ import { createContent, loadTrace } from "./trace.js";
 /** @typedef {(signal: AbortSignal, cursor?: string) => Promise<Page>} PageLoader */
 
 const PAGE_SIZE = 50;
+const LOAD_TIMEOUT_MS = 60_000;
 
 /** Shows the pages of its latest query. A new query cancels the previous one. */
 class Panel {
@@ -34,14 +35,15 @@ class Panel {
     this.#controller = new AbortController();
     const { signal } = this.#controller;
     this.element.inert = true;
+    if (!cursor) this.element.replaceChildren();
+    const loadSignal = AbortSignal.any([signal, AbortSignal.timeout(LOAD_TIMEOUT_MS)]);
     /** @type {Page} */
-    const { nodes, nextCursor } = await loadPage(signal, cursor).catch((error) => ({
+    const { nodes, nextCursor } = await loadPage(loadSignal, cursor).catch((error) => ({
       nodes: [createHtml("p", { class: "error", role: "alert" }, formatError(error))],
       nextCursor: cursor,
     }));
     if (signal.aborted) return;
     this.element.inert = false;
-    if (!cursor) this.element.replaceChildren();
     this.element.append(...nodes);
     if (nextCursor) {
       const button = createHtml("button", { type: "button", class: "more" }, "Load more");
@@ -110,7 +112,6 @@ export class MemoryBrowser {
       getElement("selected-assistant").textContent = name;
       getElement("query").hidden = false;
       getInput("query-text").value = "";
-      this.#showTrace(null);
       this.#runQuery();
     };
     const item = this.#assistants.createItem(
@@ -124,6 +125,7 @@ export class MemoryBrowser {
   #runQuery() {
     const [mode, text] = [getInput("query-mode").value, getInput("query-text").value];
     if (text && mode === "id") return this.#showTrace(text);
+    this.#showTrace(null);
     const assistants = [this.#assistant];
     /** @type {object | undefined} */
     let filter;
@@ -132,7 +134,8 @@ export class MemoryBrowser {
       if (text && mode === "similar") {
         return this.#searchMemories({ assistants, text, filter, k: PAGE_SIZE }, signal);
       }
-      const conditions = [filter, text && { $text: { $icontains: text } }].filter(Boolean);
+      const conditions = filter === undefined ? [] : [filter];
+      if (text) conditions.push({ $text: { $icontains: text } });
       const combined = conditions.length > 1 ? { $and: conditions } : conditions[0];
       const request = { assistants, filter: combined, order: "newest", limit: PAGE_SIZE, cursor };
       /** @type {{memories: Memory[], next_cursor: string | null}} */

@@ -4,6 +4,7 @@
 /** @import { Series } from "./chart.js" */
 /** @import { Health, Phase } from "./health.js" */
 /** @import { Traffic } from "./traffic.js" */
+import { ApiError } from "./api.js";
 import { Chart } from "./chart.js";
 import { createField, createHtml, getElement, updateChildren } from "./dom.js";
 import {
@@ -148,7 +149,11 @@ export class Overview {
   showFailure(error) {
     const time = formatTime(this.#samples.at(-1)?.time ?? Date.now());
     const detail = `${formatError(error)}. The last update was at ${time}. Every replica serves this console.`;
-    this.#showHealth({ severity: "critical", title: "This replica does not answer", detail });
+    if (error instanceof ApiError) {
+      this.#showHealth({ severity: "warning", title: "This replica refuses the console", detail });
+    } else {
+      this.#showHealth({ severity: "critical", title: "This replica does not answer", detail });
+    }
     getElement("cluster-view").classList.add("stale");
     getElement("connection").textContent = "Reconnecting";
   }

@@ -42,11 +42,19 @@ export async function loadTrace(assistant, id, signal) {
     createHtml(
       "ol",
       {},
+      ...(trace.live ? [createMergedState(trace.live)] : []),
       ...[trace.current, ...trace.history].map((entry) => createVersion(entry, trace)),
     ),
   ];
   if (trace.history_truncated) nodes.push(createPlaceholder("Older versions are omitted."));
   return nodes;
+}
+
+/** @param {Entry} live */
+function createMergedState(live) {
+  const title = createHtml("b", {}, "merge of concurrent updates");
+  const heading = createHtml("div", { class: "heading" }, title, createBadge("ok", "Current"));
+  return createHtml("li", { class: "version" }, heading, ...createContent(live));
 }
 
 /**
@@ -72,10 +80,11 @@ function listSuppliedFields(entry, { fields }) {
 function createVersion(entry, trace) {
   const suppliedFields = listSuppliedFields(entry, trace);
   const badges = [];
-  if (entry === trace.current) badges.push(createBadge("ok", "Current"));
+  if (entry === trace.current && !trace.live) badges.push(createBadge("ok", "Current"));
   else if (suppliedFields.length > 0) badges.push(createBadge("ok", "Partly current"));
   else if (!entry.lost_to) badges.push(createBadge("neutral", "Superseded"));
   if (entry.lost_to) badges.push(createBadge("warning", "Lost a conflict"));
+  if (entry.merged) badges.push(createBadge("neutral", "Stores a merged state"));
   const time = createHtml("time", {}, formatDateTime(Number(BigInt(entry.timestamp) / 1_000_000n)));
   const version = createHtml(
     "li",

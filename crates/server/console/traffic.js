@@ -38,9 +38,10 @@ export class TrafficMeter {
 function subtractReports(report, previous, kind) {
   const seconds = report.uptime_seconds - previous.uptime_seconds;
   const [after, before] = [report[kind], previous[kind]];
+  const failureCount = after.failure_count - before.failure_count;
   return {
-    rate: (after.request_count - before.request_count) / seconds,
-    failureRate: (after.failure_count - before.failure_count) / seconds,
+    rate: Math.max(after.request_count - before.request_count - failureCount, 0) / seconds,
+    failureRate: failureCount / seconds,
     latencyRates: after.latency_counts.map(
       (count, index) => (count - before.latency_counts[index]) / seconds,
     ),

@@ -1,14 +1,7 @@
-import pytest
 import pytest_asyncio
 
 from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
 from tools.console.browser import TIMEOUT_MS, launch_browser, submit_key
-from tools.regressions.known_issues import get_promise_timeout_s
-
-
-@pytest.fixture
-def promise_timeout_ms(request):
-    return 1000 * get_promise_timeout_s(request)
 
 
 @pytest_asyncio.fixture(scope="session", loop_scope="session")

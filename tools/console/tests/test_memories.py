@@ -60,9 +60,7 @@ async def test_trace_names_the_version_of_each_field(cluster, page):
     await select_assistant(page, "fields")
     await page.locator("#results .item").click()
     versions = page.locator(".version")
-    await expect(versions.locator(".badge")).to_have_text(
-        ["Current", "Partly current", "Partly current"]
-    )
+    await expect(versions.locator(".badge")).to_have_text(["Current", *3 * ["Partly current"]])
     await expect(versions).to_contain_text(["metadata.a", "text, embedding", "metadata"])
 
     await write_batch(cluster, "fields", [build_put("m", "Water")])

@@ -7,7 +7,7 @@ from playwright.async_api import expect
 
 from tools.console.browser import submit_key
 from tools.console.tests.support import build_put, run_query, select_assistant, write_batch
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import run_cli
 
 pytestmark = pytest.mark.asyncio(loop_scope="session")
 
@@ -27,58 +27,46 @@ async def refuse_polls(page):
     await page.route(CLUSTER_ROUTE, lambda route: route.fulfill(status=429, json=RATE_LIMIT))
 
 
-@mark_known_issue("a query does not reload the trace")
-async def test_query_removes_erased_text_from_trace(cluster, page, promise_timeout_ms):
+async def test_query_removes_erased_text_from_trace(cluster, page):
     await open_trace(cluster, page, "deleted")
     await write_batch(cluster, "deleted", [{"op": "delete", "id": "card"}])
     await run_query(page, "Contains", "Card")
     await expect(page.locator("#results")).to_have_text("No memory matches.")
     current = page.locator(".version:first-child", has_text="Card number")
-    with check_promise():
-        await expect(current).to_have_count(0, timeout=promise_timeout_ms)
+    await expect(current).to_have_count(0)
 
 
-@mark_known_issue("a panel keeps its content until the next response")
-async def test_selected_assistant_hides_memories_of_previous_one(cluster, page, promise_timeout_ms):
+async def test_selected_assistant_hides_memories_of_previous_one(cluster, page):
     await write_batch(cluster, "selected", [build_put("drink", "Tea")])
     await open_trace(cluster, page, "previous")
     await page.route("**/v1/list", lambda route: None)
     await select_assistant(page, "selected")
-    with check_promise():
-        await expect(page.locator("#results")).not_to_contain_text(
-            "Card", timeout=promise_timeout_ms
-        )
+    await expect(page.locator("#results")).not_to_contain_text("Card")
 
 
-@mark_known_issue("the banner changes only when a poll ends", is_deterministic=False)
-async def test_banner_claims_no_health_while_poll_is_unanswered(page, promise_timeout_ms):
+async def test_banner_claims_no_health_while_poll_is_unanswered(page):
     banner = page.get_by_role("status")
     await expect(banner).to_contain_text("All 6 replicas are ready")
     # Without the poll's own timeout, only the age of the data can change the banner.
     await page.evaluate("() => { window.fetch = () => new Promise(() => {}); }")
-    with check_promise():
-        await expect(banner).not_to_contain_text("All 6 replicas", timeout=promise_timeout_ms)
+    await expect(banner).not_to_contain_text("All 6 replicas")
 
 
-@mark_known_issue("every failed poll is shown as a missing answer")
 async def test_rate_limit_is_not_shown_as_outage(page):
     await refuse_polls(page)
-    await expect(page.get_by_role("status")).to_contain_text("rate limit")
-    with check_promise():
-        assert "does not answer" not in await page.get_by_role("status").inner_text()
+    await expect(page.get_by_role("status")).to_have_text(
+        re.compile("^This replica refuses.*rate limit")
+    )
 
 
-@mark_known_issue("every failed sign-in removes the key")
 async def test_reload_during_rate_limit_keeps_the_key(page):
     await refuse_polls(page)
     await page.reload()
     await expect(page.locator("body")).to_contain_text("rate limit")
-    with check_promise():
-        assert await page.evaluate("sessionStorage.length") == 1
+    assert await page.evaluate("sessionStorage.length") == 1
 
 
-@mark_known_issue("the sign-out after a revocation reloads the page")
-async def test_revocation_of_own_key_is_explained(cluster, page, promise_timeout_ms):
+async def test_revocation_of_own_key_is_explained(cluster, page):
     replica = cluster.replicas[0]
     key = await cluster.send_until_accepted(replica, "POST", "/v1/keys", {"role": "read"})
     await page.get_by_role("button", name="Sign out").click()
@@ -87,11 +75,9 @@ async def test_revocation_of_own_key_is_explained(cluster, page, promise_timeout
     path = f"/v1/keys/{key['id']}/revoke"
     await cluster.send_until_accepted(replica, "POST", path, {"id": key["id"]})
     await expect(page.get_by_label("API key")).to_be_visible()
-    with check_promise():
-        await expect(page.locator("#sign-in-error")).not_to_be_empty(timeout=promise_timeout_ms)
+    await expect(page.locator("#sign-in-error")).not_to_be_empty()
 
 
-@mark_known_issue("the rate of requests includes their failures")
 async def test_refused_writes_are_not_counted_as_writes(page):
     rate = await page.evaluate(
         """async () => {
@@ -104,27 +90,21 @@ async def test_refused_writes_are_not_counted_as_writes(page):
           return samples[1].get("r1-1").writes.rate;
         }"""
     )
-    with check_promise():
-        assert rate == 0
+    assert rate == 0
 
 
-@mark_known_issue("only integers keep their notation")
 async def test_long_decimal_is_not_rounded(page):
     text = '{"amount":1234567890123456.78}'
     script = "async (text) => JSON.stringify((await import('/ui/api.js')).parseJson(text))"
-    with check_promise():
-        assert await page.evaluate(script, text) == text
+    assert await page.evaluate(script, text) == text
 
 
-@mark_known_issue("a filter that JavaScript treats as false is omitted")
-async def test_filter_false_is_refused(cluster, page, promise_timeout_ms):
+async def test_filter_false_is_refused(cluster, page):
     await open_trace(cluster, page, "filtered")
     await run_query(page, "Contains", "", "false")
-    with check_promise():
-        await expect(page.locator("#results .error")).to_be_visible(timeout=promise_timeout_ms)
+    await expect(page.locator("#results .error")).to_be_visible()
 
 
-@mark_known_issue("the trace ignores the field `merged`")
 async def test_merging_update_is_marked(cluster, page):
     async def mark_as_merged(route):
         trace = await (await route.fetch()).json()
@@ -133,5 +113,22 @@ async def test_merging_update_is_marked(cluster, page):
 
     await page.route("**/trace", mark_as_merged)
     await open_trace(cluster, page, "compacted")
-    with check_promise():
-        assert re.search("(?i)merged|merging", await page.locator("#trace").inner_text())
+    assert re.search("(?i)merged|merging", await page.locator("#trace").inner_text())
+
+
+async def test_trace_shows_merge_of_concurrent_updates_as_current(cluster, page):
+    await write_batch(cluster, "merged", [build_put("drink", "Tea")])
+    await cluster.wait_until_replicated()
+    cluster.network.silence_links(cluster.get_boundary_links(cluster.get_region("r3")))
+    update = {"op": "update", "id": "drink"}
+    await write_batch(cluster, "merged", [update | {"text": "Coffee"}])
+    await write_batch(cluster, "merged", [update | {"metadata_patch": {"hot": True}}], "r3-1")
+    cluster.network.heal_links()
+    await cluster.wait_until_replicated()
+    await select_assistant(page, "merged")
+    await run_query(page, "Trace id", "drink")
+    current = page.locator(".version", has=page.get_by_text("Current", exact=True))
+    await expect(current.locator(".user-text")).to_have_text(["Coffee", '{"hot":true}'])
+    result = await run_cli(cluster, cluster.replicas[0], "trace", "merged", "drink", "--timeout=60")
+    [line] = [line for line in result.stdout.splitlines() if "current" in line]
+    assert line.endswith("Coffee")

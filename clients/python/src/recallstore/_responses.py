@@ -118,6 +118,8 @@ class Trace(Struct, frozen=True):
     fields: FieldSources | None = None
     """`None` unless the memory is live."""
     conflicts: list[Conflict] = field(default_factory=list)
+    live: Entry | None = None
+    """`current` with the text and metadata that a get returns, if those differ from its own."""
 
 
 class ConflictPage(Struct):

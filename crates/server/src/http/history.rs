@@ -26,11 +26,19 @@ pub(super) fn convert_trace<'a>(
         if is_admin { converted } else { LogEntry { text: None, metadata: None, ..converted } }
     };
     let mut current = convert_entry(trace.current.as_entry());
-    if let Some(memory) = trace.memory.as_ref().filter(|_| !is_admin) {
-        LogEntry { text: current.text, metadata: current.metadata, .. } = memory.as_entry().into();
+    let mut live = None;
+    if let Some(memory) = &trace.memory {
+        let (memory, stored) = (memory.as_entry(), trace.current.as_entry());
+        let LogEntry { text, metadata, .. } = LogEntry::from(memory);
+        if !is_admin {
+            (current.text, current.metadata) = (text, metadata);
+        } else if (memory.text(), memory.metadata()) != (stored.text(), stored.metadata()) {
+            live = Some(LogEntry { text, metadata, ..LogEntry::from(stored) });
+        }
     }
     TraceResponse {
         current,
+        live,
         conflicts: trace.conflicts.iter().map(|each| convert_conflict(each, is_admin)).collect(),
         fields: convert_fields(trace),
         history: trace.history.iter().map(|entry| convert_entry(entry.as_entry())).collect(),

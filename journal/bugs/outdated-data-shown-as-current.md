@@ -1,0 +1,13 @@
+# Traces and the console showed outdated data as current
+
+**Found by** an independent tester, which is a model, on release 0.3.0.
+
+**Symptom.** After concurrent updates, "Current" had a replaced text in 172 of 180 traces. The console also kept erased text and the previous assistant's memories, counted refused writes, called a paused replica healthy for 11 s, showed a rate limit as an outage, and rounded long decimals.
+
+**Cause.** For an admin key, `current` has the stored values of the greatest entry, which supplies only some fields of a merge. Panels and the banner changed only when a response arrived, and all failures were treated alike.
+
+**Fix.** A trace has `live` if the merge differs from `current`, and both tools show that as current. `current` keeps its values, because they can be the content of a lost write. A query clears its panels first, and a poll that takes 3 s ends the claim of health.
+
+**Cost.** A trace that is open in the console stays until the next query.
+
+**Test.** `tools/console/tests/test_misleading_views.py`.
