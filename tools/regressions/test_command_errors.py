@@ -10,7 +10,6 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from tools.regressions.entry_loss import create_backup
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ASSISTANT, ApiClient, kill_replicas, run_cli, run_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -42,7 +41,6 @@ async def round_robin_url(module_cluster):
         yield f"http://{server.host}:{server.port}"
 
 
-@mark_known_issue("the command assumes that a URL is one replica", is_deterministic=False)
 @pytest.mark.parametrize("command", ["backup", "export_deletions", "compact", "audit"])
 async def test_command_behind_round_robin_proxy_works_or_names_the_cause(
     module_cluster, round_robin_url, backup_path, tmp_path, command
@@ -55,13 +53,9 @@ async def test_command_behind_round_robin_proxy_works_or_names_the_cause(
         "audit": ("audit", "--cluster"),
     }[command]
     result = await run_cli(module_cluster, None, *arguments, f"--url={round_robin_url}")
-    with check_promise():
-        assert result.returncode == 0 or re.search("proxy|load balancer", result.stderr), (
-            result.stderr
-        )
+    assert result.returncode == 0 or re.search("proxy|load balancer", result.stderr), result.stderr
 
 
-@mark_known_issue("the CLI omits the token of an error")
 async def test_error_for_lost_write_has_the_token_that_it_advises(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -78,5 +72,4 @@ async def test_error_for_lost_write_has_the_token_that_it_advises(tmp_path):
             (await client.send_until_final(replica, "GET", "memories/drink", token=word)).code
             for word in re.findall(r"[\w.-]{20,}", result.stdout + result.stderr)
         ]
-        with check_promise():
-            assert "not_found" in codes or "token of this response" not in result.stderr
+        assert "not_found" in codes

@@ -59,16 +59,15 @@ async def test_updated_at_defaults_to_created_at(import_records):
         assert get_update_year(memory) == 2020
 
 
-@mark_known_issue(
-    "the refusal to drop a client embedding fails the whole batch", is_deterministic=False
-)
-async def test_skip_invalid_imports_other_lines_beside_missing_embedding(import_records):
+async def test_skip_invalid_imports_other_lines_beside_missing_embedding(import_records, capsys):
     await import_records({"id": "embedded", "embedding": [1.0] * DIMENSION})
     memories = await import_records(
         {"id": "valid"},
         {"id": "embedded", "text": "coffee"},
+        {"id": "later"},
         options=("--overwrite", "--skip-invalid"),
         must_succeed=False,
     )
-    with check_promise():
-        assert "valid" in [memory["id"] for memory in memories]
+    texts = {memory["id"]: memory["text"] for memory in memories}
+    assert texts == {"valid": "tea", "embedded": "tea", "later": "tea"}
+    assert "line 2: refused" in capsys.readouterr().out

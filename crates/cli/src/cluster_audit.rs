@@ -10,6 +10,7 @@ use recallstore_client::api::{
     DEFAULT_AUDIT_BYTES_PER_SECOND, DEFAULT_MEMBER_TIMEOUT_SECONDS,
 };
 use recallstore_client::{Error, ReplicaClient};
+use recallstore_model::ErrorCode;
 
 use crate::connection::ClientArguments;
 use crate::losses::warn_about_losses;
@@ -111,7 +112,17 @@ async fn wait_for_result(
         progress_bar.set_message(format!("{finding_count} of {assistant_count} assistants differ"));
         progress_bar.set_position((progress * PROGRESS_STEP_COUNT as f64) as u64);
         tokio::time::sleep(POLL_INTERVAL).await;
-        report = coordinator.get_cluster_audit().await?;
+        report = match coordinator.get_cluster_audit().await {
+            Ok(next) if next.summary.started_at >= report.summary.started_at => next,
+            Err(error) if error.refusal_code() != Some(ErrorCode::NotFound) => {
+                return Err(error.into());
+            }
+            _ => bail!(
+                "{} no longer has this audit; the replica has restarted, or the URL is that of a \
+                 load balancer instead of one replica",
+                coordinator.url()
+            ),
+        };
     }
     Ok(report)
 }

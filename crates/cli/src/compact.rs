@@ -275,7 +275,12 @@ impl Member {
 
     async fn get_status(&self) -> Result<StatusResponse> {
         let status = self.retry_request(|| self.client.get_status()).await?;
-        ensure!(status.name == self.name, "its URL {} leads to {}", self.client.url(), status.name);
+        ensure!(
+            status.name == self.name,
+            "its URL {} leads to {}; use the URLs of the replicas, not that of a load balancer",
+            self.client.url(),
+            status.name
+        );
         Ok(status)
     }
 

@@ -13,6 +13,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -74,12 +75,20 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         last_assistant: None,
     };
     let history = History::new().into();
-    let writer = Arc::new(BatchWriter { session: session.clone(), history, overwrite });
+    let writer = Arc::new(BatchWriter {
+        session: session.clone(),
+        history,
+        overwrite,
+        skip_invalid,
+        invalid_count: 0.into(),
+    });
     let result = importer.import_chunks(&writer, chunks).await;
     let Importer { line_count, invalid_count, last_assistant, progress, .. } = importer;
     progress.finish_and_clear();
     let skipped_count = report_skipped_lines(&mut *writer.history.lock().await)?;
-    let imported_count = line_count.saturating_sub(skipped_count);
+    let refused_count = writer.invalid_count.load(Ordering::Relaxed);
+    let invalid_count = invalid_count + refused_count;
+    let imported_count = line_count.saturating_sub(skipped_count + refused_count);
     if result.is_err() {
         print_diagnostic(&format!(
             "Stopped after {imported_count} memories. Running the import again duplicates nothing."
@@ -230,7 +239,7 @@ async fn write_batch(writer: Arc<BatchWriter>, mut batch: Batch) -> Result<(Batc
     let Batch { assistant, line_numbers, .. } = &batch;
     let start = Instant::now();
     writer.write_lines(assistant, line_numbers, memories).await.with_context(|| {
-        format!("line {}: cannot write a batch of assistant {assistant:?}", line_numbers[0])
+        format!("cannot write the batch of assistant {assistant:?} from line {}", line_numbers[0])
     })?;
     Ok((batch, start.elapsed()))
 }

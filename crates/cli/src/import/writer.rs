@@ -1,16 +1,20 @@
 //! Sends the requests of one batch.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use recallstore_client::api::{Embedding, ImportOutcome, ImportRequest, ImportedMemory, Memory};
-use recallstore_client::{Session, WriteOptions};
+use recallstore_client::{Error, Session, WriteOptions};
+use recallstore_model::ErrorCode;
 use recallstore_vector::embed_text;
 use tokio::sync::Mutex;
 
 use super::TEMPORARY_FILE_ERROR;
 use super::history::{DeferredLine, History, LineVersion, SkippedLine, VersionHash};
+use crate::output::print_diagnostic;
 
 /// Concurrent replacements of one batch. Each needs a socket.
 const MAX_REPLACEMENT_COUNT: usize = 8;
@@ -21,6 +25,9 @@ pub struct BatchWriter {
     pub session: Session,
     pub history: Mutex<History>,
     pub overwrite: bool,
+    pub skip_invalid: bool,
+    /// The lines that a replica has refused, and that `skip_invalid` has skipped.
+    pub invalid_count: AtomicUsize,
 }
 
 /// A line that differs from the stored version of its id.
@@ -40,7 +47,14 @@ impl BatchWriter {
         memories: Vec<ImportedMemory>,
     ) -> Result<()> {
         let request = ImportRequest { memories, overwrite: self.overwrite };
-        let outcomes = self.send_request(assistant, &request).await?;
+        let outcomes = match self.send_request(assistant, &request).await {
+            Err(error) if is_embedding_mismatch(&error) => {
+                let search =
+                    self.find_refused_lines(assistant, line_numbers, request.memories, error);
+                return search.await;
+            }
+            result => result?,
+        };
         let mut different_lines = BTreeMap::<String, DifferentLine>::new();
         let mut history = self.history.lock().await;
         for ((&number, memory), outcome) in line_numbers.iter().zip(request.memories).zip(outcomes)
@@ -101,6 +115,31 @@ impl BatchWriter {
             .await
     }
 
+    /// Writes each half of a batch that was refused with `error`, until one line remains.
+    fn find_refused_lines<'a>(
+        &'a self,
+        assistant: &'a str,
+        line_numbers: &'a [u64],
+        mut memories: Vec<ImportedMemory>,
+        error: anyhow::Error,
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move {
+            if let [number] = line_numbers {
+                let error = error.context(format!("line {number}"));
+                if !self.skip_invalid {
+                    return Err(error);
+                }
+                print_diagnostic(&format!("{error:#}"));
+                self.invalid_count.fetch_add(1, Ordering::Relaxed);
+                return Ok(());
+            }
+            let (first_numbers, second_numbers) = line_numbers.split_at(line_numbers.len() / 2);
+            let second_half = memories.split_off(first_numbers.len());
+            self.write_lines(assistant, first_numbers, memories).await?;
+            self.write_lines(assistant, second_numbers, second_half).await
+        })
+    }
+
     /// Call once all batches have finished.
     pub async fn write_deferred_lines(&self) -> Result<()> {
         let lines =
@@ -156,6 +195,11 @@ impl BatchWriter {
         }
         Ok(())
     }
+}
+
+/// Whether a line without an embedding would have replaced a memory that has a client embedding.
+fn is_embedding_mismatch(error: &anyhow::Error) -> bool {
+    error.downcast_ref().and_then(Error::refusal_code) == Some(ErrorCode::EmbeddingMismatch)
 }
 
 fn hash_line(memory: &ImportedMemory) -> VersionHash {

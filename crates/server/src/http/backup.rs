@@ -54,7 +54,7 @@ impl OpenBackups {
         let backup = backups.get_mut(&id).ok_or_else(|| {
             build_error(format!(
                 "backup {id} is not open; a restart, an erasure or {IDLE_TIMEOUT:?} without a \
-                 request closes it"
+                 request closes it, and a load balancer must send all its requests to one replica"
             ))
         })?;
         backup.expires_at = Instant::now() + IDLE_TIMEOUT;

@@ -27,5 +27,8 @@ pub(super) async fn report_lost_write(api: &Api, headers: &HeaderMap) -> Option<
         }
     };
     let loss = timeout(CHECK_TIMEOUT, wait_for_members).await.ok()??;
-    Some(render_error(loss.error, Some(api.build_read_fields(&loss.context, false))))
+    let (mut error, read) = (loss.error, api.build_read_fields(&loss.context, false));
+    // The command line prints only the message.
+    error.message = format!("{error}: {}", read.token);
+    Some(render_error(error, Some(read)))
 }
