@@ -52,11 +52,9 @@ async def test_last_line_of_an_id_sets_the_dates(import_records):
     assert await import_records(*records) == [memory]
 
 
-@mark_known_issue("the default of updated_at is the time of the import")
 async def test_updated_at_defaults_to_created_at(import_records):
     [memory] = await import_records({"created_at": CREATED_AT})
-    with check_promise():
-        assert get_update_year(memory) == 2020
+    assert get_update_year(memory) == 2020
 
 
 async def test_skip_invalid_imports_other_lines_beside_missing_embedding(import_records, capsys):

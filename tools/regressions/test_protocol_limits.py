@@ -96,7 +96,6 @@ async def test_delayed_put_with_retired_header_does_not_undo_delete(module_clust
         assert memory_ids == []
 
 
-@mark_known_issue("an export does not escape U+2028")
 async def test_export_has_one_unicode_line_for_each_record(module_cluster):
     await ApiClient(module_cluster, "lines").put_memory(module_cluster.replicas[0], "a", "a\u2028b")
     await module_cluster.wait_until_replicated()
@@ -107,8 +106,7 @@ async def test_export_has_one_unicode_line_for_each_record(module_cluster):
     connection.sendall(scope)
     status, body = receive_response(connection)
     assert status == 200, body
-    with check_promise():
-        assert len(body.decode().splitlines()) == body.count(b"\n")
+    assert len(body.decode().splitlines()) == body.count(b"\n")
 
 
 async def test_peer_port_refuses_tls_1_2(module_cluster):

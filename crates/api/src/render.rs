@@ -71,6 +71,16 @@ impl MemoryRenderer {
             for byte in &mut self.output[start..] {
                 *byte = if matches!(*byte, b'\n' | b'\r') { b' ' } else { *byte };
             }
+            // Some readers also end a line at these, which JSON allows only inside strings.
+            for separator in ['\u{85}', '\u{2028}', '\u{2029}'] {
+                if let Ok(line) = str::from_utf8(&self.output[start..])
+                    && line.contains(separator)
+                {
+                    let line = line.replace(separator, &format!("\\u{:04x}", separator as u32));
+                    self.output.truncate(start);
+                    self.write_raw(&line);
+                }
+            }
             self.write_raw("}\n");
         }
         self.output

@@ -47,6 +47,12 @@ impl<'a> OperationFields<'a> {
         }
     }
 
+    /// `None` means the time of the commit. For an import, the default is its `created_at`.
+    pub fn get_updated_at(self) -> Option<DateTime> {
+        let is_imported = self.may_be_merged && self.kind != OperationKind::Update;
+        self.updated_at.or(self.created_at.filter(|_| is_imported))
+    }
+
     /// Continues `hash` with what the operation means. See [`compute_fingerprint`].
     pub fn compute_fingerprint(self, mut hash: u64, has_client_dates: bool) -> u64 {
         let mut add_field = |field: Option<&[u8]>| hash = hash_field(hash, field);

@@ -127,7 +127,7 @@ fn replace_values<'a>(
         embedding_kind,
         embedding_bytes,
         created_at: operation.created_at.or(base.created_at),
-        updated_at: operation.updated_at,
+        updated_at: operation.get_updated_at(),
         revisions: base.revisions,
     }
 }
