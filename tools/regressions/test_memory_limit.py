@@ -1,7 +1,9 @@
 """A replica near its memory limit. It reads a mock cgroup, so that the kernel kills nothing."""
 
+import re
 import subprocess
 
+import aiohttp
 import pytest
 
 from tools.blackbox.tests.scenario import KIB, MIB
@@ -53,3 +55,34 @@ async def test_new_ids_are_refused_while_stored_ids_fill_the_memory(tmp_path, cg
         await cluster.wait_until("further refusal of a new id", is_add_refused)
         set_memory_limit(cgroup_root, 1024 * MIB)
         await client.put_memory(limited, "new", "tea")
+
+
+async def test_replicas_in_one_cgroup_divide_its_limit(tmp_path, tmp_path_factory, cgroup_root):
+    limit_bytes = 1024 * MIB
+    set_memory_limit(cgroup_root, limit_bytes)
+    # The configuration of one cluster shows only two of the four replicas.
+    async with (
+        run_cluster(tmp_path, replicas_per_region=2) as cluster,
+        run_cluster(tmp_path_factory.mktemp("other"), replicas_per_region=2) as other_cluster,
+    ):
+        replica = cluster.replicas[0]
+        replica.command_prefix = build_mount_prefix(cgroup_root)
+        await cluster.restart_replica(replica)
+        await cluster.wait_until_ready(replica)
+
+        async def wait_for_cache_capacity(min_bytes, max_bytes):
+            async def is_in_range():
+                url = f"{cluster.transport.endpoints.urls[replica.name]}/metrics"
+                async with aiohttp.request("GET", url, raise_for_status=True) as response:
+                    pattern = r"(?m)^recallstore_cache_capacity_bytes\S* (\S+)"
+                    return (
+                        min_bytes < float(re.search(pattern, await response.text())[1]) < max_bytes
+                    )
+
+            await cluster.wait_until(f"cache capacity below {max_bytes}", is_in_range)
+
+        await wait_for_cache_capacity(limit_bytes / 4, limit_bytes / 2)
+        process_ids = [each.get_process().pid for each in cluster.replicas + other_cluster.replicas]
+        for name in ("cgroup.procs", "memory/cgroup.procs"):
+            (cgroup_root / name).write_text("\n".join(map(str, process_ids)))
+        await wait_for_cache_capacity(0, limit_bytes / 4)

@@ -1,6 +1,7 @@
 //! A replica's share of the machine's memory, cores and file descriptors.
 
 use std::num::NonZero;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -35,6 +36,8 @@ pub(crate) struct MemoryLimit {
     /// Left to the page cache and the kernel.
     reserved_bytes: u64,
     sharing_member_count: u64,
+    /// Whether the replicas that run in the same cgroup share the limit too.
+    counts_cgroup_replicas: bool,
 }
 
 impl MemoryLimit {
@@ -44,19 +47,26 @@ impl MemoryLimit {
         // Without a cgroup, the machine's other processes need memory too.
         let divisor = if cgroup_bytes < physical_bytes { 8 } else { 4 };
         let reserved_bytes = (MIN_RESERVED_BYTES + limit_bytes / divisor).min(limit_bytes / 2);
-        Self { limit_bytes, reserved_bytes, sharing_member_count }
+        Self { limit_bytes, reserved_bytes, sharing_member_count, counts_cgroup_replicas: false }
     }
 
     fn read(sharing_member_count: u64) -> Self {
-        let (physical_bytes, cgroup_bytes) =
-            read_memory_sizes().unwrap_or((ASSUMED_MEMORY_BYTES, u64::MAX));
+        let (physical_bytes, cgroup_bytes, _) =
+            read_memory_sizes().unwrap_or((ASSUMED_MEMORY_BYTES, u64::MAX, PathBuf::new()));
         Self::new(physical_bytes, cgroup_bytes, sharing_member_count)
     }
 
     /// Keeps the limit if it cannot be read.
     pub fn reload(self) -> Self {
-        let Some((physical_bytes, cgroup_bytes)) = read_memory_sizes() else { return self };
-        Self::new(physical_bytes, cgroup_bytes, self.sharing_member_count)
+        let Some((physical_bytes, cgroup_bytes, cgroup)) = read_memory_sizes() else { return self };
+        let mut replica_count = self.sharing_member_count;
+        if self.counts_cgroup_replicas && cgroup_bytes < physical_bytes {
+            let Some(process_count) = count_replica_processes(&cgroup) else { return self };
+            replica_count = replica_count.max(process_count);
+        }
+        let Self { limit_bytes, reserved_bytes, .. } =
+            Self::new(physical_bytes, cgroup_bytes, replica_count);
+        Self { limit_bytes, reserved_bytes, ..self }
     }
 
     /// The anonymous memory up to which the cache grows.
@@ -86,8 +96,10 @@ impl Resources {
         let local_member_count = urls.filter(|url| url.host() == own_url.host()).count();
         // An operator who sets the budgets has divided the machine's memory already.
         let has_own_budget = config.tuning.memory_budget_mb.is_some();
-        let memory_limit =
-            MemoryLimit::read(if has_own_budget { 1 } else { local_member_count as u64 });
+        let memory_limit = MemoryLimit {
+            counts_cgroup_replicas: !has_own_budget,
+            ..MemoryLimit::read(if has_own_budget { 1 } else { local_member_count as u64 })
+        };
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
             None => compute_default_memory_budget(memory_limit.limit_bytes),
@@ -178,19 +190,38 @@ fn raise_open_file_limit() -> u64 {
         .unwrap_or(current)
 }
 
-/// Returns the size of the physical memory, and the least limit of all enclosing cgroups.
+/// Returns the size of the physical memory, the least limit of all enclosing cgroups, and the
+/// directory of that cgroup.
 #[cfg(target_os = "linux")]
-fn read_memory_sizes() -> Option<(u64, u64)> {
+fn read_memory_sizes() -> Option<(u64, u64, PathBuf)> {
     let memory_info = std::fs::read_to_string("/proc/meminfo").ok()?;
     let total_kilobytes = memory_info.strip_prefix("MemTotal:")?.split_whitespace().next()?;
     let total_bytes = total_kilobytes.parse::<u64>().ok()? << 10;
     let memberships = read_optional_file("/proc/self/cgroup".as_ref())?;
-    Some((total_bytes, read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)?))
+    let (limit_bytes, cgroup) = read_cgroup_limit("/sys/fs/cgroup".as_ref(), &memberships)?;
+    Some((total_bytes, limit_bytes, cgroup))
+}
+
+/// Counts the processes in `cgroup` and its descendants that run this program's `serve`.
+fn count_replica_processes(cgroup: &Path) -> Option<u64> {
+    let read_process_file =
+        |id: &str, name: &str| read_optional_file(&Path::new("/proc").join(id).join(name));
+    let (own_name, mut process_count) = (read_process_file("self", "comm")?, 0);
+    for id in read_optional_file(&cgroup.join("cgroup.procs"))?.lines() {
+        let is_replica = read_process_file(id, "comm")? == own_name
+            && read_process_file(id, "cmdline")?.split('\0').nth(1) == Some("serve");
+        process_count += u64::from(is_replica);
+    }
+    for entry in std::fs::read_dir(cgroup).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
+            process_count += count_replica_processes(&entry.path())?;
+        }
+    }
+    Some(process_count)
 }
 
 /// Returns an empty text if `path` is missing or forbidden, and `None` after a temporary failure.
-#[cfg(target_os = "linux")]
-fn read_optional_file(path: &std::path::Path) -> Option<String> {
+fn read_optional_file(path: &Path) -> Option<String> {
     use rustix::io::Errno;
 
     match std::fs::read_to_string(path).map_err(|error| Errno::from_io_error(&error)) {
@@ -202,18 +233,19 @@ fn read_optional_file(path: &std::path::Path) -> Option<String> {
 /// Returns the least limit under `root` of the cgroups in `memberships` and their ancestors.
 /// `memory.high` counts, because the kernel throttles a process that exceeds it.
 #[cfg(target_os = "linux")]
-fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> Option<u64> {
-    let mut limit = u64::MAX;
+fn read_cgroup_limit(root: &Path, memberships: &str) -> Option<(u64, PathBuf)> {
+    let mut limit = (u64::MAX, PathBuf::new());
     for line in memberships.lines() {
         let (mount, file_names, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
             [_, "", group] => ("", &["memory.max", "memory.high"][..], group),
             [_, "memory", group] => ("memory", &["memory.limit_in_bytes"][..], group),
             _ => continue,
         };
-        for ancestor in std::path::Path::new(group.trim_start_matches('/')).ancestors() {
+        for ancestor in Path::new(group.trim_start_matches('/')).ancestors() {
             for file_name in file_names {
-                let text = read_optional_file(&root.join(mount).join(ancestor).join(file_name))?;
-                limit = limit.min(text.trim().parse().unwrap_or(u64::MAX));
+                let cgroup = root.join(mount).join(ancestor);
+                let text = read_optional_file(&cgroup.join(file_name))?;
+                limit = limit.min((text.trim().parse().unwrap_or(u64::MAX), cgroup));
             }
         }
     }
@@ -221,7 +253,7 @@ fn read_cgroup_limit(root: &std::path::Path, memberships: &str) -> Option<u64> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_memory_sizes() -> Option<(u64, u64)> {
+fn read_memory_sizes() -> Option<(u64, u64, PathBuf)> {
     None
 }
 
@@ -239,7 +271,7 @@ mod tests {
             ("slice/memory.high", "2000\n", 2000),
         ] {
             std::fs::write(root.path().join(path), content).unwrap();
-            assert_eq!(read_cgroup_limit(root.path(), "0::/slice/service\n"), Some(expected));
+            assert_eq!(read_cgroup_limit(root.path(), "0::/slice/service\n").unwrap().0, expected);
         }
     }
 }

@@ -1,0 +1,13 @@
+# Replicas in one cgroup each assumed all of its memory
+
+**Found by** an independent reviewer, which is a model, by reading release 0.3.0.
+
+**Symptom.** None was observed. Two caches could each grow to the whole limit, which would end in a kill.
+
+**Cause.** Only members with the same host in their URLs counted as sharing the memory.
+
+**Fix.** Partial. Every 2 s, a replica counts the `serve` processes in the cgroup that sets its limit, and divides the limit for its cache by that. The default budget is still fixed at the start, when the others may not run yet.
+
+**Cost.** Two reads of procfs for each process of that cgroup.
+
+**Test.** `test_replicas_in_one_cgroup_divide_its_limit` in `tools/regressions/test_memory_limit.py`.
