@@ -26,7 +26,12 @@ pub fn find_conflicts(
     watermark: &VersionVector,
 ) -> LostFields {
     let by_id = writes.iter().map(|write| (write.version.entry_id(), write)).collect();
-    let history = History { writes, erases, watermark, by_id };
+    let mut creations = BTreeMap::new();
+    for write in writes {
+        let creation = creations.entry(write.version.generation).or_insert(write.creation);
+        *creation = write.creation.min(*creation);
+    }
+    let history = History { writes, erases, watermark, by_id, creations };
     let mut conflicts = LostFields::new();
     for field in [FieldId::TEXT, FieldId::EMBEDDING, FieldId::METADATA, FieldId::CREATED_AT] {
         let field_history = FieldHistory::new(&history, field);
@@ -43,6 +48,8 @@ struct History<'a> {
     erases: &'a [WriteSummary],
     watermark: &'a VersionVector,
     by_id: BTreeMap<(Incarnation, Sequence), &'a WriteSummary>,
+    /// The earliest creation in each generation.
+    creations: BTreeMap<Timestamp, Timestamp>,
 }
 
 impl<'a> History<'a> {
@@ -65,8 +72,7 @@ impl<'a> History<'a> {
             return &[];
         }
         // The earliest attempt of an add counts for the others too.
-        let creations = self.get_generation(write.version.generation).iter();
-        let creation = creations.map(|other| other.creation).fold(write.creation, Ord::min);
+        let creation = self.creations[&write.version.generation];
         (self.erases.chunk_by(|left, right| left.creation == right.creation))
             .find(|attempts| is_erased(creation, attempts[0].creation))
             .unwrap_or_default()
