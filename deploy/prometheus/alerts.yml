@@ -70,7 +70,7 @@ groups:
 
       # Clients avoid a replica that catches up, and RecallstoreReplicaNotReady covers it.
       # A longer window would page for a few seconds of failures. Where a minute has only one
-      # sample, irate compares the last two.
+      # sample, irate compares the last two. It would also do so after the replica has stopped.
       - alert: RecallstoreRequestsFailing
         expr: |
           (
@@ -81,6 +81,7 @@ groups:
           sum without (operation, outcome) (
             rate(recallstore_requests_total[1m]) or irate(recallstore_requests_total[4m])
           ) > 0.01
+          and recallstore_request_errors_total
         for: 2m
         labels: { severity: critical }
         annotations:

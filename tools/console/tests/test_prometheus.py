@@ -6,8 +6,6 @@ from pathlib import Path
 import aiohttp
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
-
 ROOT = Path(__file__).parents[3]
 
 
@@ -49,7 +47,6 @@ def test_every_linked_runbook_exists():
     assert set(anchors) <= {heading.lower().replace(" ", "-") for heading in headings}
 
 
-@mark_known_issue("irate uses the last two samples for 4 minutes after a replica has stopped")
 def test_errors_just_before_a_stop_fire_no_alert_about_requests(tmp_path):
     series = {
         'recallstore_requests_total{operation="add", outcome="ok"}': "0+100x12 stale",
@@ -68,5 +65,4 @@ def test_errors_just_before_a_stop_fire_no_alert_about_requests(tmp_path):
         ["promtool", "test", "rules", test_path], capture_output=True, text=True
     )
     assert result.returncode == 0 or "no_peer" in result.stderr, result.stderr
-    with check_promise():
-        assert result.returncode == 0, result.stderr
+    assert result.returncode == 0, result.stderr
