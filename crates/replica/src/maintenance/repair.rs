@@ -27,7 +27,7 @@ const MAX_SEARCH_COUNT: usize = 1024;
 pub(super) struct SegmentRepair {
     range: LogRange,
     entries: BTreeMap<LogPosition, DamagedEntry>,
-    /// Since when all members have been connected while a damaged row run waited for this repair.
+    /// When all members were first connected while a damaged row run waited for this repair.
     blocking_since: Option<Duration>,
 }
 
@@ -292,17 +292,19 @@ impl Replica {
         Ok(rewriter)
     }
 
-    /// Returns whether every holder was asked twice while a damaged row run waited for `repair`.
+    /// Returns whether there was time to ask every holder twice while a damaged row run waited for `repair`.
     /// Judging a copy, and answering a peer's own request, may need those rows.
     fn detect_deadlock(&self, repair: &mut SegmentRepair) -> bool {
         let damaged_rows = self.maintenance.damage.lock().list_damaged_runs(Directory::Rows);
         self.update_core(|core, now| {
-            let is_blocking = damaged_rows.iter().any(|run| run.overlaps(repair.range))
-                && core.replicator.is_in_contact_with_all_remaining(&[]);
-            repair.blocking_since = is_blocking.then(|| repair.blocking_since.unwrap_or(now));
+            let is_blocking = damaged_rows.iter().any(|run| run.overlaps(repair.range));
+            let is_in_contact = core.replicator.is_in_contact_with_all_remaining(&[]);
+            // Peers that lack the damaged entry keep closing their links, which restarts no timeout.
+            repair.blocking_since =
+                repair.blocking_since.or(is_in_contact.then_some(now)).filter(|_| is_blocking);
             let timeout =
                 REQUEST_INTERVAL * (2 * core.replicator.iter_members().count() as u32 + 1);
-            repair.blocking_since.is_some_and(|since| now >= since + timeout)
+            is_in_contact && repair.blocking_since.is_some_and(|since| now >= since + timeout)
         })
     }
 

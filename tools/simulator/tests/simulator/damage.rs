@@ -84,6 +84,37 @@ fn a_log_repair_and_a_row_rebuild_do_not_deadlock() {
     assert_eq!(cluster.get_text(0, "m0").unwrap(), "likes tea");
 }
 
+/// The peers kept closing their links to the stalled source, which restarted the deadlock's timeout.
+#[test]
+fn a_deadlock_over_a_last_copy_ends_in_a_large_cluster() {
+    let mut parameters = Parameters::for_script(&[4, 4, 4]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.starve_worker(0, Worker::Ship, UNTIL_HEALED);
+    for index in 0..16 {
+        let write = cluster.begin_put(&format!("m{index}"), "likes tea");
+        let attempt = cluster.create_attempt(write, 0);
+        cluster.deliver_attempt(attempt, 0);
+        cluster.run_for(SECOND / 50);
+    }
+    // The repair waits for this member, and the others close their links at different times.
+    cluster.crash_process(11, Crash::Kill);
+    for node in 1..11 {
+        cluster.crash_process(node, Crash::Kill);
+        cluster.start_process(node);
+        cluster.run_for(SECOND * 13 / 10);
+    }
+    for (directory, expected_count) in [(Directory::Log, 1), (Directory::Rows, 2)] {
+        cluster.flip_bit(0, directory, 0, 100);
+        cluster.run_for(4 * SECOND);
+        assert_eq!(get_count("found damaged data"), expected_count);
+    }
+    cluster.check_recovery();
+    assert!(get_count("closing the link of a stalled source") > 0);
+    assert_eq!(cluster.get_text(1, "m15").unwrap(), "likes tea");
+}
+
 /// A merged run stayed on disk after its directory sync failed, in no layout and never scrubbed.
 #[test]
 fn a_failed_sync_in_a_merge_leaves_no_orphaned_run() {
