@@ -253,6 +253,9 @@ impl Replicator {
             relay: relay.map(|peer| peer.member.name),
             is_source_exhausted: relay
                 .is_some_and(|peer| !peer.has_entries_after(origin, accepted)),
+            is_excluded_relay_a_replacement: (self.peers.iter()).any(|peer| {
+                self.is_slow_relay(peer, origin) && self.is_idle_replacement(peer, origin)
+            }),
             accepted,
             offered: self.find_offered_sequence(origin.incarnation),
             accepted_bytes,

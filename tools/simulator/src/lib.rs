@@ -25,6 +25,7 @@ mod task;
 mod threads;
 mod timeline;
 
+pub use checkers::traffic::check_region_crossings;
 pub use clients::{AttemptIndex, RetryStyle, WriteIndex};
 pub use counters::{Counters, get_count, set_verbose};
 pub use disk::DiskFaults;

@@ -49,12 +49,15 @@ impl Replicator {
     }
 
     /// Whether entries of `origin` are on their way from another region to this replica's log.
+    /// The replacement of a slow relay counts even while idle, so that the relay keeps following it.
     pub(crate) fn is_fetching(&self, origin: Origin) -> bool {
         let Some(inbound) = self.inbound.get(&origin) else { return false };
         let source = inbound.get_source().and_then(|(link, _)| self.find_linked_peer(link));
         let durable = self.durable.get(origin.incarnation);
-        source.is_some_and(|peer| !peer.is_same_region && peer.has_entries_after(origin, durable))
-            && !inbound.get_stall_timer().is_failing()
+        let is_replacement = inbound.get_relay_monitor().get_replaced_relay().is_some();
+        source.is_some_and(|peer| {
+            !peer.is_same_region && (is_replacement || peer.has_entries_after(origin, durable))
+        }) && !inbound.get_stall_timer().is_failing()
             && self.get_blocked_duration(self.clock.get_monotonic_time())
                 < self.settings.stale_timeout
     }
@@ -90,7 +93,14 @@ impl Replicator {
         next.or(holders.first())?.link()
     }
 
-    fn is_slow_relay(&self, peer: &Peer, origin: Origin) -> bool {
+    /// Whether `peer` has replaced a slow relay: it reports fetching `origin`, and lacks no entry.
+    pub(crate) fn is_idle_replacement(&self, peer: &Peer, origin: Origin) -> bool {
+        let incarnation = origin.incarnation;
+        peer.report().is_some_and(|report| report.fetched_origins.contains(&incarnation))
+            && peer.durable.get(incarnation) >= self.find_offered_sequence(incarnation)
+    }
+
+    pub(crate) fn is_slow_relay(&self, peer: &Peer, origin: Origin) -> bool {
         let monitor = self.inbound.get(&origin).map(Inbound::get_relay_monitor);
         monitor.and_then(RelayMonitor::get_excluded_relay) == Some(peer.member.name)
     }

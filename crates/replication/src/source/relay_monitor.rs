@@ -28,6 +28,8 @@ pub(crate) struct StreamSample {
     pub relay: Option<ReplicaName>,
     /// Whether this replica has accepted all that its source has reported.
     pub is_source_exhausted: bool,
+    /// Whether the excluded relay has replaced a relay itself, and lacks no entry.
+    pub is_excluded_relay_a_replacement: bool,
     pub accepted: Sequence,
     /// The last sequence that any connected peer holds.
     pub offered: Sequence,
@@ -57,7 +59,12 @@ pub(crate) struct RelayMonitor {
 impl RelayMonitor {
     /// Returns the peer that must not be the source now.
     pub fn get_excluded_relay(&self) -> Option<ReplicaName> {
-        self.probe.as_ref().map(|probe| probe.relay).or(self.exclusion.map(|(relay, _)| relay))
+        self.probe.as_ref().map(|probe| probe.relay).or(self.get_replaced_relay())
+    }
+
+    /// Returns the peer that a probe has shown to be slow.
+    pub fn get_replaced_relay(&self) -> Option<ReplicaName> {
+        self.exclusion.map(|(relay, _)| relay)
     }
 
     /// Returns the stream's window, which a probe lowers to bound what it can waste.
@@ -66,7 +73,8 @@ impl RelayMonitor {
     }
 
     pub fn record_sample(&mut self, sample: StreamSample) {
-        self.exclusion.take_if(|(_, end)| sample.time >= *end);
+        self.exclusion
+            .take_if(|(_, end)| sample.time >= *end || sample.is_excluded_relay_a_replacement);
         if self.probe.is_some() {
             return self.evaluate_probe(sample);
         }

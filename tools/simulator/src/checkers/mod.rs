@@ -39,7 +39,7 @@ mod s7_losses;
 mod t1_idempotency;
 mod t2_one_write;
 mod t3_repeated_adds;
-mod traffic;
+pub mod traffic;
 mod w1_durability;
 mod w2_refusals;
 mod w3_atomic_batches;
@@ -360,7 +360,7 @@ pub fn observe_audit(simulation: &mut Simulation, node: usize, report: &AuditRep
 
 /// Checks what holds only in a converged cluster without faults.
 pub fn check_steady_state(simulation: &mut Simulation) {
-    traffic::check_region_crossings(simulation);
+    traffic::check_region_crossings(simulation, simulation.list_nodes());
     // On the slowest disks, the flushes would be the bottleneck instead of the link.
     if simulation.parameters.disk.max_latency_micros < 10_000 {
         simulation.check_slow_heal(1, 20);

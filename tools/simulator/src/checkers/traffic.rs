@@ -20,14 +20,17 @@ pub fn find_remaining_traffic(simulation: &Simulation) -> Option<(&'static str, 
         .then(|| ("traffic", "replicas still send more than heartbeats".to_owned()))
 }
 
-pub fn check_region_crossings(simulation: &mut Simulation) {
+pub fn check_region_crossings(
+    simulation: &mut Simulation,
+    writers: impl IntoIterator<Item = usize>,
+) {
     if count_other_regions(simulation) == 0 {
         return;
     }
     simulation.run_for(SETTLING_DURATION);
     simulation.network.cross_region_frame_bytes = 0;
     let first_write = simulation.clients.writes.len();
-    w4_availability::check_writes(simulation, simulation.list_nodes());
+    w4_availability::check_writes(simulation, writers);
     simulation.wait_for_convergence();
     let minimum = count_minimum_bytes(simulation, first_write);
     let actual = simulation.network.cross_region_frame_bytes;

@@ -1,7 +1,7 @@
 //! R3: a backlog crosses a slow link between regions once, at the link's rate.
 
 use recallstore_replica::Worker;
-use recallstore_simulator::{Parameters, Simulation, get_count};
+use recallstore_simulator::{Parameters, Simulation, check_region_crossings, get_count};
 
 use crate::{SECOND, UNTIL_HEALED};
 
@@ -29,6 +29,20 @@ fn a_backlog_crosses_a_slow_link_once() {
 fn a_slow_relay_delays_no_other_replica() {
     for slow_node in 2..5 {
         start_with_wide_windows(&[2, 3]).check_slow_node(0, slow_node);
+    }
+}
+
+/// A replaced relay went on fetching beside its replacement for five minutes.
+#[test]
+fn entries_cross_regions_once_after_slow_relays_have_recovered() {
+    for slow_nodes in [&[2][..], &[2, 3]] {
+        let mut cluster = start_with_wide_windows(&[2, 2]);
+        for slow_node in slow_nodes {
+            cluster.check_slow_node(0, *slow_node);
+            cluster.check_recovery();
+        }
+        assert!(get_count("replacing a slow relay") > 0);
+        check_region_crossings(&mut cluster, [0]);
     }
 }
 
