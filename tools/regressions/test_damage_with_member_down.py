@@ -32,14 +32,14 @@ async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise, delet
 
         # Builds the files that a power loss leaves during the commit of two writes: a block of the
         # first is missing, the second is intact, and no running replica holds either.
-        synced_path = torn.data_directory / "log/synced"
-        synced_content = synced_path.read_bytes()
+        synced_files = {path: path.read_bytes() for path in torn.data_directory.glob("log/synced*")}
         for memory_id in ("torn", "intact"):
             await client.put_memory(
                 torn, memory_id, "x" * 3 * BLOCK_BYTES + f"secret of {memory_id}"
             )
         await kill_replicas([torn, absent])
-        synced_path.write_bytes(synced_content)
+        for path in torn.data_directory.glob("log/synced*"):
+            path.write_bytes(synced_files.get(path, b""))
         path, offset = torn.find_in_log(b"x" * BLOCK_BYTES)[0]
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), bytes(BLOCK_BYTES), offset + -offset % BLOCK_BYTES)

@@ -73,8 +73,6 @@ async def test_entry_returns_after_temporary_read_error(tmp_path, wait_for_promi
         await wait_for_promise(assert_memory_is_readable)
 
 
-# The kernel can write `log/synced` back before the power loss.
-@mark_known_issue("after a power loss, corruption passes for a torn write", is_deterministic=False)
 @pytest.mark.parametrize(
     ("corrupt_id", "corrupt_bytes"),
     [("c-last", b"y"), ("b-middle", bytes(SECTOR_BYTES))],

@@ -50,8 +50,8 @@ pub fn find_remaining_damage(
         return Some(format!("has {} pending repairs", status.counters.damage_pending_count));
     }
     simulation.nodes[node].disk.lock().image.iter_files().find_map(|(directory, name, inode)| {
-        // That file only helps to detect a loss, and is replaced when it is next found corrupt.
-        let offset = inode.find_flipped_byte().filter(|_| name != "synced")?;
+        // Those files only help to detect a loss, and are replaced when they are next found corrupt.
+        let offset = inode.find_flipped_byte().filter(|_| !name.starts_with("synced"))?;
         let length = inode.cached.len();
         Some(format!(
             "has a flipped bit in {}/{name} at byte {offset} of {length}",

@@ -165,8 +165,9 @@ fn a_dependency_that_no_member_holds_is_declared_lost_after_the_timeout() {
     // Without the synced sequences, only the dependency shows that the first entry existed.
     cluster.heal_faults();
     let files = cluster.list_files(0, Directory::Log);
-    let file_index = files.iter().position(|name| name == "synced").unwrap();
-    cluster.flip_bit(0, Directory::Log, file_index, -1);
+    for (file_index, _) in files.iter().enumerate().filter(|(_, name)| name.starts_with("synced")) {
+        cluster.flip_bit(0, Directory::Log, file_index, -1);
+    }
     cluster.destroy_entry(0, id, WIPE_AND_RESTART);
     let reports = cluster.get_replica(1).list_losses().unwrap();
     assert_eq!(reports[0].loss.id.to_string(), format!("unknown.{}:1-1", id.0));
