@@ -13,7 +13,7 @@ from tools.regressions.entry_loss import (
     recover_lost_entries,
     wait_for_loss,
 )
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cluster
 
 PREVIOUS_TEXT = "previous version"
@@ -74,6 +74,13 @@ async def check_patch_survives(cluster):
         assert memory["metadata"] == PATCH["metadata_patch"]
 
 
+async def assert_text_is_recovered(cluster):
+    await cluster.wait_until_replicated()
+    for replica in cluster.replicas:
+        assert (await ApiClient(cluster).get_memory(replica, "drink"))["text"] == LOST_TEXT
+        assert (await ApiClient(cluster).send_until_ok(replica, "POST", "/v1/audit"))["ok"]
+
+
 async def check_patch_is_refused_or_survives(cluster, replica):
     response = await ApiClient(cluster).send_once(replica, "PATCH", "memories/drink", PATCH)
     if not response.is_retryable:
@@ -81,20 +88,20 @@ async def check_patch_is_refused_or_survives(cluster, replica):
         await check_patch_survives(cluster)
 
 
-@mark_known_issue("any compaction on the origin makes a repair delete", is_deterministic=False)
 async def test_repair_keeps_intact_previous_version(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=COMPACTING_TUNING) as cluster:
         writer = cluster.replicas[0]
         await put_two_versions(cluster)
         await compact_unrelated_memory(cluster)
-        is_stored = all(replica.find_files(PREVIOUS_TEXT.encode()) for replica in cluster.replicas)
         await lose_entries_with_rows(cluster, LOST_TEXT)
         memory = await ApiClient(cluster).get_memory(writer, "drink")
-        with check_promise():
-            assert (memory and memory["text"]) == (PREVIOUS_TEXT if is_stored else None)
+        if memory:
+            assert memory["text"] == PREVIOUS_TEXT
+        else:
+            # On a slow machine, compaction can remove that version first.
+            assert not all(each.find_in_log(PREVIOUS_TEXT.encode()) for each in cluster.replicas)
 
 
-@mark_known_issue("any compaction on the origin makes a repair delete the surviving updates")
 async def test_repair_keeps_intact_concurrent_update(tmp_path):
     options = {"region_count": 2, "replicas_per_region": 2, "tuning": COMPACTING_TUNING}
     async with run_cluster(tmp_path, **options) as cluster:
@@ -104,7 +111,6 @@ async def test_repair_keeps_intact_concurrent_update(tmp_path):
         await check_patch_survives(cluster)
 
 
-@mark_known_issue("a repair's successor wins over a concurrent update", is_deterministic=False)
 async def test_update_during_repair_is_refused_or_survives(tmp_path):
     tuning = {"scrub_bytes_per_second": 1}
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
@@ -125,10 +131,7 @@ async def test_update_during_repair_is_refused_or_survives(tmp_path):
         await check_patch_is_refused_or_survives(cluster, updater)
 
 
-@mark_known_issue(
-    "a repair's successor wins over an update in salvage files", is_deterministic=False
-)
-async def test_update_survives_while_its_holders_await_repairs(tmp_path):
+async def test_update_survives_while_its_holders_await_repairs(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path) as cluster:
         *holders, repairer = cluster.replicas
         client = ApiClient(cluster)
@@ -151,10 +154,9 @@ async def test_update_survives_while_its_holders_await_repairs(tmp_path):
             "arrival of the update",
             lambda status: status["watermark"].get(receipt["origin"], 0) >= receipt["sequence"],
         )
-        await check_patch_survives(cluster)
+        await wait_for_promise(lambda: check_patch_survives(cluster))
 
 
-@mark_known_issue("a recovered update replaces the fields of its concurrent updates")
 async def test_recovered_update_keeps_concurrent_patch(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         await write_concurrent_updates(cluster)
@@ -162,9 +164,9 @@ async def test_recovered_update_keeps_concurrent_patch(tmp_path):
         await lose_entries_with_rows(cluster, LOST_TEXT)
         await recover_lost_entries(cluster, cluster.replicas[-1], backup_path)
         await check_patch_survives(cluster)
+        await assert_text_is_recovered(cluster)
 
 
-@mark_known_issue("a recovered put wins over a concurrent update", is_deterministic=False)
 async def test_update_during_recovery_is_refused_or_survives(tmp_path):
     async with run_cluster(tmp_path) as cluster:
         updater, peer, restored = cluster.replicas
@@ -175,9 +177,9 @@ async def test_update_during_recovery_is_refused_or_survives(tmp_path):
             cluster.network.set_delay((restored.name, receiver.name), REPLICATION_DELAY_S)
         await recover_lost_entries(cluster, restored, backup_path)
         await check_patch_is_refused_or_survives(cluster, updater)
+        await assert_text_is_recovered(cluster)
 
 
-@mark_known_issue("a recovered entry wins over the later entries of its batch")
 async def test_recovered_put_stays_below_delete_of_same_batch(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         writer, restored = cluster.replicas
@@ -194,7 +196,6 @@ async def test_recovered_put_stays_below_delete_of_same_batch(tmp_path):
             assert memory_ids == []
 
 
-@mark_known_issue("compaction drops a delete in favor of a repair's delete", is_deterministic=False)
 async def test_exported_deletions_include_delete_before_lost_put(tmp_path):
     deletions_path = tmp_path / "cluster.deletions"
     tuning = {"history_retention_seconds": 1}

@@ -23,7 +23,6 @@ async def replace_all_disks(cluster):
     await cluster.wait_until_connected()
 
 
-@mark_known_issue("a lost version that another lost version supersedes gets no loss record")
 async def test_earlier_of_two_lost_versions_is_reported(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]

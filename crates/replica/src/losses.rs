@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use recallstore_model::limits::{MAX_BATCH_OPERATIONS, check_range};
 use recallstore_model::{
-    ErrorCode, KEY_ASSISTANT, Loss, LossId, LossRecord, LostOperation, StoreError, Timestamp, Token,
+    Entries, ErrorCode, KEY_ASSISTANT, Loss, LossId, LossRecord, LostOperation, OperationKind,
+    StoreError, Timestamp, Token,
 };
-use recallstore_storage::{ReadMode, RowKey, StorageResult};
+use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
 use crate::snapshot::Snapshot;
 use crate::{
@@ -61,6 +62,35 @@ impl Replica {
         };
         self.prepare_valid_write(&Arc::new(request), mode)
     }
+
+    /// Fails if a repair could undo a client's update in `frame`. `keys` has the key of each entry.
+    pub(crate) fn check_repaired_updates(
+        &self,
+        frame: &Entries,
+        keys: &[RowKey],
+    ) -> Result<(), StoreError> {
+        for (entry, key) in frame.iter().zip(keys) {
+            if entry.operation() == OperationKind::Update && !entry.is_merging_update() {
+                self.maintenance.update_fences.check_update(*key, entry.id())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Snapshot {
+    /// Whether `row` is a delete that does not stand for a lost write. Only those apply to backups.
+    pub fn is_exported_delete(&self, row: &Row) -> bool {
+        row.operation() == Some(OperationKind::Delete)
+            && !self.keys.losses.is_successor(row.version.entry_id())
+    }
+
+    /// Whether the successor of a lost write started the generation of `row`. A client's generation
+    /// is the creation of its put, or zero for an add.
+    pub fn is_repair_generation(&self, row: &Row) -> bool {
+        self.keys.losses.is_successor(row.version.entry_id())
+            || row.has_content() && ![Timestamp(0), row.creation].contains(&row.version.generation)
+    }
 }
 
 pub(crate) fn iter_loss_reports(
@@ -99,7 +129,10 @@ fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<boo
     let successor_generation = Timestamp(lost.timestamp.0.saturating_add(1));
     for key in [RowKey::for_memory(&lost.assistant, &lost.id), RowKey::for_erase(&lost.assistant)] {
         let winner = snapshot.rows().find_winner(key, ReadMode::Blocking)?;
-        if winner.is_some_and(|row| row.version.generation > successor_generation) {
+        if winner.is_some_and(|row| {
+            row.version.generation > successor_generation
+                && !snapshot.keys.losses.is_successor(row.version.entry_id())
+        }) {
             return Ok(true);
         }
     }

@@ -298,7 +298,7 @@ fn a_restored_replica_undoes_no_write_that_followed_the_loss() {
     }
 
     restore_second_replica(&cluster);
-    wait_until("one entry is recovered", || list_losses(&cluster).len() == 2);
+    wait_until("two entries are recovered", || list_losses(&cluster).len() == 1);
     cluster.wait_until_converged();
     for (id, expected) in [("m0", Value::Null), ("m1", json!("later")), ("m2", json!("lost-2"))] {
         let path = format!("/v1/assistants/ada/memories/{id}");

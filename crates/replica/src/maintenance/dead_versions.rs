@@ -89,6 +89,7 @@ pub(super) fn visit_dead_rows(
     erase: Option<&Row>,
     read_entry: impl Fn(&Row) -> Option<OwnedEntry>,
     get_allowed_form: impl Fn(&Row) -> StoredForm,
+    is_exported_delete: impl Fn(&Row) -> bool,
     mut visit_dead_row: impl FnMut(&Row, Supersession),
 ) {
     if rows.len() == 1 && erase.is_none() {
@@ -99,7 +100,7 @@ pub(super) fn visit_dead_rows(
     for form in [StoredForm::Skip, StoredForm::Bare] {
         if rows.iter().any(|row| get_allowed_form(row) == form) {
             let is_allowed = |row: &Row| get_allowed_form(row) >= form;
-            compare_headers(rows, form, is_allowed, &mut results);
+            compare_headers(rows, form, is_allowed, &is_exported_delete, &mut results);
             compare_siblings(&read_entry, rows, form, is_allowed, &mut results);
         }
     }
@@ -118,6 +119,7 @@ fn compare_headers(
     rows: &[Row],
     form: StoredForm,
     is_allowed: impl Fn(&Row) -> bool,
+    is_exported_delete: impl Fn(&Row) -> bool,
     results: &mut [Option<Supersession>],
 ) {
     let (mut heads, mut previous, mut delete) = (Heads::<Row>::default(), None, None);
@@ -135,7 +137,7 @@ fn compare_headers(
         if is_allowed(row) {
             heads.insert(*row);
             previous = Some(row);
-            delete = delete.or(is_delete.then_some(row));
+            delete = delete.or(is_exported_delete(row).then_some(row));
         }
     }
 }

@@ -3,25 +3,29 @@
 //! The other replicas hold a skip with those sequences, and would never fetch them. Copies under a
 //! new origin reach them, so all replicas converge, and the writes are recovered.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use recallstore_model::{
-    Ancestor, Entries, EntryDraft, EntryHistory, FrameBuilder, Incarnation, LossId, LossRecord,
-    LostOperation, OperationKind, Origin, Sequence, Stamp, Timestamp,
+    Entries, Entry, FrameBuilder, HasLineage, Incarnation, LogPosition, Loss, LossId, LossRecord,
+    Origin, Sequence, Stamp,
 };
 use recallstore_replication::FrameSpan;
-use recallstore_storage::{ReadMode, Row, StorageResult};
+use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::repair_origin::{Successor, push_loss_record};
+use super::repair_origin::push_loss_record;
+use super::successor_merge::replace_successor;
 use crate::Replica;
 use crate::snapshot::Snapshot;
 
 /// Remembers the losses whose entries this process has looked for in its log.
 #[derive(Default)]
 pub(super) struct FoundEntries {
-    checked: BTreeSet<LossId>,
+    /// The end of the log at the latest check of each loss.
+    checked: BTreeMap<LossId, LogPosition>,
+    /// The uncommitted update of each memory, on which the next one must build.
+    pending_updates: BTreeMap<RowKey, (Incarnation, Sequence)>,
 }
 
 impl FoundEntries {
@@ -32,109 +36,103 @@ impl FoundEntries {
     /// Looks for the entries of one loss, and returns whether it did.
     pub fn check_next_loss(&mut self, replica: &Replica) -> StorageResult<bool> {
         let snapshot = replica.snapshot.load_full();
-        // Otherwise a successor may have an update that this replica lacks.
-        let is_current = || {
-            replica.load_ready_snapshot().is_ok_and(|ready| Arc::ptr_eq(&ready, &snapshot))
-                && replica.update_core(|core, _| core.replicator.is_in_contact_with_all())
-        };
-        let unchecked = snapshot.keys.losses.iter_losses().find(|(loss, _)| {
-            snapshot.watermark.contains(loss.id.origin.incarnation, loss.id.last)
-                && !self.checked.contains(&loss.id)
-                && (loss.operation.as_ref().is_none_or(|lost| !lost.is_verified) || is_current())
-        });
+        self.pending_updates
+            .retain(|_, (origin, last)| !snapshot.watermark.contains(*origin, *last));
+        // Otherwise this replica may lack a delete or erase of the memory.
+        let is_current = !snapshot.keys.losses.is_empty()
+            && replica.load_ready_snapshot().is_ok_and(|ready| Arc::ptr_eq(&ready, &snapshot))
+            && replica.update_core(|core, _| core.replicator.is_in_contact_with_all());
+        let unchecked = (snapshot.keys.losses.iter_losses())
+            .find(|(loss, _)| self.is_check_due(&snapshot, loss, is_current));
         let Some((loss, last_recovered)) = unchecked else { return Ok(false) };
-        if let Some(operation) = loss.operation.as_ref().filter(|lost| lost.is_verified) {
-            replace_successor(replica, &snapshot, loss.id, operation)?;
-            return Ok(self.checked.insert(loss.id));
-        }
         let mut after = last_recovered.max(Sequence(loss.id.first.0.saturating_sub(1)));
-        while after < loss.id.last {
-            after = copy_next_span(replica, &snapshot, loss.id, after)?;
+        if let Some(lost) = loss.operation.as_ref().filter(|lost| lost.is_verified) {
+            let key = RowKey::for_memory(&lost.assistant, &lost.id);
+            let is_lost = |row: &Row| loss.id.contains(row.version.entry_id());
+            let rows = snapshot.rows().select_rows(key, is_lost, 1, ReadMode::Blocking)?;
+            let found = rows.first().and_then(|row| snapshot.try_read_row_entry(row));
+            let found = found.filter(|_| after < loss.id.last);
+            let update = replace_successor(replica, &snapshot, loss.id, lost, found)?;
+            self.pending_updates.extend(update.map(|entry_id| (key, entry_id)));
+        } else {
+            let max_bytes = replica.config.settings.protocol.stream_window_bytes as usize;
+            while after < loss.id.last
+                && let Some(span) =
+                    snapshot.read_span(loss.id.origin.incarnation, after, max_bytes)?
+            {
+                let stored = (span.frames().iter())
+                    .filter(|entry| entry.sequence() <= loss.id.last && !entry.is_skip());
+                copy_entries(replica, &snapshot, loss.id, after, &Vec::from_iter(stored))?;
+                after = span.last();
+            }
         }
-        Ok(self.checked.insert(loss.id))
+        self.checked.insert(loss.id, snapshot.log.end());
+        Ok(true)
+    }
+
+    fn is_check_due(&self, snapshot: &Snapshot, loss: &Loss, is_current: bool) -> bool {
+        if !snapshot.watermark.contains(loss.id.origin.incarnation, loss.id.last) {
+            return false;
+        }
+        let checked_at = self.checked.get(&loss.id);
+        let Some(lost) = loss.operation.as_ref().filter(|lost| lost.is_verified) else {
+            return checked_at.is_none();
+        };
+        // An update that follows the lost entry in its origin can arrive only after the successor.
+        let key = RowKey::for_memory(&lost.assistant, &lost.id);
+        is_current
+            && !self.pending_updates.contains_key(&key)
+            && checked_at.is_none_or(|position| {
+                !snapshot.keys.losses.is_accepted(loss.id)
+                    && snapshot.rows().may_have_changed(key, *position)
+            })
     }
 }
 
-/// Writes the stored entry of a verified loss again, one generation above the successor that hides
-/// it. It does nothing if a client has written or erased the memory since, which that would undo.
-fn replace_successor(
-    replica: &Replica,
-    snapshot: &Snapshot,
-    loss_id: LossId,
-    LostOperation { assistant, id, .. }: &LostOperation,
-) -> StorageResult<()> {
-    let memory = snapshot.find_memory(assistant, id, ReadMode::Blocking)?;
-    let rows = snapshot.rows().list_rows(memory.key, ReadMode::Blocking)?;
-    let found = (rows.iter())
-        .find(|row| loss_id.contains(row.version.entry_id()) && snapshot.has_entry(row))
-        .and_then(|row| snapshot.try_read_row_entry(row));
-    let Some(entry) = found.as_ref().map(|found| found.as_entry()) else { return Ok(()) };
-    let generation = Timestamp(entry.version().generation.0 + 2);
-    let is_successor = |head: &Row| {
-        head.version.generation.0 + 1 == generation.0
-            && snapshot.keys.losses.is_successor(head.version.entry_id())
-    };
-    let is_erased = memory.erase.is_some_and(|erase| entry.creation() < erase.timestamp());
-    if entry.is_bare() || is_erased || !memory.heads.iter().all(is_successor) {
-        return Ok(());
-    }
-    tracing::warn!(id = %loss_id, "recovering a write that was declared lost");
-    let parents = Vec::from_iter(memory.heads.iter().map(|head| head.version.entry_id()));
-    let copy = Successor {
-        draft: EntryDraft {
-            operation: OperationKind::Update,
-            assistant,
-            id,
-            content: entry.to_content(),
-            ancestor: Some(Ancestor { generation, creation: entry.creation() }),
-        },
-        history: EntryHistory {
-            revisions: entry.field_revisions(),
-            parents: &parents,
-            ..EntryHistory::default()
-        },
-        timestamp: Timestamp(memory.get_timestamp().max(entry.timestamp()).max(generation).0 + 1),
-    };
-    let record = LossRecord::Recovered(loss_id, loss_id.last);
-    replica.maintenance.repair_origin.commit_record(replica, Some(record), Some(copy));
-    Ok(())
-}
-
-/// Copies the stored entries of `id` that follow `after`, and returns the last sequence it read.
-fn copy_next_span(
+/// Logs copies of `stored`, which are entries of the loss `id` that follow `after`.
+fn copy_entries(
     replica: &Replica,
     snapshot: &Snapshot,
     id: LossId,
     after: Sequence,
-) -> StorageResult<Sequence> {
+    stored: &[Entry<'_>],
+) -> StorageResult<()> {
+    // A backup can end within the loss. The skip that follows then stands for lost entries.
+    let Some(last_stored) = stored.last() else { return Ok(()) };
     let (config, original) = (&replica.config, id.origin.incarnation);
-    let max_bytes = config.settings.protocol.stream_window_bytes as usize;
-    let Some(span) = snapshot.read_span(original, after, max_bytes)? else { return Ok(id.last) };
-    let last = span.last().min(id.last);
     // With a greater incarnation, the copy wins here too, where its original is also stored.
     let hash = xxh3_64_with_seed(format!("{id}/{after}").as_bytes(), config.origin.incarnation.0);
     let incarnation = Incarnation(u64::MAX - hash % (u64::MAX - original.0).max(1));
-    let stored = Vec::from_iter(
-        span.frames().iter().filter(|entry| entry.sequence() <= last && !entry.is_skip()),
-    );
-    let found = stored.iter().filter(|entry| !entry.is_bare());
-    let mut frames = Vec::from_iter(
-        found
-            .zip(1..)
-            .map(|(entry, sequence)| entry.copy_with_identity(incarnation, Sequence(sequence))),
-    );
-    // A backup can end within the loss. The skip that follows then stands for lost entries.
-    if let Some(last_stored) = stored.last() {
-        tracing::warn!(%id, entry_count = frames.len(), "recovering entries that were declared lost");
-        let mut builder = FrameBuilder::new(Origin { incarnation, ..id.origin }, None);
-        push_loss_record(&mut builder, &LossRecord::Recovered(id, last_stored.sequence()));
-        frames.push(builder.finish_frame(Stamp {
-            cluster_id: config.cluster_id,
-            first_sequence: Sequence(frames.len() as u64).next(),
-            timestamp: replica.read_version_clock(),
-        }));
-        let span = FrameSpan::new(Entries::concat(&frames)).expect("the sequences are consecutive");
-        replica.enqueue_foreign_span(None, span);
+    let mut frames = Vec::new();
+    for entry in stored {
+        if !entry.is_bare() && !is_obsolete(snapshot, *entry)? {
+            frames
+                .push(entry.copy_with_identity(incarnation, Sequence(frames.len() as u64).next()));
+        }
     }
-    Ok(last)
+    tracing::warn!(%id, entry_count = frames.len(), "recovering entries that were declared lost");
+    let mut builder = FrameBuilder::new(Origin { incarnation, ..id.origin }, None);
+    push_loss_record(&mut builder, &LossRecord::Recovered(id, last_stored.sequence()));
+    frames.push(builder.finish_frame(Stamp {
+        cluster_id: config.cluster_id,
+        first_sequence: Sequence(frames.len() as u64).next(),
+        timestamp: replica.read_version_clock(),
+    }));
+    let span = FrameSpan::new(Entries::concat(&frames)).expect("the sequences are consecutive");
+    replica.enqueue_foreign_span(None, span);
+    Ok(())
+}
+
+/// Whether a copy of `entry` would spread dead content, or its greater incarnation would beat a
+/// superseder with the same timestamp, such as a later entry of its batch.
+fn is_obsolete(snapshot: &Snapshot, entry: Entry<'_>) -> StorageResult<bool> {
+    let memory = snapshot.find_memory(entry.assistant(), entry.id(), ReadMode::Blocking)?;
+    let has_content = entry.operation().has_content();
+    let mut superseders =
+        memory.heads.iter().filter(|head| head.lineage().supersedes(&entry.lineage()));
+    Ok(has_content && memory.erase.is_some_and(|erase| entry.creation() < erase.timestamp())
+        || superseders.any(|head| {
+            head.timestamp() == entry.timestamp()
+                || has_content && !snapshot.is_repair_generation(head)
+        }))
 }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 
 use recallstore_index::AssistantSelection;
 use recallstore_model::{
-    Ancestor, Content, Dependencies, EntryDraft, EntryHistory, Fields, Heads, Incarnation,
-    KEY_ASSISTANT, LogPosition, Loss, LossId, LostOperation, OperationKind, Origin, OwnedEntry,
-    Sequence, Timestamp, select_content_sources,
+    Ancestor, Content, Dependencies, EntryDraft, EntryHistory, Fields, HasLineage, Heads,
+    Incarnation, KEY_ASSISTANT, LogPosition, Loss, LossId, LostOperation, OperationKind, Origin,
+    OwnedEntry, Sequence, Timestamp, select_content_sources,
 };
-use recallstore_storage::{Damage, ReadMode, Row, RowKey, StorageError, StorageResult};
+use recallstore_storage::{Damage, ReadMode, Row, RowKey, StorageError, StorageResult, StoredForm};
 
 use super::repair_origin::{RepairOrigin, Successor};
 use crate::snapshot::Snapshot;
@@ -39,7 +39,7 @@ impl LostEntry<'_> {
         let rows = Vec::from_iter(rows.into_iter().filter(|row| self.snapshot.has_entry(row)));
         let heads = Heads::from_iter(rows.iter().copied());
         // The latest delete of an id must stay, because a restore applies it to older backups.
-        let latest_delete = rows.iter().find(|row| row.operation() == Some(OperationKind::Delete));
+        let latest_delete = rows.iter().find(|row| self.snapshot.is_exported_delete(row));
         let needed = heads.iter().chain(latest_delete);
         let mut superseders = Dependencies::default();
         superseders.extend(
@@ -49,8 +49,48 @@ impl LostEntry<'_> {
             let Some((assistant, id)) = self.find_names(&rows)? else { return Ok(None) };
             let (incarnation, sequence) = self.commit_successor(&assistant, &id, &rows, &heads)?;
             superseders.add_entry(incarnation, sequence);
+        } else if self.needs_loss_record(&rows) {
+            let names = self.find_names(&rows)?;
+            let loss = self.build_loss(names.as_ref().map(|(assistant, id)| (&**assistant, &**id)));
+            let repair_origin = &self.replica.maintenance.repair_origin;
+            superseders.extend([repair_origin.commit_frame(self.replica, Some(loss), None)]);
         }
         Ok(Some(superseders))
+    }
+
+    /// Whether only lost writes and their successors supersede this write, and it has no record yet.
+    fn needs_loss_record(&self, rows: &[Row]) -> bool {
+        let is_intact_superseder = |other: &Row| {
+            other.lineage().supersedes(&self.row.lineage())
+                && !self.snapshot.is_repair_generation(other)
+                && (!self.has_stored_content(other) || self.read_entry(other).is_ok())
+        };
+        let mut losses = self.snapshot.keys.losses.iter_origin_losses(self.origin);
+        self.has_stored_content(&self.row)
+            && !losses.any(|(loss, _)| loss.id.contains(self.row.version.entry_id()))
+            && !rows.iter().any(is_intact_superseder)
+    }
+
+    fn has_stored_content(&self, row: &Row) -> bool {
+        row.has_content() && self.snapshot.log.get_stored_form(row) == StoredForm::Whole
+    }
+
+    /// `names` are the assistant and the id.
+    fn build_loss(&self, names: Option<(&str, &str)>) -> Loss {
+        let (sequence, timestamp) = (self.row.version.sequence, self.row.timestamp());
+        Loss {
+            id: LossId { origin: self.origin, first: sequence, last: sequence },
+            is_omittable: self.snapshot.is_omittable(self.origin.incarnation, sequence),
+            operation: self.row.operation().zip(names).map(|(kind, (assistant, id))| {
+                LostOperation {
+                    kind,
+                    assistant: assistant.to_owned(),
+                    id: id.to_owned(),
+                    timestamp,
+                    is_verified: true,
+                }
+            }),
+        }
     }
 
     /// A delete, erase or revocation has no content, so its successor repeats it and nothing is
@@ -113,18 +153,7 @@ impl LostEntry<'_> {
         if heads.is_erased(erase) {
             return commit_frame(None, build_successor(OperationKind::Delete));
         }
-        let (sequence, timestamp) = (self.row.version.sequence, self.row.timestamp());
-        let loss = Some(Loss {
-            id: LossId { origin: self.origin, first: sequence, last: sequence },
-            is_omittable: self.snapshot.is_omittable(self.origin.incarnation, sequence),
-            operation: Some(LostOperation {
-                kind,
-                assistant: assistant.to_owned(),
-                id: id.to_owned(),
-                timestamp,
-                is_verified: true,
-            }),
-        });
+        let loss = Some(self.build_loss(Some((assistant, id))));
         let previous =
             if assistant == KEY_ASSISTANT { None } else { self.read_previous_state(rows, erase)? };
         let Some((sources, creation)) = previous else {
@@ -149,14 +178,32 @@ impl LostEntry<'_> {
     ) -> StorageResult<Option<(Vec<OwnedEntry>, Timestamp)>> {
         let is_lost =
             |row: &Row| row.has_content() && self.searched.get(&row.position) == Some(&None);
-        // A removed entry leaves no row, so an older version would pass for the previous one.
-        let superseders = self.snapshot.collect_skip_dependencies(self.snapshot.log.range());
-        let may_have_removed_predecessor =
-            |row: &Row| superseders.contains(row.version.incarnation, row.version.sequence);
-        if rows.iter().any(|row| is_lost(row) && may_have_removed_predecessor(row)) {
-            return Ok(None);
+        // Compaction keeps the previous version's header. But if rows were derived from skips, the
+        // entries may come from several logs, and an older version could pass for the previous one.
+        let mut superseders = Dependencies::default();
+        self.snapshot.rows().visit_summaries(|summary| superseders.add_all(summary.dependencies()));
+        let may_have_removed_predecessor = |row: &Row| {
+            superseders.contains(row.version.incarnation, row.version.sequence)
+                || !self.has_stored_content(row)
+        };
+        if !rows.iter().any(|row| is_lost(row) && may_have_removed_predecessor(row))
+            && let Some(state) = self.read_state(rows.iter().filter(|row| !is_lost(row)), erase)?
+        {
+            return Ok(Some(state));
         }
-        let heads = Heads::from_iter(rows.iter().copied().filter(|row| !is_lost(row)));
+        let heads = Heads::from_iter(rows.iter().copied());
+        let concurrent_updates = (heads.iter())
+            .filter(|row| !is_lost(row) && row.version.is_update() && self.has_stored_content(row));
+        self.read_state(concurrent_updates, erase)
+    }
+
+    /// Returns the entries and the creation of the memory that `rows` form, if it is live and whole.
+    fn read_state<'r>(
+        &self,
+        rows: impl Iterator<Item = &'r Row>,
+        erase: Timestamp,
+    ) -> StorageResult<Option<(Vec<OwnedEntry>, Timestamp)>> {
+        let heads = Heads::from_iter(rows.copied());
         let Some(source) = heads.find_creation_source().filter(|_| heads.is_live(erase)) else {
             return Ok(None);
         };
@@ -183,13 +230,17 @@ impl LostEntry<'_> {
         if is_match("") {
             return Ok(Some((assistant, String::new())));
         }
-        let view = match self.snapshot.index().build_view(&assistant) {
-            // This part of the index is being rebuilt, which the corrupt entry prevents.
-            Err(StorageError::Damaged(Damage::LogEntry(_))) => return Ok(None),
-            result => result?,
+        let find_id = || {
+            let parts = self.snapshot.index().iter_audit_parts(&assistant)?;
+            itertools::process_results(parts, |mut parts| {
+                parts.find_map(|part| part.iter_ids().find(|id| is_match(id)).map(str::to_owned))
+            })
         };
-        let id = view.iter_ids().find(|id| is_match(id)).map(str::to_owned);
-        Ok(id.map(|id| (assistant, id)))
+        match find_id() {
+            // This part of the index is being rebuilt, which the corrupt entry prevents.
+            Err(StorageError::Damaged(Damage::LogEntry(_))) => Ok(None),
+            result => Ok(result?.map(|id| (assistant, id))),
+        }
     }
 
     fn find_assistant(&self) -> Option<String> {

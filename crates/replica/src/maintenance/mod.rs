@@ -17,6 +17,8 @@ mod rewrite;
 mod salvage;
 mod salvage_catalog;
 mod scrub;
+mod successor_merge;
+mod update_fence;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -63,6 +65,7 @@ pub(crate) struct Maintenance {
     salvage: Mutex<salvage::SalvageState>,
     salvage_catalog: salvage_catalog::SalvageCatalog,
     pub copy_searches: copy_search::CopySearches,
+    pub update_fences: update_fence::UpdateFences,
     repair_origin: repair_origin::RepairOrigin,
     found_entries: Mutex<found_entries::FoundEntries>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
@@ -92,6 +95,7 @@ impl Maintenance {
             salvage: Mutex::new(salvage),
             salvage_catalog,
             copy_searches: copy_search::CopySearches::new(now),
+            update_fences: update_fence::UpdateFences::default(),
             repair_origin: repair_origin::RepairOrigin::default(),
             found_entries: Mutex::default(),
             retired_layouts: Mutex::default(),
@@ -144,6 +148,7 @@ impl Replica {
         drop((unused, unused_logs));
         self.tolerate_failure(Worker::Scrub, self.load_keys());
         self.maintenance.copy_searches.remove_expired_searches(self.host.get_monotonic_time());
+        self.maintenance.update_fences.remove_finished_fences(self);
         let salvaged = self.maintenance.salvage.lock().run_step(self);
         let checked = self.maintenance.found_entries.lock().check_next_loss(self);
         self.tolerate_failure(Worker::Scrub, salvaged)

@@ -82,7 +82,14 @@ impl DamagedEntry {
                 // A successor must include the versions that the other members hold.
                 SearchResult::Absent(absence) if is_held(&absence.current_versions) => {
                     let Some(copy) = self.read_local_copy(replica, snapshot)? else {
-                        return Ok(RepairState::Lost);
+                        let fences = &replica.maintenance.update_fences;
+                        let is_fenced =
+                            fences.poll_fence(replica, (*origin, row.version.sequence), row.key);
+                        return Ok(if is_fenced {
+                            RepairState::Lost
+                        } else {
+                            RepairState::Searching
+                        });
                     };
                     copy
                 }

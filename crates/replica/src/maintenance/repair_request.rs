@@ -20,12 +20,13 @@ pub(crate) fn answer_repair_request(
     let key: Option<RowKey> = request.row_key.map(bytemuck::cast);
     let snapshot = replica.snapshot.load_full();
     let is_logged = snapshot.watermark.contains(origin.incarnation, sequence);
+    let mut is_replaced = false;
     if is_logged {
         // A peer without a row lacks the entry, and gets it through replication.
         let Some(key) = key.filter(|_| sequence.0 > 0) else { return Ok(None) };
         match replica.read_repair_copy(&snapshot, key, origin, sequence) {
             Ok(Some(copy)) => return Ok(Some(build_response(copy.as_entry()))),
-            Ok(None) => {}
+            Ok(None) => is_replaced = true,
             Err(error @ StorageError::Damaged(Damage::LogEntry(_))) => {
                 replica.report_storage_error(&error);
             }
@@ -47,11 +48,16 @@ pub(crate) fn answer_repair_request(
     if !is_logged && accepted >= sequence {
         return Ok(None);
     }
+    if let Some(key) = key.filter(|_| !is_replaced)
+        && !replica.maintenance.update_fences.poll_fence(replica, (origin, sequence), key)
+    {
+        return Ok(None);
+    }
     let mut current_versions = Dependencies::default();
     // No stream passes a corrupt entry, so two repairs that waited for each other would deadlock.
     let may_be_awaited = !replica.maintenance.is_repair_awaiting_entries.load(Ordering::Relaxed);
     if let Some(key) = key.filter(|_| may_be_awaited) {
-        let heads = snapshot.rows().find_heads(key, ReadMode::Blocking)?;
+        let heads = replica.snapshot.load_full().rows().find_heads(key, ReadMode::Blocking)?;
         current_versions.extend(heads.iter().map(|row| row.version.entry_id()));
     }
     Ok(Some(Message::RepairRefusal(RepairRefusal { request, next_intact, current_versions })))

@@ -1,6 +1,6 @@
 //! What replaces a damaged log entry, given that a peer may hold it whole, bare or not at all.
 
-use recallstore_model::{Dependencies, Heads, OperationKind, Origin, OwnedEntry, Sequence, Skip};
+use recallstore_model::{Dependencies, Heads, Origin, OwnedEntry, Sequence, Skip};
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, StoredForm};
 
 use super::dead_versions::visit_dead_rows;
@@ -46,7 +46,7 @@ impl Replica {
             .filter(|row| candidates.contains(row.version.incarnation, row.version.sequence));
         let heads: Heads<Row> = superseders.clone().copied().collect();
         // The removed entry may have been a delete, which only a delete supersedes.
-        let delete = superseders.find(|row| row.operation() == Some(OperationKind::Delete));
+        let delete = superseders.find(|row| snapshot.is_exported_delete(row));
         let mut dependencies = snapshot.missing_dependencies.clone();
         for (incarnation, sequence) in heads.iter().chain(delete).map(get_id) {
             dependencies.add_entry(incarnation, sequence);
@@ -120,6 +120,7 @@ impl Replica {
                 erase,
                 read_entry,
                 get_allowed_form,
+                |row| snapshot.is_exported_delete(row),
                 |dead, supersession| {
                     if dead == row {
                         tracing::debug!("replacing a damaged whole entry by a bare one");

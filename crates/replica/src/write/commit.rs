@@ -94,6 +94,7 @@ impl Replica {
         self.seal_log_on_request(writer);
         let snapshot = self.snapshot.load_full();
         writer.record_flush(snapshot.layout.flushed_range().end);
+        self.maintenance.update_fences.activate_fences();
         let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
         let mut space = self.disk_space.measure_budget(&*self.volume.disk, &snapshot)?;
         let (mut local, foreign, markers) = self.update_core(|core, now| {
@@ -312,6 +313,10 @@ impl Replica {
             };
             draft.builder.set_default_date(date_offset.convert_timestamp(timestamp));
             let frame = draft.builder.finish_frame(Stamp { cluster_id, first_sequence, timestamp });
+            if let Err(error) = self.check_repaired_updates(&frame, &draft.written_keys) {
+                callback(Err(error));
+                continue;
+            }
             for (entry, key) in frame.iter().zip(draft.written_keys) {
                 let latest = group_timestamps.entry(key).or_insert(timestamp);
                 *latest = entry.timestamp().max(*latest);

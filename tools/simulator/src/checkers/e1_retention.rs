@@ -129,8 +129,10 @@ pub fn allows_removal(
     is_included: impl Fn(&Record) -> bool,
 ) -> bool {
     let is_delete = |record: &Record| record.get_operation() == OperationKind::Delete;
-    let may_supersede =
-        |other: &Record| (is_delete(other) || !is_delete(record)) && is_included(other);
+    let may_supersede = |other: &Record| {
+        (is_delete(other) && !model.successors.contains(&other.get_id()) || !is_delete(record))
+            && is_included(other)
+    };
     !model.resolve_with(record, may_supersede).needs_header(record)
 }
 

@@ -53,6 +53,8 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
     for entry in frame.iter() {
         if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry) {
             check_declared_loss(simulation, node, &loss);
+            let successor = (entry.incarnation(), entry.sequence().next());
+            simulation.model.successors.extend((!entry.ends_frame()).then_some(successor));
         }
         if let Some(MemberRecord { change, .. }) = MemberRecord::from_entry(entry) {
             let changes = &mut simulation.observations.member_changes;

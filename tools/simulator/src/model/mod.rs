@@ -44,6 +44,8 @@ pub struct Model {
     versions: BTreeMap<String, BTreeMap<String, Vec<Rc<Record>>>>,
     /// The lost entries that have no successor. They count for no answer.
     pub dropped: BTreeSet<EntryId>,
+    /// The entries that a repair wrote in place of a lost add, put or update.
+    pub successors: BTreeSet<EntryId>,
 }
 
 impl Model {

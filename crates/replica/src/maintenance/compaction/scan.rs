@@ -81,7 +81,7 @@ impl GarbageScan {
                     return Ok(None);
                 }
             } else if versions.len() == window_end {
-                let superseders = self.select_superseders(&versions);
+                let superseders = self.select_superseders(snapshot, &versions);
                 self.collect_dead_rows(snapshot, &versions, &superseders)?;
                 versions = superseders;
                 window_end = versions.len() + WINDOW_ROW_COUNT;
@@ -94,13 +94,13 @@ impl GarbageScan {
 
     /// Returns the rows of a window that the next window needs: for each form, the heads and the
     /// latest delete among the rows that allow it.
-    fn select_superseders(&self, versions: &[Row]) -> Vec<Row> {
+    fn select_superseders(&self, snapshot: &Snapshot, versions: &[Row]) -> Vec<Row> {
         let mut superseders = Vec::new();
         for form in [StoredForm::Skip, StoredForm::Bare] {
             let mut allowed =
                 versions.iter().copied().filter(|row| self.policy.get_allowed_form(row) >= form);
             superseders.extend_from_slice(&allowed.clone().collect::<Heads<Row>>());
-            superseders.extend(allowed.find(|row| row.operation() == Some(OperationKind::Delete)));
+            superseders.extend(allowed.find(|row| snapshot.is_exported_delete(row)));
         }
         superseders.into_iter().sorted().dedup().collect()
     }
@@ -131,9 +131,20 @@ impl GarbageScan {
         };
         let mut dead_rows = smallvec::SmallVec::<[_; 4]>::new();
         let push_dead_row = |row: &Row, supersession| dead_rows.push((*row, supersession));
-        visit_dead_rows(versions, self.erase.as_ref(), read_entry, get_allowed_form, push_dead_row);
+        visit_dead_rows(
+            versions,
+            self.erase.as_ref(),
+            read_entry,
+            get_allowed_form,
+            |row| snapshot.is_exported_delete(row),
+            push_dead_row,
+        );
         if let Some(error) = read_error.take().filter(|_| self.requires_intact_entries) {
             return Err(error);
+        }
+        // A purge rewrites every segment, so it leaves no older version whole.
+        if !self.requires_intact_entries {
+            keep_previous_header(snapshot, &mut dead_rows);
         }
         for (row, supersession) in dead_rows.into_iter().filter(|(row, _)| !deferred.contains(row))
         {
@@ -185,6 +196,20 @@ impl GarbageScan {
                 job.evict_list();
             }
         }
+    }
+}
+
+/// Keeps the header of the greatest of `dead_rows` while another segment has a lower one whole.
+/// After the loss of the current version, that one would otherwise pass for the previous version.
+fn keep_previous_header(snapshot: &Snapshot, dead_rows: &mut [(Row, Supersession)]) {
+    let mut stored =
+        dead_rows.iter_mut().filter(|(row, _)| row.has_content() && snapshot.has_entry(row));
+    let Some((greatest, supersession)) = stored.next() else { return };
+    let segment = snapshot.log.get_segment_range(greatest.position);
+    if stored.any(|(row, _)| {
+        !segment.contains(row.position) && snapshot.log.get_stored_form(row) == StoredForm::Whole
+    }) {
+        supersession.form = StoredForm::Bare;
     }
 }
 

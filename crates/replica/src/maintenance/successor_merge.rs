@@ -1,0 +1,139 @@
+//! Merges intact writes into the successor that hides them: the lost entry if it is found after
+//! all, and updates that the successor's writer lacked.
+//!
+//! The result stays in the successor's generation, so it also merges with the clients' updates.
+
+use std::cmp::Reverse;
+
+use recallstore_model::{
+    Ancestor, Entry, EntryDraft, EntryHistory, FieldId, Fields, Heads, Incarnation, LossId,
+    LossRecord, LostOperation, OperationKind, OwnedEntry, Revision, Sequence, Timestamp,
+    select_content_sources,
+};
+use recallstore_storage::{ReadMode, Row, StorageResult};
+
+use super::repair_origin::Successor;
+use crate::Replica;
+use crate::snapshot::Snapshot;
+
+/// Returns the update that it wrote, if any. `found` is the entry of the verified loss `loss_id`.
+/// It does nothing if a client has put, deleted or erased the memory since.
+pub(super) fn replace_successor(
+    replica: &Replica,
+    snapshot: &Snapshot,
+    loss_id: LossId,
+    LostOperation { assistant, id, timestamp: lost_timestamp, .. }: &LostOperation,
+    found: Option<OwnedEntry>,
+) -> StorageResult<Option<(Incarnation, Sequence)>> {
+    let memory = snapshot.find_memory(assistant, id, ReadMode::Blocking)?;
+    let Some(source) = memory
+        .heads
+        .find_creation_source()
+        .filter(|_| snapshot.is_repair_generation(&memory.heads[0]))
+    else {
+        return Ok(None);
+    };
+    let (generation, is_live) = (source.version.generation, memory.is_live());
+    let sources = if is_live {
+        select_content_sources(memory.read_heads(snapshot, ReadMode::Blocking)?)
+    } else {
+        Vec::new()
+    };
+    if sources.iter().any(|entry| entry.as_entry().is_bare()) {
+        return Ok(None);
+    }
+    let current = is_live.then(|| Fields::from_entries(sources.iter().map(OwnedEntry::as_entry)));
+    let current_root = current.as_ref().map(get_put_revision).unwrap_or_default();
+    let is_hidden_by_repair = |entry: &OwnedEntry| {
+        let entry = entry.as_entry();
+        !entry.is_bare()
+            && memory.erase.is_none_or(|erase| entry.creation() >= erase.timestamp())
+            && (entry.version().generation.0 + 1 == generation.0
+                || is_live && entry.creation() >= source.creation)
+    };
+    let found = found.filter(is_hidden_by_repair);
+    let rows = snapshot.rows().list_rows(memory.key, ReadMode::Blocking)?;
+    let hidden = Heads::from_iter(
+        rows.into_iter()
+            .filter(|row| row.version.generation < generation && snapshot.has_entry(row)),
+    );
+    // The repair has decided whether to restore the predecessors of the lost entry.
+    let is_concurrent_update = |row: &&Row| {
+        row.version.is_update()
+            && (row.timestamp() > *lost_timestamp || is_live && row.position > source.position)
+    };
+    let updates = Vec::from_iter(
+        (hidden.iter().filter(is_concurrent_update))
+            .filter_map(|row| snapshot.try_read_row_entry(row))
+            .filter(is_hidden_by_repair),
+    );
+    let entries = Vec::from_iter(found.iter().chain(&updates).map(OwnedEntry::as_entry));
+    let Some(first) = entries.first() else { return Ok(None) };
+    let mut states = Vec::from_iter(entries.iter().map(|entry| build_state(*entry, current_root)));
+    // Of equal revisions, the first state wins.
+    if let Some(current) = &current {
+        states.insert(usize::from(found.is_some()), current.clone());
+    }
+    states.sort_by_key(|state| Reverse(get_put_revision(state)));
+    states.retain(|state| get_put_revision(state) >= current_root);
+    let merged = Fields::merge_states(&states);
+    if found.is_none()
+        && current.as_ref().is_some_and(|current| current.revisions == merged.revisions)
+    {
+        return Ok(None);
+    }
+    tracing::warn!(id = %loss_id, "recovering a write that was declared lost");
+    let creation = if is_live { source.creation } else { first.creation() };
+    let latest = (entries.iter().map(|entry| entry.timestamp()))
+        .fold(memory.get_timestamp().max(generation), Ord::max);
+    let parents = Vec::from_iter(memory.heads.iter().map(|head| head.version.entry_id()));
+    let copy = Successor {
+        draft: EntryDraft {
+            operation: OperationKind::Update,
+            assistant,
+            id,
+            content: merged.as_content(),
+            ancestor: Some(Ancestor { generation, creation }),
+        },
+        history: EntryHistory {
+            revisions: merged.revisions.clone(),
+            parents: &parents,
+            ..EntryHistory::default()
+        },
+        timestamp: Timestamp(latest.0 + 1),
+    };
+    let record = found.is_some().then_some(LossRecord::Recovered(loss_id, loss_id.last));
+    Ok(Some(replica.maintenance.repair_origin.commit_record(replica, record, Some(copy))))
+}
+
+/// Returns the revision of the put that `state` descends from, or zero for an add or import.
+fn get_put_revision(state: &Fields<'_>) -> Revision {
+    let root = state.revisions.get_revision(FieldId::ROOT);
+    if root.is_from_import() { Revision::default() } else { root }
+}
+
+/// If the put of `entry` follows `current_root`, its fields get its revision, and so replace the
+/// fields of the restored version.
+fn build_state(entry: Entry<'_>, current_root: Revision) -> Fields<'_> {
+    let mut state = Fields::from_entries([entry]);
+    let mut root = get_put_revision(&state);
+    // A put of format 1 has no revision.
+    if root == Revision::default() && entry.version().generation >= entry.creation() {
+        root.timestamp = entry.creation();
+    }
+    if root > current_root {
+        let fields = [
+            FieldId::ROOT,
+            FieldId::TEXT,
+            FieldId::METADATA,
+            FieldId::CREATED_AT,
+            FieldId::UPDATED_AT,
+        ];
+        let unlisted = fields
+            .into_iter()
+            .filter(|field| state.revisions.get_revision(*field) == Revision::default());
+        state.revisions =
+            state.revisions.iter().chain(unlisted.map(|field| (field, root))).collect();
+    }
+    state
+}
