@@ -29,7 +29,6 @@ async def test_corrupt_entry_with_corrupt_row_does_not_end_the_process(tmp_path)
             assert replica.get_process().poll() is None
 
 
-@mark_known_issue("a copy that cannot be read counts as corrupt", is_deterministic=False)
 async def test_temporary_io_errors_on_all_replicas_lose_no_memory(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, reader, fault_path = ApiClient(cluster), cluster.replicas[0], tmp_path / "fault"

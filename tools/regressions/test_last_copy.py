@@ -41,7 +41,6 @@ def find_text_block(replica, memory_id):
     return path, offset + -offset % BLOCK_BYTES
 
 
-@mark_known_issue("a file with a read error is deleted within seconds", is_deterministic=False)
 @pytest.mark.parametrize("is_flushed", [False, True], ids=["unflushed", "flushed"])
 async def test_entry_returns_after_temporary_read_error(tmp_path, wait_for_promise, is_flushed):
     async with run_cluster_on_loop_disks(tmp_path) as cluster:
@@ -55,12 +54,10 @@ async def test_entry_returns_after_temporary_read_error(tmp_path, wait_for_promi
         path, offset = find_text_block(survivor, "b-middle")
         with path.open("r+b") as file:
             content = os.pread(file.fileno(), BLOCK_BYTES, offset)
-            with survivor.disk.fail_block(path, offset) as is_in_use:
+            with survivor.disk.fail_block(path, offset):
                 survivor.start()
                 replaced.start()
-                await poll_until(lambda: not is_in_use(), 15)
-                await poll_until(lambda: list_losses(cluster, survivor), 15)
-                await poll_until(lambda: not any(path.parent.glob("*.salvage")), 15)
+                await wait_for_loss(cluster)
                 await survivor.kill()
             # `fail_block` leaves zeros, where a temporary error leaves the content.
             os.pwrite(file.fileno(), content, offset)
@@ -68,7 +65,10 @@ async def test_entry_returns_after_temporary_read_error(tmp_path, wait_for_promi
         await cluster.wait_until_replicated()
 
         async def assert_memory_is_readable():
-            assert (await client.send_once(survivor, "GET", "memories/b-middle")).code == "ok"
+            for replica in cluster.replicas:
+                assert (await client.send_once(replica, "GET", "memories/b-middle")).code == "ok"
+                assert await list_losses(cluster, replica) == []
+            assert not any(path.parent.glob("*.quarantine"))
 
         await wait_for_promise(assert_memory_is_readable)
 

@@ -17,9 +17,9 @@ pub use disk::{
 };
 pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
-    FillingMarker, LogReader, LogSummary, LogWriter, Marker, RewrittenSegment, SalvageContents,
-    SalvageExtent, SalvageFile, SegmentRewriter, StateFile, StoredForm, StoredPage, open_log,
-    read_synced_sequences, truncate_log,
+    FillingMarker, LogReader, LogSummary, LogWriter, Marker, QuarantinedFile, RewrittenSegment,
+    SalvageContents, SalvageExtent, SalvageFile, SegmentRewriter, StateFile, StoredForm,
+    StoredPage, open_log, read_synced_sequences, truncate_log,
 };
 pub use memory_meter::{
     MemoryAllowance, MemoryUsage, charge_memory, meter_memory, reduce_memory_charge,

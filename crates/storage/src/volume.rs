@@ -71,6 +71,18 @@ impl Volume {
         read_header(file).is_some_and(|header| header.cluster_id == self.get_header_id())
     }
 
+    /// Whether the device can read the start of any log file. If not, a read error says nothing
+    /// about the stored bytes.
+    pub fn is_log_readable(&self) -> bool {
+        let read_first_byte = |name: &str| {
+            let file = self.disk.open_file(Directory::Log, name)?;
+            file.evict_range(0, FILE_HEADER_BYTES);
+            file.read_exact_at(&mut [0], 0, ReadMode::Blocking)
+        };
+        let names = self.disk.list_files(Directory::Log).unwrap_or_default();
+        names.iter().any(|name| read_first_byte(name).is_ok())
+    }
+
     /// Returns the file's format version, or `None` if its header is corrupt. An intact header of
     /// another cluster or of a newer log file is an error, so that the file is never overwritten.
     pub(crate) fn read_format_version(

@@ -1,14 +1,15 @@
-//! Replicates entries that were declared lost, and that a restored disk has after all.
+//! Replicates entries that were declared lost, and that a restored disk or a quarantined file has.
 //!
 //! The other replicas hold a skip with those sequences, and would never fetch them. Copies under a
 //! new origin reach them, so all replicas converge, and the writes are recovered.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use recallstore_model::{
     Entries, Entry, FrameBuilder, HasLineage, Incarnation, LogPosition, Loss, LossId, LossRecord,
-    Origin, Sequence, Stamp,
+    Origin, OwnedEntry, Sequence, Stamp,
 };
 use recallstore_replication::FrameSpan;
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
@@ -26,6 +27,9 @@ pub(super) struct FoundEntries {
     checked: BTreeMap<LossId, LogPosition>,
     /// The uncommitted update of each memory, on which the next one must build.
     pending_updates: BTreeMap<RowKey, (Incarnation, Sequence)>,
+    /// The entries from quarantined files whose loss has not been checked since. `None` stands for
+    /// one that needs no copy.
+    quarantined: BTreeMap<(Incarnation, Sequence), Option<OwnedEntry>>,
 }
 
 impl FoundEntries {
@@ -46,14 +50,22 @@ impl FoundEntries {
             .find(|(loss, _)| self.is_check_due(&snapshot, loss, is_current));
         let Some((loss, last_recovered)) = unchecked else { return Ok(false) };
         let mut after = last_recovered.max(Sequence(loss.id.first.0.saturating_sub(1)));
+        let entry_ids = (after.next().0..=loss.id.last.0)
+            .map(|sequence| (loss.id.origin.incarnation, Sequence(sequence)));
+        let mut quarantined =
+            Vec::from_iter(entry_ids.map_while(|id| self.quarantined.remove(&id)));
         if let Some(lost) = loss.operation.as_ref().filter(|lost| lost.is_verified) {
             let key = RowKey::for_memory(&lost.assistant, &lost.id);
             let is_lost = |row: &Row| loss.id.contains(row.version.entry_id());
             let rows = snapshot.rows().select_rows(key, is_lost, 1, ReadMode::Blocking)?;
             let found = rows.first().and_then(|row| snapshot.try_read_row_entry(row));
-            let found = found.filter(|_| after < loss.id.last);
+            let found = found.filter(|_| after < loss.id.last).or(quarantined.pop().flatten());
             let update = replace_successor(replica, &snapshot, loss.id, lost, found)?;
             self.pending_updates.extend(update.map(|entry_id| (key, entry_id)));
+        } else if !quarantined.is_empty() {
+            let sequences = after.next()..=Sequence(after.0 + quarantined.len() as u64);
+            let found = Vec::from_iter(quarantined.iter().flatten().map(OwnedEntry::as_entry));
+            copy_entries(replica, &snapshot, loss.id, sequences, &found)?;
         } else {
             let max_bytes = replica.config.settings.protocol.stream_window_bytes as usize;
             while after < loss.id.last
@@ -62,12 +74,41 @@ impl FoundEntries {
             {
                 let stored = (span.frames().iter())
                     .filter(|entry| entry.sequence() <= loss.id.last && !entry.is_skip());
-                copy_entries(replica, &snapshot, loss.id, after, &Vec::from_iter(stored))?;
+                let stored = Vec::from_iter(stored);
+                // A backup can end within the loss. The skip that follows then stands for lost entries.
+                if let Some(last) = stored.last() {
+                    copy_entries(
+                        replica,
+                        &snapshot,
+                        loss.id,
+                        after.next()..=last.sequence(),
+                        &stored,
+                    )?;
+                }
                 after = span.last();
             }
         }
         self.checked.insert(loss.id, snapshot.log.end());
         Ok(true)
+    }
+
+    pub fn scan_quarantine(&mut self, replica: &Replica) -> StorageResult<()> {
+        let quarantine = &replica.maintenance.quarantine;
+        let entries = quarantine.scan_next_file(replica)?;
+        for (index, found) in entries.iter().enumerate() {
+            let entry = found.as_entry();
+            // Each loss is copied under another incarnation, which would reorder a batch.
+            let mut batch = (entries[index + 1..].iter().map(OwnedEntry::as_entry))
+                .take_while(|later| later.timestamp() == entry.timestamp());
+            let is_superseded = batch.any(|later| {
+                later.vector_id() == entry.vector_id()
+                    && later.lineage().supersedes(&entry.lineage())
+            });
+            let entry_id = entry.version().entry_id();
+            self.checked.retain(|id, _| !id.contains(entry_id));
+            self.quarantined.insert(entry_id, (!is_superseded).then(|| found.clone()));
+        }
+        quarantine.remove_finished_files(replica)
     }
 
     fn is_check_due(&self, snapshot: &Snapshot, loss: &Loss, is_current: bool) -> bool {
@@ -89,19 +130,18 @@ impl FoundEntries {
     }
 }
 
-/// Logs copies of `stored`, which are entries of the loss `id` that follow `after`.
+/// Logs copies of `stored`, which recover the `sequences` of the loss `id`.
 fn copy_entries(
     replica: &Replica,
     snapshot: &Snapshot,
     id: LossId,
-    after: Sequence,
+    sequences: RangeInclusive<Sequence>,
     stored: &[Entry<'_>],
 ) -> StorageResult<()> {
-    // A backup can end within the loss. The skip that follows then stands for lost entries.
-    let Some(last_stored) = stored.last() else { return Ok(()) };
+    let (first, last) = sequences.into_inner();
     let (config, original) = (&replica.config, id.origin.incarnation);
     // With a greater incarnation, the copy wins here too, where its original is also stored.
-    let hash = xxh3_64_with_seed(format!("{id}/{after}").as_bytes(), config.origin.incarnation.0);
+    let hash = xxh3_64_with_seed(format!("{id}/{first}").as_bytes(), config.origin.incarnation.0);
     let incarnation = Incarnation(u64::MAX - hash % (u64::MAX - original.0).max(1));
     let mut frames = Vec::new();
     for entry in stored {
@@ -112,7 +152,7 @@ fn copy_entries(
     }
     tracing::warn!(%id, entry_count = frames.len(), "recovering entries that were declared lost");
     let mut builder = FrameBuilder::new(Origin { incarnation, ..id.origin }, None);
-    push_loss_record(&mut builder, &LossRecord::Recovered(id, last_stored.sequence()));
+    push_loss_record(&mut builder, &LossRecord::Recovered(id, last));
     frames.push(builder.finish_frame(Stamp {
         cluster_id: config.cluster_id,
         first_sequence: Sequence(frames.len() as u64).next(),

@@ -8,6 +8,7 @@ mod flush;
 mod found_entries;
 mod lost_entry;
 mod merge;
+mod quarantine;
 mod rebuild;
 mod repair;
 mod repair_origin;
@@ -64,6 +65,7 @@ pub(crate) struct Maintenance {
     scrub: Mutex<scrub::ScrubState>,
     salvage: Mutex<salvage::SalvageState>,
     salvage_catalog: salvage_catalog::SalvageCatalog,
+    quarantine: quarantine::Quarantine,
     pub copy_searches: copy_search::CopySearches,
     pub update_fences: update_fence::UpdateFences,
     repair_origin: repair_origin::RepairOrigin,
@@ -94,6 +96,7 @@ impl Maintenance {
             scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),
             salvage: Mutex::new(salvage),
             salvage_catalog,
+            quarantine: quarantine::Quarantine::open(volume)?,
             copy_searches: copy_search::CopySearches::new(now),
             update_fences: update_fence::UpdateFences::default(),
             repair_origin: repair_origin::RepairOrigin::default(),
@@ -150,6 +153,8 @@ impl Replica {
         self.maintenance.copy_searches.remove_expired_searches(self.host.get_monotonic_time());
         self.maintenance.update_fences.remove_finished_fences(self);
         let salvaged = self.maintenance.salvage.lock().run_step(self);
+        let scanned = self.maintenance.found_entries.lock().scan_quarantine(self);
+        self.tolerate_failure(Worker::Scrub, scanned.map(|()| false));
         let checked = self.maintenance.found_entries.lock().check_next_loss(self);
         self.tolerate_failure(Worker::Scrub, salvaged)
             | self.tolerate_failure(Worker::Scrub, checked)

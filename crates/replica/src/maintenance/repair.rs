@@ -134,6 +134,9 @@ impl Replica {
         let registry = &self.maintenance.damage;
         let positions = registry.lock().list_damaged_positions();
         let repairs = &mut *self.maintenance.repairs.lock();
+        if !positions.is_empty() && !self.volume.is_log_readable() {
+            return Ok(false);
+        }
         for position in positions {
             if position >= self.snapshot.load().log.closed_end() {
                 self.request_seal(position + 1);
@@ -267,7 +270,13 @@ impl Replica {
             return Ok(true);
         }
         self.discard_compaction_jobs();
-        let is_installed = self.install_segment(self.copy_segment(&snapshot, repair))?;
+        let may_have_last_copy =
+            repair.entries.values().any(|DamagedEntry { origin, row, .. }| {
+                snapshot.keys.losses.find_loss(*origin, row.version.sequence).is_some()
+                    && !snapshot.log.is_entry_corrupt(row.location())
+            });
+        let rewriter = self.copy_segment(&snapshot, repair);
+        let is_installed = self.install_repaired_segment(rewriter, may_have_last_copy)?;
         if is_installed {
             tracing::info!(range = %repair.range, entry_count = repair.entries.len(), "repaired a log segment");
         }

@@ -29,6 +29,9 @@ pub(crate) fn answer_repair_request(
             Ok(None) => is_replaced = true,
             Err(error @ StorageError::Damaged(Damage::LogEntry(_))) => {
                 replica.report_storage_error(&error);
+                if !replica.volume.is_log_readable() {
+                    return Ok(None);
+                }
             }
             Err(error) => return Err(error),
         }

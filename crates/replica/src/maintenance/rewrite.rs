@@ -16,12 +16,26 @@ impl Replica {
         &self,
         rewriter: StorageResult<SegmentRewriter>,
     ) -> StorageResult<bool> {
-        let segment = match rewriter.map(SegmentRewriter::finish_segment) {
+        self.install_repaired_segment(rewriter, false)
+    }
+
+    /// Like `install_segment`, but quarantines the replaced files if `may_have_last_copy`.
+    pub(super) fn install_repaired_segment(
+        &self,
+        rewriter: StorageResult<SegmentRewriter>,
+        may_have_last_copy: bool,
+    ) -> StorageResult<bool> {
+        let mut segment = match rewriter.map(SegmentRewriter::finish_segment) {
             Err(error) | Ok(Err(error @ StorageError::DiskFull)) => {
                 return Ok(self.tolerate_failure(Worker::Compact, Err(error)));
             }
             Ok(result) => result?,
         };
+        if may_have_last_copy {
+            let files =
+                segment.quarantine_replaced_files(&self.volume, self.read_version_clock())?;
+            self.maintenance.quarantine.add_files(&self.volume, files)?;
+        }
         self.publish_snapshot(|next| {
             self.maintenance.retired_logs.lock().push(next.log.clone());
             next.log.replace_segments(&segment);

@@ -58,7 +58,7 @@ impl SalvageState {
 
     /// Scans one file, or commits the next entries. Returns whether to call again.
     pub fn run_step(&mut self, replica: &Replica) -> StorageResult<bool> {
-        let (catalog, volume) = (&replica.maintenance.salvage_catalog, &replica.volume);
+        let catalog = &replica.maintenance.salvage_catalog;
         let add_origins = |contents: &SalvageContents| {
             for origin in contents.extents.keys() {
                 self.origins.entry(*origin).or_default();
@@ -82,7 +82,12 @@ impl SalvageState {
         replica.update_core(|core, _| {
             core.replicator.set_lacks_synced_entries(Some(needs_unreadable_entries));
         });
-        catalog.remove_finished_files(volume, is_finished, is_missing, needs_unreadable_entries)?;
+        catalog.remove_finished_files(
+            replica,
+            is_finished,
+            is_missing,
+            needs_unreadable_entries,
+        )?;
         let pending_count = self.count_pending(catalog.file_count(), &watermark);
         replica.maintenance.damage.lock().pending_salvage_count = pending_count;
         replica.update_core(|core, _| core.replicator.set_salvaging(pending_count > 0));

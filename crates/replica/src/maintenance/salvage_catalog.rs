@@ -16,11 +16,19 @@ const MAX_RESCAN_INTERVAL: Duration = Duration::from_secs(64);
 /// Read errors count as permanent once the interval has reached this, which takes three rescans.
 const PERMANENT_ERROR_INTERVAL: Duration = Duration::from_secs(8);
 
-struct Rescan {
+pub(super) struct Rescan {
     interval: Duration,
-    due_at: Duration,
+    pub due_at: Duration,
     /// Whether the replica has been without a peer since the latest scan.
     is_outdated: bool,
+}
+
+impl Rescan {
+    pub fn schedule_after(previous: Option<Self>, now: Duration) -> Self {
+        let interval = previous.map_or(Duration::from_secs(1), |rescan| 2 * rescan.interval);
+        let interval = interval.min(MAX_RESCAN_INTERVAL);
+        Self { interval, due_at: now + interval, is_outdated: false }
+    }
 }
 
 pub(super) enum SalvageLookup {
@@ -90,13 +98,13 @@ impl SalvageCatalog {
             return Ok(false);
         };
         let contents = file.scan_contents(&replica.volume, synced)?;
+        // While all reads fail, no rescan counts toward a permanent error.
+        let is_local_error = contents.has_read_errors && replica.volume.is_log_readable();
         let rescans = &mut *self.rescans.lock();
-        let previous = rescans.remove(&file);
+        let previous = rescans.remove(&file).filter(|_| is_local_error);
         if contents.has_read_errors {
-            let interval = previous.map_or(Duration::from_secs(1), |rescan| 2 * rescan.interval);
-            let interval = interval.min(MAX_RESCAN_INTERVAL);
-            let due_at = replica.host.get_monotonic_time() + interval;
-            rescans.insert(file.clone(), Rescan { interval, due_at, is_outdated: false });
+            let now = replica.host.get_monotonic_time();
+            rescans.insert(file.clone(), Rescan::schedule_after(previous, now));
         }
         synced.extend(contents.synced.iter());
         observe(&contents);
@@ -106,10 +114,10 @@ impl SalvageCatalog {
 
     /// Removes the files of which `is_finished` accepts the last sequence of every origin. A file
     /// also stays while it describes a corrupt entry for which `is_missing` holds, or has read
-    /// errors while `needs_unreadable_entries` is set.
+    /// errors while `needs_unreadable_entries` is set. After that, such a file is quarantined.
     pub fn remove_finished_files(
         &self,
-        volume: &Volume,
+        replica: &Replica,
         is_finished: impl Fn(Origin, Sequence) -> bool,
         is_missing: impl Fn(&(Incarnation, Sequence)) -> bool,
         needs_unreadable_entries: bool,
@@ -123,9 +131,18 @@ impl SalvageCatalog {
                 })
         };
         while let Some(file) = self.find_file(|contents| contents.is_some_and(is_file_finished)) {
-            file.remove_file(volume)?;
+            let (volume, has_read_errors) =
+                (&replica.volume, self.rescans.lock().contains_key(&file));
+            let result = if has_read_errors {
+                let quarantined = file.quarantine_file(volume, replica.read_version_clock())?;
+                replica.maintenance.quarantine.add_files(volume, vec![quarantined])
+            } else {
+                file.remove_file(volume)?;
+                Ok(())
+            };
             self.files.lock().remove(&file);
             self.rescans.lock().remove(&file);
+            result?;
         }
         Ok(())
     }

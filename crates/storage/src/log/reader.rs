@@ -169,6 +169,12 @@ impl LogReader {
         Ok(entry.ok_or(Damage::LogEntry(location.position))?)
     }
 
+    /// Whether the bytes of an entry are readable and fail verification.
+    pub fn is_entry_corrupt(&self, location: LogLocation) -> bool {
+        let bytes = self.read_stored_bytes(location.into(), u64::MAX, ReadMode::Blocking);
+        bytes.is_ok_and(|bytes| OwnedEntry::parse(bytes).is_err())
+    }
+
     /// Reads entries that are whole or bare, so that the device works on all of them at once.
     pub fn read_entries(
         &self,

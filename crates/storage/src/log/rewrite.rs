@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use recallstore_model::{Dependencies, Entry, Incarnation, LogPosition, OwnedEntry, Skip};
+use recallstore_model::{
+    Dependencies, Entry, Incarnation, LogPosition, OwnedEntry, Skip, Timestamp,
+};
 
 use super::map::SegmentMap;
 use super::segment::{Segment, SegmentKind};
 use crate::staged_file::StagedFile;
-use crate::{CachePolicy, Directory, LogRange, LogReader, StorageResult, Volume};
+use crate::{CachePolicy, Directory, LogRange, LogReader, QuarantinedFile, StorageResult, Volume};
 
 /// A joined skip takes the position of its last entry, so the entries between its parts wait in
 /// memory. Skips are not joined across more than this.
@@ -41,6 +43,18 @@ pub struct RewrittenSegment {
 }
 
 impl RewrittenSegment {
+    /// Renames the replaced files, so that `remove_replaced_files` leaves them.
+    pub fn quarantine_replaced_files(
+        &mut self,
+        volume: &Volume,
+        now: Timestamp,
+    ) -> StorageResult<Vec<QuarantinedFile>> {
+        self.replaced_names
+            .drain(..)
+            .map(|name| QuarantinedFile::create(volume, &name, now))
+            .collect()
+    }
+
     /// If this fails, the next start removes the files.
     pub fn remove_replaced_files(&self, volume: &Volume) -> StorageResult<()> {
         for name in &self.replaced_names {

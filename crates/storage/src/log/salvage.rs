@@ -5,13 +5,13 @@ use std::ops::{Range, RangeInclusive};
 
 use recallstore_model::{
     Entries, Entry, EntryError, Incarnation, LogPosition, LostOperation, MemberRecord, Origin,
-    Sequence, VersionVector,
+    Sequence, Timestamp, VersionVector,
 };
 
 use super::segment::{SEGMENT_SUFFIX, Segment};
 use super::synced::read_synced_sequences;
 use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, ReadMode, StorageError, StorageResult, Volume};
+use crate::{Directory, File, QuarantinedFile, ReadMode, StorageError, StorageResult, Volume};
 
 /// Follows `SEGMENT`, or `SEGMENT.BYTES` if a torn write may start after that many bytes of content.
 pub(super) const SALVAGE_SUFFIX: &str = ".salvage";
@@ -127,6 +127,14 @@ impl SalvageFile {
         Ok(volume.disk.remove_file(Directory::Log, &self.0)?)
     }
 
+    pub fn quarantine_file(
+        &self,
+        volume: &Volume,
+        now: Timestamp,
+    ) -> StorageResult<QuarantinedFile> {
+        QuarantinedFile::create(volume, &self.0, now)
+    }
+
     /// Salvages a whole segment. Only the log's last segment can end with a torn write.
     pub(super) fn rename_segment(volume: &Volume, name: &str, is_last: bool) -> StorageResult<()> {
         tracing::warn!(name, "salvaging a segment that does not continue the log");
@@ -209,7 +217,7 @@ fn count_synced_bytes(volume: &Volume, bytes: &[u8], file_offset: u64) -> usize 
     if is_short || has_unwritten_sector(intact_end..bytes.len()) { frame_end } else { bytes.len() }
 }
 
-fn read_content(volume: &Volume, name: &str) -> StorageResult<(Vec<u8>, bool)> {
+pub(super) fn read_content(volume: &Volume, name: &str) -> StorageResult<(Vec<u8>, bool)> {
     let file = volume.disk.open_file(Directory::Log, name)?;
     let offsets = FILE_HEADER_BYTES..file.get_length()?.max(FILE_HEADER_BYTES);
     Ok(read_readable_sectors(volume, &*file, offsets))

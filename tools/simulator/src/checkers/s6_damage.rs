@@ -52,6 +52,9 @@ pub fn find_remaining_damage(
     simulation.nodes[node].disk.lock().image.iter_files().find_map(|(directory, name, inode)| {
         // Those files only help to detect a loss, and are replaced when they are next found corrupt.
         let offset = inode.find_flipped_byte().filter(|_| !name.starts_with("synced"))?;
+        if name.ends_with(".quarantine") && status.lost_entry_count > 0 {
+            return None;
+        }
         let length = inode.cached.len();
         Some(format!(
             "has a flipped bit in {}/{name} at byte {offset} of {length}",

@@ -184,7 +184,10 @@ impl Replica {
             Stage::Confirming(started_at)
                 if pending.is_confirmable
                     && !compactor.needs_index_purge
-                    && !compactor.has_purge_pass() =>
+                    && !compactor.has_purge_pass()
+                    // A quarantined file expires in time for the deadline of a periodic purge.
+                    && (pending.cause == PurgeCause::Schedule
+                        || self.maintenance.quarantine.is_empty()) =>
             {
                 let result = self.confirm_purge(compactor, pending.cause, *started_at);
                 let is_confirmed = self.tolerate_failure(Worker::Compact, result.map(|()| true));
