@@ -85,6 +85,6 @@ async def recover_lost_entries(cluster, replica, backup_path):
 
 
 async def accept_losses(cluster, replica):
-    if losses := await list_losses(cluster, replica):
+    if losses := (await ApiClient(cluster).send_until_ok(replica, "GET", "/v1/losses"))["losses"]:
         body = {"ids": [loss["id"] for loss in losses]}
         await ApiClient(cluster).send_until_final(replica, "POST", "/v1/losses/accept", body)

@@ -1,19 +1,18 @@
 """Faults of the only remaining copy of an entry, after the other replica's disk was replaced."""
 
 import os
+import re
 
 import pytest
 
 from tools.blackbox.harness.disk import BLOCK_BYTES
 from tools.blackbox.harness.faults import cut_power
 from tools.blackbox.tests.scenario import MIB, require_loop_mounts
-from tools.regressions.entry_loss import list_losses, wait_for_loss
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.entry_loss import accept_losses, list_losses, wait_for_loss
 from tools.regressions.support import (
     ASSISTANT,
     ApiClient,
     kill_replicas,
-    poll_until,
     purge_replicas,
     run_cluster,
 )
@@ -101,50 +100,102 @@ async def test_corruption_after_power_loss_is_reported(
         await wait_for_promise(assert_loss_is_minimal_and_reported)
 
 
-async def lose_removal(cluster, commit_removal):
-    """Puts the memory `card`, and loses the unflushed entry that `commit_removal` then writes."""
-    survivor, replaced = cluster.replicas
+def flip_bit(offset):
+    def corrupt_bytes(content):
+        content[offset] ^= 1
+
+    return corrupt_bytes
+
+
+def corrupt_all_checksums(content):
+    # The cluster id is at offset 4 of each entry.
+    for match in re.finditer(re.escape(bytes(content[4:12])), bytes(content)):
+        content[match.start() - 4] ^= 1
+
+
+def destroy_header(content):
+    content[:64] = b"\xff" * 64
+
+
+def destroy_key_id(content):
+    end = content.index(b"/revoked")
+    content[end - 8 : end] = b"\xff" * 8
+
+
+async def lose_removal(cluster, commit_removal, *corruptions):
+    """Puts the memory `card`, and loses the unflushed entries that `commit_removal` then writes.
+
+    Each of `corruptions` changes their bytes on one replica. The others get an empty disk.
+    """
+    writer = cluster.replicas[0]
     await purge_replicas(cluster)
-    await ApiClient(cluster).put_memory(survivor, "card", "card number")
-    with survivor.pause_process():
-        [(path, _)] = survivor.find_in_log(b"card number")
-    checksum_offset = path.stat().st_size
+    await ApiClient(cluster).put_memory(writer, "card", "card number")
+    paths = [replica.find_in_log(b"card number")[0][0] for replica in cluster.replicas]
+    starts = [path.stat().st_size for path in paths]
     await commit_removal()
-    await ApiClient(cluster, "bob").put_memory(survivor, "drink", "tea")
+    byte_count = paths[0].stat().st_size - starts[0]
+    await ApiClient(cluster, "bob").put_memory(writer, "drink", "tea")
     await kill_replicas(cluster.replicas)
-    await replaced.delete_data()
-    assert survivor.flip_bit_at(path, checksum_offset)
-    survivor.start()
-    replaced.start()
+    for path, start, corrupt_bytes in zip(paths, starts, corruptions, strict=False):
+        with path.open("r+b") as file:
+            content = bytearray(os.pread(file.fileno(), byte_count, start))
+            corrupt_bytes(content)
+            os.pwrite(file.fileno(), content, start)
+    for replica in cluster.replicas[len(corruptions) :]:
+        await replica.delete_data()
+    for replica in cluster.replicas:
+        replica.start()
     await wait_for_loss(cluster)
 
 
-async def check_memory_is_unreadable(client, replica):
-    async def is_readable():
-        return (await client.send_once(replica, "GET", "memories/card")).code == "ok"
-
-    was_readable = await poll_until(is_readable, 3)
-    with check_promise():
-        assert not was_readable
+DELETE = ("DELETE", "memories/card")
+ERASE = ("POST", "erase", {"assistant": ASSISTANT})
+OTHER_PUT = ("PUT", "/v1/assistants/eve/memories/seat", {"text": "window"})
 
 
-@mark_known_issue("no read is refused after the loss of a removal", is_deterministic=False)
 @pytest.mark.parametrize(
-    "removal",
-    [("DELETE", "memories/card"), ("POST", "erase", {"assistant": ASSISTANT})],
-    ids=["delete", "erase"],
+    ("requests", "corruptions"),
+    [
+        pytest.param([DELETE], [flip_bit(0)], id="delete"),
+        pytest.param([ERASE], [flip_bit(16)], id="erase_with_corrupt_length"),
+        pytest.param([OTHER_PUT, DELETE], [corrupt_all_checksums], id="after_corrupt_put"),
+        pytest.param([DELETE], [destroy_header, flip_bit(0)], id="legible_on_one_replica"),
+    ],
 )
-async def test_memory_stays_unreadable_after_its_removal_is_lost(tmp_path, removal):
+async def test_memory_stays_unreadable_after_its_removal_is_lost(tmp_path, requests, corruptions):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
-        client, replica = ApiClient(cluster), cluster.replicas[0]
-        await lose_removal(cluster, lambda: client.commit_write(replica, *removal))
-        await check_memory_is_unreadable(client, replica)
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+
+        async def commit_requests():
+            for request in requests:
+                await client.commit_write(writer, *request)
+
+        await lose_removal(cluster, commit_requests, *corruptions)
+        for replica in cluster.replicas:
+            assert await ApiClient(cluster, "bob").list_ids(replica) == ["drink"]
+            for request in [
+                ("GET", "memories/card"),
+                ("GET", "memories/card/trace"),
+                ("POST", "search", {"text": "card"}),
+                ("PATCH", "memories/card", {"metadata_patch": {"pinned": True}}),
+            ]:
+                assert (await client.send_once(replica, *request)).status == 503
+        await commit_requests()
+        await accept_losses(cluster, writer)
+        assert await client.list_ids(writer) == []
 
 
-@mark_known_issue("no key is refused after the loss of a revocation", is_deterministic=False)
-async def test_key_stays_invalid_after_its_revocation_is_lost(tmp_path):
+@pytest.mark.parametrize("corruption", [flip_bit(0), destroy_key_id], ids=["legible", "illegible"])
+async def test_key_stays_invalid_after_its_revocation_is_lost(tmp_path, corruption):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
-        client, replica = ApiClient(cluster), cluster.replicas[0]
-        key = await client.create_api_key(replica, "read")
-        await lose_removal(cluster, lambda: client.revoke_api_key(replica, key["id"]))
-        await check_memory_is_unreadable(ApiClient(cluster, api_key=key["key"]), replica)
+        root, replica = ApiClient(cluster), cluster.replicas[0]
+        keys = [await root.create_api_key(replica, "read") for _ in range(2)]
+        revoked, active = (ApiClient(cluster, api_key=key["key"]) for key in keys)
+        await lose_removal(cluster, lambda: root.revoke_api_key(replica, keys[0]["id"]), corruption)
+        assert await root.get_memory(replica, "card")
+        if corruption is destroy_key_id:
+            assert (await revoked.send_once(replica, "GET", "memories/card")).status == 503
+            await root.revoke_api_key(replica, keys[0]["id"])
+            await accept_losses(cluster, replica)
+        assert (await revoked.send_until_final(replica, "GET", "memories/card")).status == 401
+        assert await active.get_memory(replica, "card")

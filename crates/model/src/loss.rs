@@ -53,6 +53,13 @@ pub struct LostOperation {
     pub is_verified: bool,
 }
 
+impl LostOperation {
+    /// Whether this is a delete, an erase, or a revocation, which has the kind `Delete`.
+    pub fn is_removal(&self) -> bool {
+        !self.kind.has_content()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Loss {
     pub id: LossId,
@@ -132,12 +139,23 @@ struct LossState {
     last_recovered: Sequence,
 }
 
+impl LossState {
+    fn find_undone_removal(&self) -> Option<&LostOperation> {
+        let loss = self.loss.as_ref().filter(|_| !self.is_accepted)?;
+        loss.operation
+            .as_ref()
+            .filter(|lost| lost.is_removal() && self.last_recovered < loss.id.last)
+    }
+}
+
 /// The losses of a cluster. It is a function of the set of records.
 #[derive(Clone, Default)]
 pub struct LossTable {
     states: imbl::OrdMap<LossId, LossState>,
     /// The entries that follow a declaration in its frame.
     successors: imbl::OrdSet<(Incarnation, Sequence)>,
+    /// The unaccepted losses that may have undone a removal.
+    removals: imbl::OrdMap<LossId, LostOperation>,
 }
 
 impl LossTable {
@@ -183,10 +201,16 @@ impl LossTable {
 
     /// Returns the loss that includes the entry, unless the entry was recovered.
     pub fn find_loss(&self, origin: Origin, sequence: Sequence) -> Option<LossId> {
-        let bound = LossId { origin, first: sequence, last: Sequence(u64::MAX) };
-        let (id, state) = self.states.get_prev(&bound)?;
-        let is_lost = id.origin == origin && state.last_recovered < sequence && sequence <= id.last;
-        is_lost.then_some(*id)
+        let mut losses = self.iter_origin_losses(origin);
+        let (loss, _) = losses.find(|(loss, last_recovered)| {
+            *last_recovered < sequence && loss.id.contains((origin.incarnation, sequence))
+        })?;
+        Some(loss.id)
+    }
+
+    /// Yields the unaccepted losses because of which removed data or a revoked key may be in force.
+    pub fn iter_removals(&self) -> impl Iterator<Item = (&LossId, &LostOperation)> {
+        (!self.removals.is_empty()).then(|| self.removals.iter()).into_iter().flatten()
     }
 
     /// Yields the part of each unaccepted loss that was not recovered.
@@ -217,8 +241,15 @@ impl LossTable {
         let is_omittable = state.loss.iter().chain(&other.loss).any(|loss| loss.is_omittable);
         // Several replicas can declare one loss. The one that knew most about it counts.
         state.loss = state.loss.take().into_iter().chain(other.loss).max_by_key(|loss| {
-            (loss.operation.as_ref().map(|operation| operation.is_verified), loss.to_string())
+            (
+                loss.operation.as_ref().map(|lost| (lost.is_verified, lost.is_removal())),
+                loss.to_string(),
+            )
         });
         state.loss.iter_mut().for_each(|loss| loss.is_omittable = is_omittable);
+        match state.find_undone_removal() {
+            Some(operation) => self.removals.insert(id, operation.clone()),
+            None => self.removals.remove(&id),
+        };
     }
 }

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use foldhash::fast::FixedState;
 use imbl::shared_ptr::DefaultSharedPtr;
 use recallstore_model::{
-    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, LossTable, MemberRecord,
-    ReplicaName, StoreError, Token, Version,
+    DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, LossRecord, LossTable,
+    MemberRecord, ReplicaName, StoreError, Token, Version,
 };
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
@@ -98,9 +98,16 @@ impl KeyTable {
         }
         self.member_changes.extend(MemberRecord::from_entry(entry));
         self.losses.apply_entry(entry);
+        let stamp = Some((entry.version(), entry.created_at()));
+        // A corrupt id names no key, so even an unverified loss of a revocation can stand for it.
+        if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry)
+            && let Some(id) =
+                loss.operation.and_then(|lost| parse_revoked_id(&lost.assistant, &lost.id))
+        {
+            self.merge_state(id, KeyState { revocation: stamp, ..KeyState::default() });
+        }
         let revoked_id = entry.id().strip_suffix(REVOCATION_SUFFIX);
         let Some(id) = KeyId::parse(revoked_id.unwrap_or(entry.id())) else { return };
-        let stamp = Some((entry.version(), entry.created_at()));
         if revoked_id.is_some() {
             self.merge_state(id, KeyState { revocation: stamp, ..KeyState::default() });
         } else if let Some(record) = KeyRecord::decode(entry.text()) {
@@ -156,6 +163,10 @@ impl KeyTable {
         }
         let mut entries = self.member_changes.iter().map(MemberRecord::encode);
         entries.find_map(|(id, text)| (id == entry_id).then_some(text))
+    }
+
+    pub fn has_key(&self, id: KeyId) -> bool {
+        self.states.get(&id).is_some_and(|state| state.key.is_some())
     }
 
     pub fn has_revocation(&self, id: KeyId) -> bool {

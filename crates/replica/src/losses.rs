@@ -10,6 +10,7 @@ use recallstore_model::{
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
+use crate::keys::parse_revoked_id;
 use crate::snapshot::Snapshot;
 use crate::{
     EmbeddingInput, MemoryInput, Operation, PreparedWrite, Replica, RequestResult, WriteAction,
@@ -27,12 +28,10 @@ pub struct LossReport {
 impl Replica {
     /// Returns as many losses as one request can accept. It blocks.
     pub fn list_losses(&self) -> RequestResult<Vec<LossReport>> {
-        let response = self.execute_read(&Token::default(), |attempt| {
-            attempt.snapshot.keys.check_loaded()?;
-            let reports = iter_loss_reports(attempt.snapshot).take(MAX_BATCH_OPERATIONS);
-            Ok(reports.collect::<StorageResult<Vec<_>>>()?)
-        })?;
-        Ok(response.value)
+        let snapshot = self.load_ready_snapshot()?;
+        snapshot.keys.check_loaded()?;
+        let reports = iter_loss_reports(&snapshot).take(MAX_BATCH_OPERATIONS);
+        reports.collect::<StorageResult<_>>().map_err(|error| self.convert_failure(error))
     }
 
     pub fn prepare_loss_acceptance(
@@ -63,7 +62,8 @@ impl Replica {
         self.prepare_valid_write(&Arc::new(request), mode)
     }
 
-    /// Fails if a repair could undo a client's update in `frame`. `keys` has the key of each entry.
+    /// Fails if a repair could undo a client's update in `frame`, or its memory may have been removed.
+    /// `keys` has the key of each entry.
     pub(crate) fn check_repaired_updates(
         &self,
         frame: &Entries,
@@ -72,13 +72,36 @@ impl Replica {
         for (entry, key) in frame.iter().zip(keys) {
             if entry.operation() == OperationKind::Update && !entry.is_merging_update() {
                 self.maintenance.update_fences.check_update(*key, entry.id())?;
+                self.snapshot.load().check_lost_removals(entry.assistant())?;
             }
         }
         Ok(())
     }
+
+    /// Fails while any created key may be the one whose revocation was lost.
+    pub fn check_lost_revocations(&self) -> Result<(), StoreError> {
+        self.snapshot.load().check_lost_removals(KEY_ASSISTANT)
+    }
 }
 
 impl Snapshot {
+    /// Fails while `assistant` may have data whose removal was lost.
+    pub fn check_lost_removals(&self, assistant: &str) -> Result<(), StoreError> {
+        let is_undone = |lost: &LostOperation| {
+            lost.assistant == assistant
+                && !parse_revoked_id(assistant, &lost.id).is_some_and(|id| self.keys.has_key(id))
+        };
+        let Some((id, _)) = self.keys.losses.iter_removals().find(|(_, lost)| is_undone(lost))
+        else {
+            return Ok(());
+        };
+        let message = format!(
+            "loss {id} may have undone a delete, an erase or a revocation; an operator must repeat \
+             it, and accept the loss"
+        );
+        Err(StoreError::new(ErrorCode::Repairing, message))
+    }
+
     /// Whether `row` is a delete that does not stand for a lost write. Only those apply to backups.
     pub fn is_exported_delete(&self, row: &Row) -> bool {
         row.operation() == Some(OperationKind::Delete)

@@ -1,14 +1,12 @@
 //! Finds entries among corrupt bytes, and gives a recovered entry a new identity.
 
-use std::ops::Range;
-
 use bytemuck::Zeroable;
 
 use super::header::{
     CHECKSUM_BYTES, FLAG_ENDS_FRAME, FLAG_FORMAT_2, Field, HEADER_BYTES, Header, write_checksum,
 };
 use super::{Entries, Entry, OperationKind};
-use crate::{ClusterId, Incarnation, LostOperation, RequestKey, Sequence};
+use crate::{ClusterId, Incarnation, KEY_ASSISTANT, LostOperation, RequestKey, Sequence};
 
 impl<'a> Entry<'a> {
     /// Yields each intact entry in `bytes` with its offset, and passes over everything else.
@@ -66,19 +64,45 @@ impl<'a> FromIterator<Entry<'a>> for Entries {
 }
 
 impl LostOperation {
-    /// Reads the identity and the names from `bytes`, which are one entry with a wrong checksum.
-    pub fn from_corrupt_entry(bytes: &[u8]) -> Option<((Incarnation, Sequence), Self)> {
+    /// Yields what is legible of each entry in `bytes`, which lie between two intact entries.
+    pub fn scan_corrupt_entries(
+        mut bytes: &[u8],
+        cluster_id: ClusterId,
+    ) -> impl Iterator<Item = ((Incarnation, Sequence), Self)> {
+        let take_entry = move || {
+            let next_start = Entry::find_start(bytes.get(1..)?, cluster_id);
+            let byte_count = next_start.map_or(bytes.len(), |start| start + 1);
+            bytes.split_off(..byte_count)
+        };
+        std::iter::from_fn(take_entry).filter_map(Self::from_corrupt_entry)
+    }
+
+    /// Reads the identity and the names from `bytes`, which start with an entry with a wrong checksum.
+    fn from_corrupt_entry(bytes: &[u8]) -> Option<((Incarnation, Sequence), Self)> {
+        let bytes = correct_byte(bytes)?;
         let header: &Header = bytemuck::from_bytes(bytes.get(..HEADER_BYTES)?);
-        let kind = OperationKind::from_byte(header.operation)?;
+        let mut kind = OperationKind::from_byte(header.operation)?;
+        let assistant = bytes.get(header.locate_field(Field::Assistant))?;
+        // No other name has this length, and only a revocation has no text.
+        let is_key_entry = assistant.len() == KEY_ASSISTANT.len();
+        if is_key_entry && header.locate_field(Field::Text).is_empty() {
+            kind = OperationKind::Delete;
+        }
         // With a wrong length, the names could include content, which a loss record must not keep.
-        if header.entry_byte_count() != bytes.len() || kind == OperationKind::Skip {
+        // A removal has none, so the illegible header of the next entry may follow it.
+        if header.entry_byte_count() != bytes.len() && kind.has_content()
+            || kind == OperationKind::Skip
+        {
             return None;
         }
-        let assistant = correct_field(bytes, header.locate_field(Field::Assistant));
         let operation = Self {
             kind,
-            assistant: String::from_utf8_lossy(&assistant).into(),
-            id: String::from_utf8_lossy(&bytes[header.locate_field(Field::Id)]).into(),
+            assistant: if is_key_entry {
+                KEY_ASSISTANT.into()
+            } else {
+                String::from_utf8_lossy(assistant).into()
+            },
+            id: String::from_utf8_lossy(bytes.get(header.locate_field(Field::Id))?).into(),
             timestamp: header.timestamp,
             is_verified: false,
         };
@@ -86,24 +110,23 @@ impl LostOperation {
     }
 }
 
-/// Returns the bytes of `field`, with one of them changed if that restores the checksum of `entry`.
-/// One wrong byte could otherwise name another assistant, and hide the loss from its session.
-fn correct_field(entry: &[u8], field: Range<usize>) -> Vec<u8> {
-    let [prefix, suffix] =
-        [&entry[CHECKSUM_BYTES..field.start], &entry[field.end..]].map(|bytes| {
-            let mut hasher = crc32fast::Hasher::new();
-            hasher.update(bytes);
-            hasher
-        });
-    let stored = &entry[field];
-    let mut candidates = (0..stored.len()).flat_map(|index| {
-        (0..=u8::MAX).map(move |byte| [&stored[..index], &[byte], &stored[index + 1..]].concat())
-    });
-    let restores_checksum = |candidate: &Vec<u8>| {
-        let mut hasher = prefix.clone();
-        hasher.update(candidate);
-        hasher.combine(&suffix);
-        entry.starts_with(&hasher.finalize().to_le_bytes())
-    };
-    candidates.find(restores_checksum).unwrap_or_else(|| stored.to_vec())
+/// Returns `entry`, with one byte changed if that restores its checksum. One wrong byte could
+/// otherwise name another assistant or operation.
+fn correct_byte(entry: &[u8]) -> Option<Vec<u8>> {
+    const POLYNOMIAL: u32 = 0xedb8_8320;
+    let (checksum, covered) = entry.split_first_chunk()?;
+    let mut syndrome = u32::from_le_bytes(*checksum) ^ crc32fast::hash(covered);
+    let mut corrected = entry.to_vec();
+    // CRC-32 is linear, so undoing its shifts turns the syndrome of one wrong byte into its wrong bits.
+    for byte in corrected[CHECKSUM_BYTES..].iter_mut().rev() {
+        for _ in 0..u8::BITS {
+            syndrome =
+                if syndrome >> 31 == 0 { syndrome << 1 } else { (syndrome ^ POLYNOMIAL) << 1 | 1 };
+        }
+        if let Ok(wrong_bits) = u8::try_from(syndrome) {
+            *byte ^= wrong_bits;
+            break;
+        }
+    }
+    Some(corrected)
 }

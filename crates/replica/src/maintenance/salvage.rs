@@ -17,6 +17,7 @@ use super::copy_search::{SearchResult, UNKNOWN_MEMBER_TIMEOUT};
 use super::repair_origin::SkipDependencies;
 use super::salvage_catalog::SalvageLookup;
 use crate::Replica;
+use crate::snapshot::Snapshot;
 
 /// The replica name of an origin that is known only from a dependency.
 const UNKNOWN_REPLICA: &str = "unknown";
@@ -27,6 +28,8 @@ pub(super) struct SalvageState {
     synced: VersionVector,
     /// Since when all members have been connected while a dependency was missing.
     incomplete_since: Option<Duration>,
+    /// The records of `declare_legible_removals` that are not committed yet.
+    pending_records: Dependencies,
 }
 
 #[derive(Default)]
@@ -46,7 +49,7 @@ impl SalvageState {
         let mut synced = VersionVector::default();
         synced.extend(read_synced_sequences(volume));
         let origins = synced.iter().map(|(origin, _)| (origin, OriginSalvage::default())).collect();
-        Self { origins, synced, incomplete_since: None }
+        Self { origins, synced, incomplete_since: None, pending_records: Dependencies::default() }
     }
 
     /// Counts the repairs that are pending: one for each file, or one if only entries are missing.
@@ -67,13 +70,20 @@ impl SalvageState {
         if catalog.scan_next_file(replica, &mut self.synced, add_origins)? {
             return Ok(true);
         }
-        let watermark = replica.snapshot.load().watermark.clone();
+        let snapshot = replica.snapshot.load_full();
+        if self.declare_legible_removals(replica, &snapshot) {
+            return Ok(false);
+        }
+        let (watermark, is_complete) = (snapshot.watermark.clone(), snapshot.is_complete());
+        let removals = catalog.list_corrupt_removals();
         let is_finished = |origin: Origin, last: Sequence| {
             let torn_after = self.origins[&origin].torn_after.unwrap_or(last);
             watermark.contains(origin.incarnation, last.min(torn_after))
         };
         let is_missing = |&(origin, sequence): &_| {
             self.synced.contains(origin, sequence) && !watermark.contains(origin, sequence)
+                // The loss record on which a skip depends may not name the removal.
+                || !is_complete && removals.contains_key(&(origin, sequence))
         };
         catalog.set_isolated(replica.update_core(|core, _| {
             core.replicator.list_links().is_empty() && !core.replicator.is_in_contact_with_all()
@@ -101,6 +111,36 @@ impl SalvageState {
             self.origins.entry(origin).or_default();
         }
         self.advance_origins(replica, &required)
+    }
+
+    /// Declares each removal that is legible here, but that a peer has declared lost without its name.
+    /// Returns whether such a record awaits its commit.
+    fn declare_legible_removals(&mut self, replica: &Replica, snapshot: &Snapshot) -> bool {
+        self.pending_records.remove_satisfied(&snapshot.watermark);
+        if self.pending_records.origin_count() > 0 {
+            return true;
+        }
+        let (maintenance, losses) = (&replica.maintenance, &snapshot.keys.losses);
+        for (entry_id @ (_, sequence), operation) in
+            maintenance.salvage_catalog.list_corrupt_removals()
+        {
+            let declared = losses
+                .iter_losses()
+                .map(|(loss, _)| loss)
+                .filter(|loss| loss.id.contains(entry_id));
+            if let Some(loss) = declared.max_by_key(|loss| loss.operation.is_some())
+                && loss.operation.is_none()
+            {
+                let id = LossId { first: sequence, last: sequence, ..loss.id };
+                let named = Loss { id, operation: Some(operation), ..loss.clone() };
+                self.pending_records.extend([maintenance.repair_origin.commit_frame(
+                    replica,
+                    Some(named),
+                    None,
+                )]);
+            }
+        }
+        self.pending_records.origin_count() > 0
     }
 
     /// Commits from one file at a time, so that each is removed before the next one is copied.
@@ -222,10 +262,17 @@ impl OriginSalvage {
             }
             SearchResult::Absent(_) if !may_declare_loss => return Ok(false),
             SearchResult::Absent(absence) => {
-                let intact = next_intact.into_iter().chain(absence.next_intact);
-                let last = intact
-                    .map(|intact| Sequence(intact.0.saturating_sub(1)))
-                    .fold(last_required, Ord::min);
+                // A loss of several entries has no name, so each removal is a loss of its own.
+                let removals = maintenance.salvage_catalog.list_corrupt_removals().into_keys();
+                let removal_bounds = removals
+                    .filter(|(incarnation, sequence)| {
+                        *incarnation == origin.incarnation && *sequence >= next
+                    })
+                    .map(|(_, sequence)| sequence.max(next.next()));
+                let last =
+                    (next_intact.into_iter().chain(absence.next_intact).chain(removal_bounds))
+                        .map(|end| Sequence(end.0.saturating_sub(1)))
+                        .fold(last_required, Ord::min);
                 let id = LossId { origin, first: next, last: last.max(next) };
                 self.declared_loss = Some((id, declare_loss(replica, id)));
             }

@@ -209,6 +209,15 @@ impl SalvageCatalog {
         files.values().flatten().find_map(|contents| contents.corrupt_operations.get(&id)).cloned()
     }
 
+    /// Lists the corrupt entries that are legible as a delete, an erase or a revocation.
+    pub fn list_corrupt_removals(&self) -> BTreeMap<(Incarnation, Sequence), LostOperation> {
+        let files = self.files.lock();
+        (files.values().flatten().flat_map(|contents| &contents.corrupt_operations))
+            .filter(|(_, operation)| operation.is_removal())
+            .map(|(id, operation)| (*id, operation.clone()))
+            .collect()
+    }
+
     fn find_file(
         &self,
         predicate: impl Fn(Option<&SalvageContents>) -> bool,

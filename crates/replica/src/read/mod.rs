@@ -12,7 +12,7 @@ use recallstore_model::{
     ErrorCode, Incarnation, OwnedEntry, ReadPosition, Sequence, StoreError, Timestamp, Token,
     Version,
 };
-use recallstore_storage::{Damage, Directory, ReadMode, StorageError, StorageResult};
+use recallstore_storage::{Damage, Directory, ReadMode, StorageError};
 pub(crate) use scan::MatchedMemory;
 
 use crate::error::Failure;
@@ -64,7 +64,8 @@ impl ReadAttempt<'_> {
         assistant: &'n str,
         id: &str,
         mode: ReadMode,
-    ) -> StorageResult<StoredMemory<'n>> {
+    ) -> Result<StoredMemory<'n>, Failure> {
+        self.snapshot.check_lost_removals(assistant)?;
         let memory = self.snapshot.find_memory(assistant, id, mode)?;
         for row in memory.heads.winner().into_iter().chain(&memory.erase) {
             self.observe_version(row.timestamp(), row.version);

@@ -226,6 +226,7 @@ impl Replica {
         let mut visited_count = 0;
         let mut visit_assistant = |assistant: &str| -> Result<ControlFlow<()>, Failure> {
             snapshot.check_parents(assistant)?;
+            snapshot.check_lost_removals(assistant)?;
             visited_count += 1;
             // A wide scan must not evict the views of active assistants.
             if visited_count <= MAX_NAMED_ASSISTANTS {

@@ -54,6 +54,7 @@ impl Api {
         let state = self.replica.find_key(id)?;
         let key = state.key.filter(|key| hash == key.record.hash).ok_or_else(refuse_unknown)?;
         key.check_not_revoked()?;
+        self.replica.check_lost_revocations()?;
         Ok(Caller::Key(key))
     }
 

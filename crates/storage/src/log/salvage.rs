@@ -88,7 +88,9 @@ impl SalvageFile {
         let mut intact_end = 0;
         for (offset, entry) in entries {
             let corrupt_bytes = &bytes[intact_end..offset];
-            contents.corrupt_operations.extend(LostOperation::from_corrupt_entry(corrupt_bytes));
+            contents
+                .corrupt_operations
+                .extend(LostOperation::scan_corrupt_entries(corrupt_bytes, volume.cluster_id));
             intact_end = offset + entry.byte_count();
             contents.add_entry(entry, FILE_HEADER_BYTES + offset as u64);
             if offset < synced_bytes {
@@ -98,7 +100,9 @@ impl SalvageFile {
                 contents.member_records.extend(MemberRecord::from_entry(entry));
             }
         }
-        contents.corrupt_operations.extend(LostOperation::from_corrupt_entry(&bytes[intact_end..]));
+        contents
+            .corrupt_operations
+            .extend(LostOperation::scan_corrupt_entries(&bytes[intact_end..], volume.cluster_id));
         Ok(contents)
     }
 

@@ -1,0 +1,15 @@
+# A lost delete made its data readable, and a lost revocation its key valid
+
+**Found by** an independent tester, a model, on real processes of release 0.3.0.
+
+**How it showed.** After every copy of an unflushed removal was corrupted, reads returned the memory and the key was accepted, although the list of losses named the removal.
+
+**Cause.** A loss without a row has no successor, and nothing used its legible name.
+
+**Fix.** Reads and updates of that assistant are refused until the loss is accepted. The record of a lost revocation revokes its key, or refuses all created keys if it names none. One wrong byte is corrected from the checksum, each legible removal among corrupt entries is a loss of its own, and a replica adds a name that a peer's record lacks.
+
+**Rejected.** Repeating an unverified delete could erase another memory or a whole assistant. Refusing all reads after a loss without a name would let one sector stop every tenant.
+
+**Cost.** An assistant's reads stop until an operator acts. If only a peer can read the name, a replica serves until that peer's record arrives.
+
+**Test.** `test_memory_stays_unreadable_after_its_removal_is_lost` and `test_key_stays_invalid_after_its_revocation_is_lost` in `tools/regressions/test_last_copy.py`.
