@@ -22,7 +22,6 @@ async def assert_intact_memory_is_served(cluster):
     assert backup.returncode == 0, backup.stderr
 
 
-@mark_known_issue("nothing replaces a bare winner after a forced removal", is_deterministic=False)
 async def test_assistant_is_served_after_region_is_lost_during_heal(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         survivor = cluster.replicas[0]
@@ -51,7 +50,16 @@ async def test_assistant_is_served_after_region_is_lost_during_heal(tmp_path, wa
         await wait_for_promise(lambda: assert_intact_memory_is_served(cluster))
 
 
-@mark_known_issue("nothing replaces a bare winner after a loss without a row")
+async def lose_entry_and_rows(cluster):
+    await kill_replicas(cluster.replicas)
+    corrupt_entries(cluster.replicas, "lost version")
+    for replica in cluster.replicas:
+        for path, size in replica.get_file_sizes("rows").items():
+            replica.flip_bit_at(path, size - 1)
+        replica.start()
+    await wait_for_loss(cluster)
+
+
 async def test_replicas_agree_after_entry_and_its_row_are_lost(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         purged = cluster.replicas[0]
@@ -62,11 +70,30 @@ async def test_replicas_agree_after_entry_and_its_row_are_lost(tmp_path, wait_fo
             await client.put_memory(purged, "drink", text)
         await cluster.wait_until_replicated()
         await cluster.compact_log(purged)
-        await kill_replicas(cluster.replicas)
-        corrupt_entries(cluster.replicas, "lost version")
-        for path, size in purged.get_file_sizes("rows").items():
-            purged.flip_bit_at(path, size - 1)
-        for replica in cluster.replicas:
-            replica.start()
-        await wait_for_loss(cluster)
+        await lose_entry_and_rows(cluster)
         await wait_for_promise(lambda: assert_intact_memory_is_served(cluster))
+
+
+@mark_known_issue("nothing shows which versions a peer has removed", is_deterministic=False)
+async def test_replicas_agree_after_loss_behind_removed_version(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, compacted = ApiClient(cluster), cluster.replicas[0]
+        compacted.set_tuning({"history_retention_seconds": 1})
+        await cluster.restart_replica(compacted)
+        for text in ("previous version", "lost version"):
+            await client.put_memory(compacted, "drink", text)
+
+        async def is_previous_version_removed():
+            await cluster.compact_log(compacted)
+            return not (await client.send_until_ok(compacted, "GET", "memories/drink/trace"))[
+                "history"
+            ]
+
+        await cluster.wait_until("removal of the previous version", is_previous_version_removed)
+        await lose_entry_and_rows(cluster)
+
+        async def assert_replicas_agree():
+            first, second = [await client.list_ids(replica) for replica in cluster.replicas]
+            assert first == second
+
+        await wait_for_promise(assert_replicas_agree)

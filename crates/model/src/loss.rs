@@ -69,6 +69,10 @@ pub struct Loss {
     /// Releases before 0.3.0 did not record it, and never reported omitted writes.
     #[serde(default)]
     pub is_omittable: bool,
+    /// Whether compaction removed the entry's content for an unknown write, which is lost. That can be
+    /// a removal, so a recovery of the entry does not end the report.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseder_lost: bool,
 }
 
 impl Loss {
@@ -87,6 +91,9 @@ impl fmt::Display for Loss {
         let Some(LostOperation { kind, assistant, id, is_verified, .. }) = &self.operation else {
             return write!(formatter, "unknown writes, which may include deletes");
         };
+        if self.is_superseder_lost {
+            write!(formatter, "an unknown write, which may be a delete or erase, replaced ")?;
+        }
         let qualifier = if *is_verified { "" } else { "probably " };
         let kind = format!("{kind:?}").to_lowercase();
         match (assistant.as_str(), id.as_str()) {
@@ -142,9 +149,11 @@ struct LossState {
 impl LossState {
     fn find_undone_removal(&self) -> Option<&LostOperation> {
         let loss = self.loss.as_ref().filter(|_| !self.is_accepted)?;
-        loss.operation
-            .as_ref()
-            .filter(|lost| lost.is_removal() && self.last_recovered < loss.id.last)
+        let is_recovered = self.last_recovered >= loss.id.last;
+        let is_undone = |lost: &&LostOperation| {
+            if is_recovered { loss.is_superseder_lost } else { lost.is_removal() }
+        };
+        loss.operation.as_ref().filter(is_undone)
     }
 }
 
@@ -216,8 +225,11 @@ impl LossTable {
     /// Yields the part of each unaccepted loss that was not recovered.
     pub fn iter_unaccepted(&self) -> impl Iterator<Item = Loss> {
         self.states.values().filter(|state| !state.is_accepted).filter_map(|state| {
-            let mut loss = state.loss.clone().filter(|loss| state.last_recovered < loss.id.last)?;
-            loss.id.first = loss.id.first.max(state.last_recovered.next());
+            let mut loss = state
+                .loss
+                .clone()
+                .filter(|loss| state.last_recovered < loss.id.last || loss.is_superseder_lost)?;
+            loss.id.first = loss.id.first.max(state.last_recovered.next()).min(loss.id.last);
             Some(loss)
         })
     }

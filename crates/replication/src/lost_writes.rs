@@ -5,7 +5,7 @@
 
 use std::task::Poll;
 
-use recallstore_model::{Incarnation, Sequence, Token};
+use recallstore_model::{Incarnation, Sequence, Token, VersionVector};
 
 use crate::Replicator;
 use crate::peer::Peer;
@@ -26,11 +26,30 @@ pub struct LostWrite {
 }
 
 impl Replicator {
+    /// Identifies the running processes of all members, if they agree on them and none is salvaging.
+    /// While it has one value, no member holds entries that its reports omit.
+    pub fn find_process_digest(&self) -> Option<u64> {
+        self.find_agreed_digest()
+    }
+
+    pub fn start_report_round(&mut self) -> LossCheck {
+        self.round += 1;
+        LossCheck { round: self.round }
+    }
+
+    /// Once all members have answered, returns the entries that any of them holds.
+    pub fn poll_reported_entries(&self, check: LossCheck) -> Option<VersionVector> {
+        self.peers.iter().all(|peer| peer.has_echoed_round(check.round)).then(|| {
+            let mut reported = self.durable.clone();
+            reported.extend(self.peers.iter().flat_map(|peer| peer.durable.iter()));
+            reported
+        })
+    }
+
     /// Returns `None` if each write of `token` may still arrive.
     pub fn start_loss_check(&mut self, token: &Token) -> Option<LossCheck> {
         self.find_unreported_write(token)?;
-        self.round += 1;
-        Some(LossCheck { round: self.round })
+        Some(self.start_report_round())
     }
 
     /// Once all members have answered, removes the lost writes from `token` and returns them.

@@ -204,7 +204,7 @@ fn a_lost_key_is_written_again_from_the_key_table() {
 }
 
 #[test]
-fn a_memory_that_was_purged_for_a_lost_entry_without_a_row_is_named_and_can_be_deleted() {
+fn a_memory_that_was_purged_for_a_lost_entry_without_a_row_is_reported_and_absent() {
     let cluster = start_filled_pair(MEMORY_COUNT);
     let replica = &cluster["r1-1"];
     let request = replica.build_request("PUT", "/v1/assistants/ada/memories/m10");
@@ -213,11 +213,11 @@ fn a_memory_that_was_purged_for_a_lost_entry_without_a_row_is_named_and_can_be_d
     replica.kill();
     fs::remove_dir_all(replica.directory.join("data/rows")).unwrap();
     destroy_last_copy(&cluster, "replacement");
-    let response = replica.build_request("POST", "/v1/audit").send();
-    assert!(response.text.contains(r#"memory \"m10\" of assistant \"ada\""#), "{}", response.text);
-    for line in ["delete ada m10", "losses accept --all"] {
-        run_line(&cluster, line).expect_success();
-    }
+    wait_until("the purged version is declared lost", || list_losses(&cluster).len() == 2);
+    let purged = &list_losses(&cluster)[0];
+    assert_eq!((&purged["first_sequence"], &purged["memory_id"]), (&json!(11), &json!("m10")));
+    cluster.wait_until_converged();
+    run_line(&cluster, "losses accept --all").expect_success();
     cluster.wait_until_converged();
     run_line(&cluster, "audit").expect_success();
     assert_eq!(list_missing_memories(&cluster["r2-1"]), [10]);

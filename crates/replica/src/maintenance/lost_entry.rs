@@ -78,7 +78,16 @@ impl LostEntry<'_> {
     /// `names` are the assistant and the id.
     fn build_loss(&self, names: Option<(&str, &str)>) -> Loss {
         let (sequence, timestamp) = (self.row.version.sequence, self.row.timestamp());
+        let is_known_superseder = |lost: &LostOperation| {
+            !lost.is_removal()
+                && lost.timestamp >= timestamp
+                && names == Some((&*lost.assistant, &*lost.id))
+        };
+        let mut losses = self.snapshot.keys.losses.iter_losses();
         Loss {
+            is_superseder_lost: !self.has_stored_content(&self.row)
+                && !losses
+                    .any(|(loss, _)| loss.operation.as_ref().is_some_and(is_known_superseder)),
             id: LossId { origin: self.origin, first: sequence, last: sequence },
             is_omittable: self.snapshot.is_omittable(self.origin.incarnation, sequence),
             operation: self.row.operation().zip(names).map(|(kind, (assistant, id))| {

@@ -1,5 +1,6 @@
 //! Background work on stored data. None of it changes an answer, and all of it can be repeated.
 
+mod bare_winners;
 mod compaction;
 mod copy_search;
 mod damage;
@@ -69,6 +70,7 @@ pub(crate) struct Maintenance {
     pub copy_searches: copy_search::CopySearches,
     pub update_fences: update_fence::UpdateFences,
     repair_origin: repair_origin::RepairOrigin,
+    pub bare_winners: bare_winners::BareWinners,
     found_entries: Mutex<found_entries::FoundEntries>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
     retired_layouts: Mutex<Vec<Arc<Layout>>>,
@@ -100,6 +102,7 @@ impl Maintenance {
             copy_searches: copy_search::CopySearches::new(now),
             update_fences: update_fence::UpdateFences::default(),
             repair_origin: repair_origin::RepairOrigin::default(),
+            bare_winners: bare_winners::BareWinners::default(),
             found_entries: Mutex::default(),
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
@@ -158,6 +161,7 @@ impl Replica {
         let checked = self.maintenance.found_entries.lock().check_next_loss(self);
         self.tolerate_failure(Worker::Scrub, salvaged)
             | self.tolerate_failure(Worker::Scrub, checked)
+            | self.tolerate_failure(Worker::Scrub, self.maintenance.bare_winners.run_step(self))
             | self.scrub_step()
     }
 

@@ -314,7 +314,12 @@ fn declare_loss(
     let maintenance = &replica.maintenance;
     let operation = maintenance.salvage_catalog.find_corrupt_operation(origin, first);
     let is_omittable = replica.snapshot.load().is_omittable(origin.incarnation, first);
-    let loss = Loss { id, operation: operation.filter(|_| first == last), is_omittable };
+    let loss = Loss {
+        id,
+        operation: operation.filter(|_| first == last),
+        is_omittable,
+        is_superseder_lost: false,
+    };
     let (incarnation, sequence) = maintenance.repair_origin.commit_frame(replica, Some(loss), None);
     SkipDependencies::new(replica, Dependencies::for_entry(incarnation, sequence))
 }

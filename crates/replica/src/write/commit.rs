@@ -161,6 +161,9 @@ impl Replica {
             )?;
             self.update_cache(&spans, snapshot.log.end());
             self.publish_group(applied, &snapshot, writer);
+            if spans.iter().any(|span| span.frames().iter().any(|entry| entry.is_bare())) {
+                self.maintenance.bare_winners.request_scan();
+            }
             self.update_core(|core, now| {
                 core.replicator.handle_commit(spans, now);
                 if is_progress {
