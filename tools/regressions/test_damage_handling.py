@@ -2,11 +2,10 @@
 
 from tools.regressions.entry_loss import corrupt_entries
 from tools.regressions.failing_reads import build_read_fault_prefix
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
 
 
-@mark_known_issue("the compaction worker fails at the corrupt row", is_deterministic=False)
 async def test_corrupt_entry_with_corrupt_row_does_not_end_the_process(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]

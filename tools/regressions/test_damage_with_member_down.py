@@ -126,7 +126,6 @@ async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
         assert await client.get_memory(restarted, "corrupt")
 
 
-@mark_known_issue("a corrupt entry blocks the later writes of its origin", is_deterministic=False)
 async def test_corrupt_entry_of_running_origin_does_not_stop_created_keys(
     tmp_path, wait_for_promise
 ):

@@ -1,10 +1,13 @@
 //! `serve`: one replica in the foreground.
 
 use std::io;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
 
 use anyhow::Result;
 use recallstore_server::{ServerConfig, run_server};
+use recallstore_storage::{Damage, StorageError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::filter::LevelFilter;
 
@@ -39,12 +42,27 @@ pub fn run_serve(arguments: &ServeArguments) -> Result<()> {
         LogFormat::Json => subscriber.json().flatten_event(true).init(),
     }
     let result = run_replica(arguments);
+    if let Err(error) = &result
+        && let Some(StorageError::Damaged(Damage::LogEntry(_))) = error.downcast_ref()
+    {
+        tracing::warn!("restarting, because {error:#}");
+        let error = restart_process();
+        tracing::error!(%error, "cannot restart");
+    }
     if let (Err(error), LogFormat::Json) = (&result, arguments.log_format) {
         // `main` would print a line that a log collector cannot parse.
         tracing::error!("{error:#}");
         std::process::exit(1);
     }
     result
+}
+
+/// Executes this program again in the same process. It returns only if that fails.
+fn restart_process() -> io::Error {
+    match std::env::current_exe() {
+        Ok(path) => Command::new(path).args(std::env::args_os().skip(1)).exec(),
+        Err(error) => error,
+    }
 }
 
 fn run_replica(arguments: &ServeArguments) -> Result<()> {

@@ -10,8 +10,8 @@ use recallstore_model::{
     Dependencies, Entry, Incarnation, KEY_ASSISTANT, LogPosition, Origin, OwnedEntry, Sequence,
 };
 use recallstore_storage::{
-    Damage, Directory, LogRange, ReadMode, Row, Run, SegmentRewriter, StorageResult, StoredForm,
-    remove_run_file,
+    Damage, Directory, LogRange, ReadMode, Row, RowKey, Run, SegmentRewriter, StorageResult,
+    StoredForm, remove_run_file,
 };
 
 use super::copy_search::{REQUEST_INTERVAL, SearchResult};
@@ -19,16 +19,20 @@ use super::lost_entry::{LostEntry, SearchedEntries};
 use super::repair_origin::SkipDependencies;
 use super::replacement::Replacement;
 use super::salvage_catalog::SalvageLookup;
-use crate::Replica;
 use crate::snapshot::Snapshot;
+use crate::{Replica, ReplicaState};
 
 const MAX_SEARCH_COUNT: usize = 1024;
+/// How long a corrupt entry may block the own origin before the replica restarts.
+const BLOCKED_ORIGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) struct SegmentRepair {
     range: LogRange,
     entries: BTreeMap<LogPosition, DamagedEntry>,
     /// When all members were first connected while a damaged row run waited for this repair.
     blocking_since: Option<Duration>,
+    /// Since when one of `entries` has kept the later ones of the own origin from every connected peer.
+    origin_blocked_since: Option<Duration>,
 }
 
 struct DamagedEntry {
@@ -154,6 +158,10 @@ impl Replica {
                 if self.detect_deadlock(&mut repair) {
                     return self.discard_log_suffix(&self.snapshot.load(), position);
                 }
+                if let Some(position) = self.detect_blocked_origin(&mut repair) {
+                    tracing::error!(%position, "stopping: a damaged log entry blocks all later writes");
+                    return Err(Damage::LogEntry(position).into());
+                }
                 repairs.push(repair);
             } else if self.finish_repair(&repair)? {
                 let is_repaired = |damage: &Damage| matches!(damage, Damage::LogEntry(at) if repair.range.contains(*at));
@@ -209,7 +217,7 @@ impl Replica {
             next_sequences.insert(version.incarnation, version.sequence.next());
             position = log.find_next_position(position, byte_count);
         }
-        Ok(SegmentRepair { range, entries, blocking_since: None })
+        Ok(SegmentRepair { range, entries, blocking_since: None, origin_blocked_since: None })
     }
 
     fn collect_replacements(&self, repairs: &mut [SegmentRepair]) {
@@ -322,6 +330,37 @@ impl Replica {
                 REQUEST_INTERVAL * (2 * core.replicator.iter_members().count() as u32 + 1);
             is_in_contact && repair.blocking_since.is_some_and(|since| now >= since + timeout)
         })
+    }
+
+    /// Returns a corrupt entry of the own origin that no connected peer has held for
+    /// `BLOCKED_ORIGIN_TIMEOUT`, while a member is unreachable. No later write of that origin can get
+    /// a second copy, so the replica needs the new origin of a restart.
+    fn detect_blocked_origin(&self, repair: &mut SegmentRepair) -> Option<LogPosition> {
+        // After a restart, the key table would lack a corrupt key or member change.
+        let key_hash = RowKey::for_erase(KEY_ASSISTANT).assistant_hash;
+        let has_key_entry =
+            repair.entries.values().any(|damaged| damaged.row.key.assistant_hash == key_hash);
+        let own = (repair.entries.values()).rfind(|damaged| {
+            damaged.origin == self.config.origin && damaged.replacement().is_none()
+        });
+        let Row { version, position, .. } = own.filter(|_| !has_key_entry)?.row;
+        let is_overdue = self.update_core(|core, now| {
+            let holders = core.replicator.list_holders(version.incarnation, version.sequence);
+            let is_blocked = holders.iter().all(|(_, link)| link.is_none())
+                && !core.replicator.is_in_contact_with_all();
+            let has_ready_peer = (core.replicator.list_peer_statuses().iter())
+                .any(|peer| peer.state == Some(ReplicaState::Ready));
+            // A peer closes the link of a stalled stream repeatedly, which must not reset the time.
+            let since = &mut repair.origin_blocked_since;
+            *since = since.or(has_ready_peer.then_some(now)).filter(|_| is_blocked);
+            has_ready_peer && since.is_some_and(|since| now >= since + BLOCKED_ORIGIN_TIMEOUT)
+        });
+        // Without its row, the next start would cut the log at the entry.
+        if is_overdue && self.snapshot.load().layout.flushed_range().end < repair.range.end {
+            self.request_seal(repair.range.end);
+            return None;
+        }
+        is_overdue.then_some(position)
     }
 
     /// Stops the replica so that recovery cuts the log at `position` and salvages what follows.

@@ -1,0 +1,13 @@
+# One corrupt entry stopped the writes of created keys while a member was down
+
+**Found by** an independent tester, a model, on real processes.
+
+**How it showed.** The writer's only peer lacked the entry, and so refused created keys. The writer's own writes got no second copy.
+
+**Cause.** An origin replicates in order, so no later entry could pass the corrupt one.
+
+**Fix.** After 5 s in that state, the writer flushes its rows and restarts itself, which gives it a new origin.
+
+**Cost.** One restart. A segment with a corrupt key or member change causes none, because the new process would lack that change and refuse all writes.
+
+**Test.** `test_corrupt_entry_of_running_origin_does_not_stop_created_keys` in `tools/regressions/test_damage_with_member_down.py`.
