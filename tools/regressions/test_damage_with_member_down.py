@@ -6,7 +6,7 @@ import pytest
 
 from tools.blackbox.harness.disk import BLOCK_BYTES
 from tools.regressions.entry_loss import corrupt_entries
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import (
     ApiClient,
     kill_replicas,
@@ -56,7 +56,6 @@ async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise, delet
         await wait_for_promise(assert_text_is_purged)
 
 
-@mark_known_issue("a backup omits salvaged entries, and fails at a corrupt flushed entry")
 @pytest.mark.parametrize("is_flushed", [False, True], ids=["unflushed", "flushed"])
 async def test_backup_of_lone_survivor_has_all_intact_entries(
     tmp_path, wait_for_promise, is_flushed
@@ -65,12 +64,16 @@ async def test_backup_of_lone_survivor_has_all_intact_entries(
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         survivor = cluster.replicas[0]
         await purge_replicas(cluster)
-        for memory_id in ("earlier", "corrupt", "later"):
-            await ApiClient(cluster).put_memory(survivor, memory_id, f"{memory_id} text")
+        for memory_ids in (["earlier", "corrupt"], ["later"]):
+            puts = [{"op": "put", "id": each, "text": f"{each} text"} for each in memory_ids]
+            await ApiClient(cluster).commit_batch(survivor, puts)
+        await ApiClient(cluster, "bob").put_memory(cluster.replicas[1], "card", "card number")
+        await ApiClient(cluster, "bob").delete_memory(survivor, "card")
         if is_flushed:
             await purge_replicas(cluster)
         await kill_replicas(cluster.replicas)
-        corrupt_entries([survivor], "corrupt text")
+        # An entry stores its replica, assistant and id one after another.
+        corrupt_entries([survivor], "corrupt text", f"{survivor.name}bobcard")
         survivor.start()
         await cluster.wait_for_status(survivor, "status", bool)
 
@@ -86,11 +89,12 @@ async def test_backup_of_lone_survivor_has_all_intact_entries(
         tmp_path / "restored", replicas_per_region=2, backup=backup_path
     ) as cluster:
         replica = cluster.replicas[0]
-        memory_ids = await ApiClient(cluster).list_ids(replica)
-        status = await cluster.wait_until_ready(replica)
-        with check_promise():
-            assert memory_ids == ["earlier", "later"]
-            assert status["lost_entry_count"] == 1
+        assert await ApiClient(cluster).list_ids(replica) == ["earlier", "later"]
+        losses = (await ApiClient(cluster).send_until_ok(replica, "GET", "/v1/losses"))["losses"]
+        unverified = [(loss["op"], loss["memory_id"]) for loss in losses if not loss["verified"]]
+        assert unverified == [("put", "corrupt"), ("delete", "card")]
+        response = await ApiClient(cluster, "bob").send_once(replica, "GET", "memories/card")
+        assert response.status == 503
 
 
 async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(

@@ -14,6 +14,10 @@ pub struct OpenBackupRequest {
     pub since: Watermark,
     /// Also answer while the replica is catching up, when it may lack acknowledged writes.
     pub allow_stale: bool,
+    /// Return the whole log and the salvage files, even with corrupt or unreadable bytes. The pages
+    /// can omit and repeat entries, and `active_key_ids` is empty.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub allow_corrupt: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

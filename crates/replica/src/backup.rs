@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering;
 
-use recallstore_model::{KeyId, StoreError, VersionVector};
-use recallstore_storage::{LogRange, StoredPage};
+use recallstore_model::{ErrorCode, KeyId, StoreError, VersionVector};
+use recallstore_storage::{LogRange, SalvageFile, StoredPage, read_synced_sequences};
 
 use crate::Replica;
 
@@ -24,6 +24,31 @@ impl Replica {
         generation < self.maintenance.min_pinned_generation.load(Ordering::SeqCst)
     }
 
+    /// Pins the whole log and the salvage files. The watermark covers every synced entry, but the
+    /// pages can omit, repeat or have corrupt bytes of any entry. The key ids are omitted. It blocks.
+    pub fn pin_corrupt_log(&self) -> Result<PinnedLog, StoreError> {
+        let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
+        let build_error = |message: String| StoreError::new(ErrorCode::CatchingUp, message);
+        let files = (self.maintenance.list_salvage_contents())
+            .ok_or_else(|| build_error("the salvage files are being scanned".into()))?;
+        let salvage_pages = SalvageFile::split_into_pages(&self.volume, &files, PAGE_BYTES)
+            .map_err(|error| build_error(format!("cannot open a salvage file: {error}")))?;
+        // Loaded last, because entries move from the salvage files into the log.
+        let snapshot = self.snapshot.load_full();
+        let mut watermark = snapshot.watermark.clone();
+        watermark.extend(read_synced_sequences(&self.volume));
+        watermark.extend(files.iter().flat_map(|(_, contents)| contents.synced.iter()));
+        if !(snapshot.missing_dependencies.iter())
+            .all(|(origin, last)| watermark.contains(origin, last))
+        {
+            return Err(build_error("the log depends on entries that have not arrived".into()));
+        }
+        let mut pages = snapshot.log.split_into_pages(snapshot.log.range(), PAGE_BYTES);
+        pages.extend(salvage_pages);
+        pages.iter_mut().for_each(|page| page.tolerate_read_errors(&self.volume));
+        Ok(PinnedLog { generation, watermark, active_key_ids: Vec::new(), pages })
+    }
+
     /// Pins a suffix of the log that has every entry beyond `since`.
     pub fn pin_log(
         &self,
@@ -32,6 +57,10 @@ impl Replica {
     ) -> Result<PinnedLog, StoreError> {
         // Loaded first, so that the snapshot is at least as new.
         let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
+        if allow_stale && self.maintenance.has_salvage_files() {
+            let message = "a corrupt entry keeps later ones out of the log; set allow_corrupt";
+            return Err(StoreError::new(ErrorCode::Repairing, message));
+        }
         let stale = Some(self.snapshot.load_full()).filter(|any| allow_stale && any.is_complete());
         let snapshot = stale.map_or_else(|| self.load_ready_snapshot(), Ok)?;
         if !allow_stale {

@@ -38,7 +38,7 @@ pub use digest::AssistantDigest;
 pub use error::{RequestError, RequestResult};
 pub use host::{Host, Worker};
 pub use keys::{ApiKey, KeyState, REVOCATION_SUFFIX};
-pub use losses::LossReport;
+pub use losses::{LossReport, push_loss_record};
 pub use lost_writes::SessionLoss;
 pub use maintenance::mark_log_restored;
 pub use read::export::PinnedMemories;

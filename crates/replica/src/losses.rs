@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use recallstore_model::limits::{MAX_BATCH_OPERATIONS, check_range};
 use recallstore_model::{
-    Entries, ErrorCode, KEY_ASSISTANT, Loss, LossId, LossRecord, LostOperation, OperationKind,
-    StoreError, Timestamp, Token,
+    Content, Entries, EntryDraft, ErrorCode, FrameBuilder, KEY_ASSISTANT, Loss, LossId, LossRecord,
+    LostOperation, OperationKind, StoreError, Timestamp, Token,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
@@ -160,4 +160,15 @@ fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<boo
         }
     }
     Ok(false)
+}
+
+pub fn push_loss_record(builder: &mut FrameBuilder, record: &LossRecord) {
+    let (id, text) = record.encode();
+    builder.push_entry(EntryDraft {
+        operation: OperationKind::Put,
+        assistant: KEY_ASSISTANT,
+        id: &id,
+        content: Content { text: &text, ..Content::default() },
+        ancestor: None,
+    });
 }

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
+use recallstore_client::ReplicaClient;
 use recallstore_client::api::BackupSource;
 use recallstore_model::{
     ClusterId, Content, Entries, Entry, EntryDraft, FrameBuilder, Incarnation, KEY_ASSISTANT,
@@ -15,7 +16,7 @@ use serde_json::json;
 
 use super::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
 use super::download::{Download, SourceArguments};
-use crate::output::{print_json, print_line};
+use crate::output::{print_diagnostic, print_json, print_line};
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
@@ -25,7 +26,7 @@ pub struct ExportArguments {
     #[arg(long, value_name = "BACKUP")]
     since: PathBuf,
     #[command(flatten)]
-    source: SourceArguments,
+    pub(super) source: SourceArguments,
 }
 
 /// An entry, with the timestamp and the incarnation that order its copy.
@@ -169,7 +170,10 @@ pub fn open_deletions(path: &std::path::Path, backup: &ArchiveReader) -> Result<
     Ok(deletions)
 }
 
-pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
+pub async fn export_deletions(
+    arguments: &ExportArguments,
+    corrupt: Option<ReplicaClient>,
+) -> Result<()> {
     let backup = ArchiveReader::open(&arguments.since, ArchiveKind::Backup)?;
     let previous = arguments.file.exists().then(|| open_deletions(&arguments.file, &backup));
     let previous = previous.transpose()?;
@@ -177,7 +181,8 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     let exported =
         VersionVector::from(&previous.as_ref().unwrap_or(&backup).header.source.watermark);
 
-    let download = Download::open(&arguments.source, exported.iter().collect()).await?;
+    let is_corrupt = corrupt.is_some();
+    let download = Download::open(&arguments.source, exported.iter().collect(), corrupt).await?;
     let mut source = download.backup.source.clone();
     ensure!(
         is_same_cluster(&source, &backup.header.source),
@@ -186,7 +191,10 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
     );
     // This replica may lack entries that an earlier export has read from another.
     let mut watermark = exported.clone();
-    watermark.extend(source.watermark.0);
+    // The next export may read an intact copy of what a corrupt log lacks.
+    if !is_corrupt {
+        watermark.extend(source.watermark.0);
+    }
     source.watermark = watermark.iter().collect();
     // A rollback restores both files with the release that wrote the backup.
     source.format_version = backup.header.source.format_version;
@@ -208,6 +216,7 @@ pub async fn export_deletions(arguments: &ExportArguments) -> Result<()> {
         })
         .await?;
     writer.publish_file()?;
+    download.losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {loss}")));
     let deletion_count = encoder.entry_count();
     if arguments.source.transfer.client.json {
         return print_json(

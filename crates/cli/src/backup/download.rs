@@ -11,12 +11,16 @@ use recallstore_client::api::{
     OpenBackupRequest, OpenBackupResponse, PeerState, StatusResponse, Watermark,
 };
 use recallstore_client::{Error, Failure, ReplicaClient};
-use recallstore_model::{Entries, ErrorCode, ReplicaName};
+use recallstore_model::{
+    ClusterId, Entries, ErrorCode, Incarnation, Loss, Origin, ReplicaName, VersionVector,
+};
+use recallstore_server::generate_random_bytes;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::archive::{FrameParser, check_format_version};
 use super::catch_up::PeerWatermarks;
 use super::create_progress_bar;
+use super::salvage::LogSalvager;
 use crate::output::print_diagnostic;
 use crate::read::warn_about_unreached;
 use crate::transfer::TransferArguments;
@@ -47,17 +51,26 @@ impl fmt::Debug for CorruptLog {
     }
 }
 
-/// Runs `download`. If it meets corruption, has the replica repair that, and runs it again.
-pub async fn retry_after_repairs(download: impl AsyncFn() -> Result<()>) -> Result<()> {
+/// Runs `download`. If it meets corruption, has the replica repair that, and runs it again. With
+/// `--allow-stale`, the last run gets the replica whose repair has failed, for `Download::open`.
+pub async fn retry_after_repairs(
+    arguments: &SourceArguments,
+    download: impl AsyncFn(Option<ReplicaClient>) -> Result<()>,
+) -> Result<()> {
     for _ in 1..MAX_ATTEMPT_COUNT {
-        let Err(error) = download().await else { return Ok(()) };
+        let Err(error) = download(None).await else { return Ok(()) };
         let Some(CorruptLog(replica)) = error.downcast_ref() else { return Err(error) };
         print_diagnostic(&format!("waiting until {} has repaired its log", replica.url()));
-        if !repair_log(replica).await? {
-            return Err(error);
+        match repair_log(replica).await {
+            Ok(true) => {}
+            _ if arguments.allow_stale => {
+                print_diagnostic(&format!("copying only the intact entries of {}", replica.url()));
+                return download(Some(replica.clone())).await;
+            }
+            result => return result.and(Err(error)),
         }
     }
-    download().await
+    download(None).await
 }
 
 /// Returns whether the repair finished in time.
@@ -82,20 +95,32 @@ fn count_entries(status: &StatusResponse) -> u64 {
 pub struct SourceArguments {
     /// Accept a replica that lags or is catching up, such as the only survivor of its cluster
     #[arg(long)]
-    allow_stale: bool,
+    pub allow_stale: bool,
     #[command(flatten)]
     pub transfer: TransferArguments,
 }
 
 pub struct Download {
     pub backup: OpenBackupResponse,
+    /// The entries that a corrupt log lacks.
+    pub losses: Vec<Loss>,
     replica: ReplicaClient,
+    /// For a corrupt log, in its state before the first page.
+    salvager: Option<LogSalvager>,
 }
 
 impl Download {
-    /// Opens a backup on the best connected replica that can serve one.
-    pub async fn open(arguments: &SourceArguments, since: Watermark) -> Result<Self> {
-        let request = OpenBackupRequest { since, allow_stale: arguments.allow_stale };
+    /// Opens a backup on `corrupt`, or else on the best connected replica that can serve one.
+    pub async fn open(
+        arguments: &SourceArguments,
+        since: Watermark,
+        corrupt: Option<ReplicaClient>,
+    ) -> Result<Self> {
+        if let Some(replica) = corrupt {
+            return Self::open_corrupt_log(replica).await;
+        }
+        let request =
+            OpenBackupRequest { since, allow_stale: arguments.allow_stale, allow_corrupt: false };
         let client = &arguments.transfer.client;
         let replicas = client.create_client()?.list_replicas();
         let statuses = join_all(replicas.iter().map(fetch_status)).await;
@@ -108,6 +133,10 @@ impl Download {
             // Every replica then serves a backup, even one whose disk is empty.
             let max_count = replicas.iter().flat_map(|(_, status)| status).map(count_entries).max();
             replicas.retain(|(_, status)| status.as_ref().map(count_entries) == max_count);
+            // That count omits the entries in salvage files.
+            replicas.sort_by_key(|(_, status)| {
+                status.as_ref().is_none_or(|status| status.counters.damage_pending_count == 0)
+            });
         }
         let mut replicas = replicas.into_iter();
         loop {
@@ -128,7 +157,10 @@ impl Download {
                         warn_about_unreached(status.name, &list_unreached_peers(status));
                         peers.warn_about_lag(status, &backup.source.watermark);
                     }
-                    return Ok(Self { backup, replica });
+                    return Ok(Self { backup, losses: Vec::new(), replica, salvager: None });
+                }
+                Err(error) if arguments.allow_stale && is_unreadable(&error) => {
+                    return Err(error).context(CorruptLog(replica));
                 }
                 Err(error) if error.is_retryable() && replicas.len() > 0 => {
                     print_diagnostic(&format!("skipping {}: {error}", replica.url()));
@@ -138,22 +170,61 @@ impl Download {
         }
     }
 
+    /// Reads all pages once, because the header of a file needs the resulting watermark and keys.
+    async fn open_corrupt_log(replica: ReplicaClient) -> Result<Self> {
+        let request = OpenBackupRequest { allow_corrupt: true, ..OpenBackupRequest::default() };
+        let backup = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await??;
+        check_format_version(backup.source.format_version)?;
+        let incarnation = Incarnation(u64::from_le_bytes(generate_random_bytes()));
+        let mut salvager = LogSalvager::new(
+            ClusterId(u64::from_str_radix(&backup.source.cluster_id, 16)?),
+            Origin { incarnation, ..backup.source.origin },
+            VersionVector::from(&backup.source.watermark),
+        );
+        let mut download =
+            Self { backup, losses: Vec::new(), replica, salvager: Some(salvager.clone()) };
+        download.salvage_frames(&mut salvager, |_| Ok(())).await?;
+        download.backup.source.watermark = salvager.watermark.iter().collect();
+        download.backup.source.active_key_ids = salvager.list_active_key_ids();
+        download.losses = salvager.list_losses();
+        Ok(download)
+    }
+
     /// Passes all frames to `consume`, in log order, and closes the backup.
     pub async fn read_frames(&self, consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
-        let result = self.fetch_pages(consume).await;
+        let result = match self.salvager.clone() {
+            Some(mut salvager) => self.salvage_frames(&mut salvager, consume).await,
+            None => self.parse_frames(consume).await,
+        };
         // After a failure the replica closes the idle backup by itself.
         _ = timeout(CONTROL_TIMEOUT, self.replica.close_backup(self.backup.id)).await;
         result
     }
 
-    async fn fetch_pages(&self, mut consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
+    async fn parse_frames(&self, mut consume: impl FnMut(&Entries) -> Result<()>) -> Result<()> {
+        let (mut parser, describe_damage) =
+            (FrameParser::default(), || CorruptLog(self.replica.clone()));
+        self.fetch_pages(|page| consume(&parser.parse_bytes(page).with_context(describe_damage)?))
+            .await?;
+        parser.check_end().with_context(describe_damage)
+    }
+
+    async fn salvage_frames(
+        &self,
+        salvager: &mut LogSalvager,
+        mut consume: impl FnMut(&Entries) -> Result<()>,
+    ) -> Result<()> {
+        self.fetch_pages(|page| consume(&salvager.parse_page(page))).await?;
+        consume(&salvager.finish_log())
+    }
+
+    async fn fetch_pages(&self, mut consume: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
         let describe_damage = || CorruptLog(self.replica.clone());
         let start_fetch =
             |index| tokio::spawn(fetch_page(self.replica.clone(), self.backup.id, index));
         let fetches = futures_util::stream::iter(0..self.backup.page_count).map(start_fetch);
         let mut pages = fetches.buffered(CONCURRENT_PAGE_COUNT);
-        let (mut parser, progress) =
-            (FrameParser::default(), create_progress_bar(self.backup.byte_count));
+        let progress = create_progress_bar(self.backup.byte_count);
         while let Some(page) = pages.next().await {
             let page = match page? {
                 Err(error) if is_unreadable(&error) => {
@@ -161,12 +232,12 @@ impl Download {
                 }
                 page => page?,
             };
-            consume(&parser.parse_bytes(&page).with_context(describe_damage)?)?;
+            consume(&page)?;
             progress.inc(page.len() as u64);
             // Lets a signal end the command, even if the next page is always ready.
             tokio::task::yield_now().await;
         }
-        parser.check_end().with_context(describe_damage)
+        Ok(())
     }
 }
 

@@ -5,12 +5,14 @@ mod catch_up;
 mod deletions;
 mod download;
 mod restore;
+mod salvage;
 mod verifier;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use recallstore_client::ReplicaClient;
 use recallstore_client::api::{BackupSource, Watermark};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
@@ -19,7 +21,7 @@ pub use self::restore::{RestoreCommand, run_restore};
 
 use self::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
 use self::download::{Download, SourceArguments, retry_after_repairs};
-use self::verifier::{Contents, Verifier};
+use self::verifier::{Contents, INCOMPLETE, Verifier};
 use crate::output::{print_diagnostic, print_fields, print_json};
 use crate::transfer::run_transfer;
 
@@ -46,7 +48,10 @@ pub fn run_backup(command: BackupCommand) -> Result<()> {
     run_until_signal(async {
         match command {
             BackupCommand::Create { file, source } => {
-                retry_after_repairs(async || create_backup(&file, &source).await).await
+                retry_after_repairs(&source, async |corrupt| {
+                    create_backup(&file, &source, corrupt).await
+                })
+                .await
             }
             BackupCommand::Verify { file, json } => {
                 let mut backup = ArchiveReader::open(&file, ArchiveKind::Backup)?;
@@ -54,7 +59,10 @@ pub fn run_backup(command: BackupCommand) -> Result<()> {
                 print_summary(&backup.header.source, &contents, json)
             }
             BackupCommand::ExportDeletions(arguments) => {
-                retry_after_repairs(async || deletions::export_deletions(&arguments).await).await
+                retry_after_repairs(&arguments.source, async |corrupt| {
+                    deletions::export_deletions(&arguments, corrupt).await
+                })
+                .await
             }
         }
     })
@@ -74,9 +82,13 @@ fn run_until_signal(command: impl Future<Output = Result<()>>) -> Result<()> {
     })
 }
 
-async fn create_backup(path: &Path, arguments: &SourceArguments) -> Result<()> {
+async fn create_backup(
+    path: &Path,
+    arguments: &SourceArguments,
+    corrupt: Option<ReplicaClient>,
+) -> Result<()> {
     let mut writer = ArchiveWriter::create(path, false)?;
-    let download = Download::open(arguments, Watermark::default()).await?;
+    let download = Download::open(arguments, Watermark::default(), corrupt).await?;
     let source = &download.backup.source;
     let mut verifier = Verifier::new(download.backup.byte_count, writer.directory())?;
     writer.write_header(ArchiveKind::Backup, &Header { source: source.clone(), since: None })?;
@@ -84,6 +96,7 @@ async fn create_backup(path: &Path, arguments: &SourceArguments) -> Result<()> {
         .read_frames(|frames| verifier.add_frames_during(frames, || writer.write_frames(frames)))
         .await?;
     let contents = verifier.compute_contents(&source.watermark)?;
+    ensure!(arguments.allow_stale || contents.bare_winner_count == 0, INCOMPLETE);
     writer.publish_file()?;
     print_summary(source, &contents, arguments.transfer.client.json)
 }
@@ -109,6 +122,12 @@ fn print_summary(source: &BackupSource, contents: &Contents, is_json: bool) -> R
     }
 
     contents.losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {loss}")));
+    if contents.bare_winner_count > 0 {
+        let count = contents.bare_winner_count;
+        print_diagnostic(&format!(
+            "warning: {count} compacted versions lack their successor; a restored cluster lists them as lost"
+        ));
+    }
     if is_json {
         return print_json(&Summary { source, contents });
     }

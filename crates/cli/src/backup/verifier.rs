@@ -24,12 +24,18 @@ const FRAME_BYTES_PER_PARTITION: u64 = 16 << 20;
 /// Well below the usual limit of open files.
 const MAX_PARTITION_COUNT: u64 = 200;
 
+pub const INCOMPLETE: &str = "the replica had not yet received the successor of a compacted \
+                              version; repeat the backup when its lag is 0";
+
 #[derive(Serialize)]
 pub struct Contents {
     pub memory_count: u64,
     pub digest: String,
     /// Describes each loss that no operator had accepted.
     pub losses: Vec<String>,
+    /// The compacted versions without a successor, which a restored cluster declares lost.
+    #[serde(skip)]
+    pub bare_winner_count: u64,
 }
 
 /// One version of one memory. The field revisions of an update follow it.
@@ -138,8 +144,6 @@ impl Verifier {
 
     /// Fails unless the frames were exactly those up to `watermark`, and a replica can serve them.
     pub fn compute_contents(mut self, watermark: &Watermark) -> Result<Contents> {
-        const INCOMPLETE: &str = "the replica had not yet received the successor of a compacted \
-                                  version; repeat the backup when its lag is 0";
         ensure!(
             self.sequences.iter().eq(watermark.0.iter().copied()),
             "the entries end at {:?}, but the watermark is {:?}",
@@ -148,7 +152,7 @@ impl Verifier {
         );
         self.dependencies.remove_satisfied(&self.sequences);
         ensure!(self.dependencies.origin_count() == 0, INCOMPLETE);
-        let (mut memory_count, mut hash_sum) = (0, 0_u128);
+        let (mut memory_count, mut bare_winner_count, mut hash_sum) = (0, 0, 0_u128);
         for partition in self.partitions {
             let bytes = read_partition(partition).context("cannot use a temporary file")?;
             let mut versions = parse_versions(&bytes);
@@ -170,13 +174,14 @@ impl Verifier {
                 for (source, _) in
                     heads.iter().zip(roles).filter(|(_, role)| *role == SiblingRole::Content)
                 {
-                    ensure!(source.record.is_bare == 0, INCOMPLETE);
+                    bare_winner_count += u64::from(source.record.is_bare);
                     hash_sum = hash_sum.wrapping_add(source.record.entry_hash);
                 }
             }
         }
         Ok(Contents {
             memory_count,
+            bare_winner_count,
             digest: format!("{hash_sum:032x}"),
             losses: self.losses.iter_unaccepted().map(|loss| loss.to_string()).collect(),
         })
@@ -221,7 +226,11 @@ mod tests {
             Verifier::new(3 * FRAME_BYTES_PER_PARTITION, &std::env::temp_dir()).unwrap();
         let watermark = Watermark(vec![(entries[0].as_entry().origin(), Sequence(last_sequence))]);
         (entries.iter().try_for_each(|entry| verifier.add_entry(entry.as_entry())))
-            .and_then(|()| Ok(verifier.compute_contents(&watermark)?.digest))
+            .and_then(|()| {
+                let contents = verifier.compute_contents(&watermark)?;
+                ensure!(contents.bare_winner_count == 0, INCOMPLETE);
+                Ok(contents.digest)
+            })
             .map_err(|error| error.to_string())
     }
 

@@ -15,10 +15,9 @@ use recallstore_replication::FrameSpan;
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::repair_origin::push_loss_record;
 use super::successor_merge::replace_successor;
-use crate::Replica;
 use crate::snapshot::Snapshot;
+use crate::{Replica, push_loss_record};
 
 /// Remembers the losses whose entries this process has looked for in its log.
 #[derive(Default)]

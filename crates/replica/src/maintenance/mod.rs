@@ -29,7 +29,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use recallstore_storage::{Directory, LogRange, LogReader, StorageError, StorageResult, Volume};
+use recallstore_storage::{
+    Directory, LogRange, LogReader, SalvageContents, SalvageFile, StorageError, StorageResult,
+    Volume,
+};
 
 pub(crate) use compaction::finish_interrupted_purge;
 pub use compaction::mark_log_restored;
@@ -113,6 +116,10 @@ impl Maintenance {
             seal_target: AtomicU64::default(),
             compaction: compaction::Compaction::open(volume, config)?,
         })
+    }
+
+    pub fn list_salvage_contents(&self) -> Option<Vec<(SalvageFile, SalvageContents)>> {
+        self.salvage_catalog.list_contents()
     }
 
     pub fn has_salvage_files(&self) -> bool {

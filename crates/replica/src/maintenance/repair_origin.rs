@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_model::{
-    Content, Dependencies, EntryDraft, EntryHistory, FrameBuilder, Incarnation, KEY_ASSISTANT,
-    Loss, LossRecord, OperationKind, Origin, Sequence, Stamp, Timestamp,
+    Dependencies, EntryDraft, EntryHistory, FrameBuilder, Incarnation, Loss, LossRecord, Origin,
+    Sequence, Stamp, Timestamp,
 };
 use recallstore_replication::FrameSpan;
 
-use crate::Replica;
+use crate::{Replica, push_loss_record};
 
 /// How long a skip waits for the peers. Their streams may be unable to pass the corrupt entry.
 const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -102,15 +102,4 @@ impl RepairOrigin {
         replica.enqueue_foreign_span(None, span);
         (incarnation, *last_sequence)
     }
-}
-
-pub(super) fn push_loss_record(builder: &mut FrameBuilder, record: &LossRecord) {
-    let (id, text) = record.encode();
-    builder.push_entry(EntryDraft {
-        operation: OperationKind::Put,
-        assistant: KEY_ASSISTANT,
-        id: &id,
-        content: Content { text: &text, ..Content::default() },
-        ancestor: None,
-    });
 }

@@ -62,6 +62,15 @@ impl SalvageCatalog {
         self.files.lock().len()
     }
 
+    /// Returns `None` until all files are scanned.
+    pub fn list_contents(&self) -> Option<Vec<(SalvageFile, SalvageContents)>> {
+        self.files
+            .lock()
+            .iter()
+            .map(|(file, contents)| Some((file.clone(), contents.clone()?)))
+            .collect()
+    }
+
     /// Whether a file has read errors that may be temporary, so that no entry is certainly absent.
     pub fn has_recent_read_errors(&self) -> bool {
         self.rescans

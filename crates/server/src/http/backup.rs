@@ -116,8 +116,13 @@ impl Api {
 
     async fn open_backup(&'static self, body: &mut RequestBody) -> ApiResult {
         let request: OpenBackupRequest = body.parse_json().await?;
-        let pin_log =
-            move || self.replica.pin_log(&VersionVector::from(&request.since), request.allow_stale);
+        let pin_log = move || {
+            if request.allow_corrupt {
+                self.replica.pin_corrupt_log()
+            } else {
+                self.replica.pin_log(&VersionVector::from(&request.since), request.allow_stale)
+            }
+        };
         let PinnedLog { generation, watermark, active_key_ids, pages } =
             body.executor.run_job(pin_log).await??;
         let config = self.replica.config();

@@ -11,7 +11,9 @@ use recallstore_model::{
 use super::segment::{SEGMENT_SUFFIX, Segment};
 use super::synced::read_synced_sequences;
 use crate::volume::FILE_HEADER_BYTES;
-use crate::{Directory, File, QuarantinedFile, ReadMode, StorageError, StorageResult, Volume};
+use crate::{
+    Directory, File, QuarantinedFile, ReadMode, StorageError, StorageResult, StoredPage, Volume,
+};
 
 /// Follows `SEGMENT`, or `SEGMENT.BYTES` if a torn write may start after that many bytes of content.
 pub(super) const SALVAGE_SUFFIX: &str = ".salvage";
@@ -28,11 +30,11 @@ pub struct SalvageFile(String);
 pub struct SalvageExtent {
     pub sequences: RangeInclusive<Sequence>,
     incarnation: Incarnation,
-    offsets: Range<u64>,
+    pub(super) offsets: Range<u64>,
 }
 
 /// What one salvage file holds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SalvageContents {
     /// In ascending order of sequences.
     pub extents: BTreeMap<Origin, Vec<SalvageExtent>>,
@@ -114,17 +116,41 @@ impl SalvageFile {
         first: Sequence,
     ) -> StorageResult<Option<Entries>> {
         let file = volume.disk.open_file(Directory::Log, &self.0)?;
-        let (bytes, _) = read_readable_sectors(volume, &*file, extent.offsets.clone());
-        let entries: Entries = Entry::scan_intact(&bytes, volume.cluster_id)
-            .map(|(_, entry)| entry)
-            .filter(|entry| entry.incarnation() == extent.incarnation)
-            .collect();
+        let entries = read_extent_entries(volume, &*file, extent);
         let last = *extent.sequences.end();
         let entries = entries.select_sequences(extent.incarnation, first..=last);
         let end = entries.iter().try_fold(first, |next, entry| {
             (entry.first_sequence() == next).then(|| entry.sequence().next())
         });
         Ok((end == Some(last.next())).then_some(entries))
+    }
+
+    /// Returns pages with the intact entries of `files`, in the order of each origin. They end with all
+    /// bytes of each file that has legible corrupt entries.
+    pub fn split_into_pages(
+        volume: &Volume,
+        files: &[(Self, SalvageContents)],
+        max_bytes: usize,
+    ) -> StorageResult<Vec<StoredPage>> {
+        let (mut extent_pages, mut file_pages) = (Vec::new(), Vec::new());
+        for (Self(name), contents) in files {
+            let file = volume.disk.open_file(Directory::Log, name)?;
+            for extent in contents.extents.values().flatten() {
+                extent_pages.push((
+                    *extent.sequences.start(),
+                    StoredPage::for_extent(volume, &file, extent),
+                ));
+            }
+            if !contents.corrupt_operations.is_empty() {
+                file_pages.extend(StoredPage::split_file(
+                    &file,
+                    FILE_HEADER_BYTES..file.get_length()?,
+                    max_bytes,
+                ));
+            }
+        }
+        extent_pages.sort_by_key(|(first, _)| *first);
+        Ok(extent_pages.into_iter().map(|(_, page)| page).chain(file_pages).collect())
     }
 
     pub fn remove_file(&self, volume: &Volume) -> StorageResult<()> {
@@ -221,6 +247,18 @@ fn count_synced_bytes(volume: &Volume, bytes: &[u8], file_offset: u64) -> usize 
     if is_short || has_unwritten_sector(intact_end..bytes.len()) { frame_end } else { bytes.len() }
 }
 
+pub(super) fn read_extent_entries(
+    volume: &Volume,
+    file: &dyn File,
+    extent: &SalvageExtent,
+) -> Entries {
+    let (bytes, _) = read_readable_sectors(volume, file, extent.offsets.clone());
+    Entry::scan_intact(&bytes, volume.cluster_id)
+        .map(|(_, entry)| entry)
+        .filter(|entry| entry.incarnation() == extent.incarnation)
+        .collect()
+}
+
 pub(super) fn read_content(volume: &Volume, name: &str) -> StorageResult<(Vec<u8>, bool)> {
     let file = volume.disk.open_file(Directory::Log, name)?;
     let offsets = FILE_HEADER_BYTES..file.get_length()?.max(FILE_HEADER_BYTES);
@@ -229,7 +267,11 @@ pub(super) fn read_content(volume: &Volume, name: &str) -> StorageResult<(Vec<u8
 
 /// Reads `offsets`, and fills each sector that gives a read error with `UNREADABLE_BYTE`.
 /// Also returns whether there was such a sector.
-fn read_readable_sectors(volume: &Volume, file: &dyn File, offsets: Range<u64>) -> (Vec<u8>, bool) {
+pub(super) fn read_readable_sectors(
+    volume: &Volume,
+    file: &dyn File,
+    offsets: Range<u64>,
+) -> (Vec<u8>, bool) {
     let mut has_read_errors = false;
     let mut bytes = vec![0; (offsets.end - offsets.start) as usize];
     if let Err(error) = file.read_exact_at(&mut bytes, offsets.start, ReadMode::Blocking) {
