@@ -28,6 +28,11 @@ impl CompactedEntries {
             .any(|(id, awaited)| !awaited.contains(&node) && !held.contains(id.0, id.1))
     }
 
+    /// Whether some entry depends on `id` or on a later entry of its origin.
+    pub fn is_dependency(&self, id: EntryId) -> bool {
+        self.awaited_members.range(id..).next().is_some_and(|(later, _)| later.0 == id.0)
+    }
+
     pub fn is_removed(&self, entry: Entry<'_>) -> bool {
         self.removed.contains(&get_entry_id(entry))
     }

@@ -50,8 +50,8 @@ mod w6_imports;
 use std::collections::{BTreeMap, BTreeSet};
 
 use recallstore_model::{
-    Entries, Entry, Incarnation, MemberChange, MemberRecord, OperationKind, Origin, OwnedEntry,
-    Sequence, VectorId, VersionVector,
+    Entries, Entry, Incarnation, LossRecord, MemberChange, MemberRecord, OperationKind, Origin,
+    OwnedEntry, Sequence, VectorId, VersionVector,
 };
 use recallstore_replica::{AuditReport, ReadResponse, ReplicaState, WriteAction};
 
@@ -94,6 +94,10 @@ pub struct Observations {
 impl Observations {
     pub fn is_compacted(&self, entry: Entry<'_>) -> bool {
         self.compacted.contains(entry)
+    }
+
+    pub fn is_removed(&self, entry: Entry<'_>) -> bool {
+        self.compacted.is_removed(entry)
     }
 }
 
@@ -195,6 +199,11 @@ fn observe_new_frame(simulation: &mut Simulation, node: usize, frame: &Entries) 
         simulation.observations.member_changes.push((change, last.to_owned_entry()));
         simulation.observations.written.advance_to(last.origin(), last.sequence());
         simulation.model.insert_record(Record::from_header(last));
+    } else if frame
+        .iter()
+        .all(|entry| matches!(LossRecord::from_entry(entry), Some(LossRecord::Accepted(_))))
+    {
+        s7_losses::observe_repair_frame(simulation, node, frame);
     } else if frame.iter().all(Entry::is_merging_update) {
         c4_merged_updates::observe_merge_frame(simulation, node, frame);
     } else {
@@ -380,6 +389,7 @@ impl Simulation {
         self.wait_for_convergence();
         w4_availability::check_writes_after_heal(self, self.list_nodes());
         self.wait_for_convergence();
+        self.accept_lost_removals();
         for node in self.list_nodes() {
             m1_agreement::check_final_members(self, node);
             w1_durability::check_final_state(self, node);

@@ -4,6 +4,7 @@ use recallstore_model::{Entry, ErrorCode, StoreError};
 use recallstore_replica::{AuditReport, Status};
 
 use super::e1_retention::is_known_form;
+use super::s7_losses::is_lost_removal_refusal;
 use crate::Simulation;
 
 /// A merged entry is in no log. It has the header of a written one, and S1 checks its values.
@@ -23,8 +24,13 @@ pub fn check_refusal_cause(simulation: &Simulation, node: usize, error: &StoreEr
     let machine = &simulation.nodes[node];
     let is_behind_corrupt_entry = error.message.starts_with("this replica lacks log entries")
         && machine.process.as_ref().is_some_and(|process| process.has_had_corrupt_source);
-    let has_cause =
-        error.code != ErrorCode::Repairing || machine.has_had_bit_flip || is_behind_corrupt_entry;
+    let is_update_during_search = error.message.starts_with("a corrupt version of memory")
+        && simulation.nodes.iter().any(|other| other.has_had_bit_flip);
+    let has_cause = error.code != ErrorCode::Repairing
+        || machine.has_had_bit_flip
+        || is_behind_corrupt_entry
+        || is_update_during_search
+        || is_lost_removal_refusal(simulation, &error.message);
     require!("S6", has_cause, "node {node} has an intact disk, but answered: {error}");
 }
 

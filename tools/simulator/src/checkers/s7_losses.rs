@@ -4,16 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, Entry, FieldId, KEY_ASSISTANT, Loss, LossRecord, MemberRecord,
-    OperationKind, Sequence, Token, VersionVector,
+    Dependencies, Entries, Entry, ErrorCode, FieldId, KEY_ASSISTANT, Loss, LossId, LossRecord,
+    MemberRecord, OperationKind, Sequence, Token, VersionVector,
 };
-use recallstore_replica::{ReadMode, Replica};
+use recallstore_replica::{ReadMode, Replica, RequestError};
 
 use super::commit::ExecutionWindow;
 use crate::Simulation;
 use crate::disk::scan_entries;
 use crate::model::fields::{KEY_FIELDS, get_key_name};
-use crate::model::{EntryId, Record, get_entry_id, list_entry_ids};
+use crate::model::{EntryId, Memory, Record, get_entry_id, holds_entry, list_entry_ids};
 
 /// The text, metadata and embedding of each live memory, by assistant and id.
 type Contents = BTreeMap<(String, String), (String, String, Vec<u8>)>;
@@ -22,10 +22,16 @@ type Contents = BTreeMap<(String, String), (String, String, Vec<u8>)>;
 pub struct Losses {
     /// The entries whose last intact copy a fault has destroyed.
     pub unrecoverable: BTreeSet<EntryId>,
+    /// The entries that overlap an unreadable sector, so that their names may be illegible.
+    pub unreadable: BTreeSet<EntryId>,
     /// The entries that a replica has given up. Other checkers accept any skip for them.
     pub abandoned: BTreeSet<EntryId>,
     /// What the skips of the abandoned entries depend on.
     dependencies: Dependencies,
+    /// The abandoned entries that a repair has written again.
+    recovered: BTreeSet<EntryId>,
+    /// The updates that repairs wrote.
+    repair_updates: BTreeSet<EntryId>,
 }
 
 impl Losses {
@@ -50,6 +56,7 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
         LossRecord::Recovered(id, _) => Some((id.origin.incarnation, id.first)),
         _ => None,
     });
+    simulation.observations.losses.recovered.extend(recovered);
     for entry in frame.iter() {
         if let Some(LossRecord::Declared(loss)) = LossRecord::from_entry(entry) {
             check_declared_loss(simulation, node, &loss);
@@ -71,6 +78,7 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
                         None => find_restored_state(simulation, node, entry).restore_with(entry),
                     };
                 simulation.observations.entity_tags.check_written_tag(&record);
+                simulation.observations.losses.repair_updates.insert(record.get_id());
                 record
             }
             _ => Record::from_header(entry),
@@ -151,12 +159,26 @@ fn is_stored_whole(simulation: &Simulation, entry: Entry<'_>) -> bool {
     })
 }
 
+/// Whether a replica has removed the content of an entry that only lost ones supersede.
+fn is_bare_winner(simulation: &Simulation, id: EntryId) -> bool {
+    let Simulation { model, observations, .. } = simulation;
+    observations.compacted.bare.contains(&id)
+        && model.find_record(id).is_some_and(|record| {
+            let is_intact =
+                |other: &Record| !observations.losses.abandoned.contains(&other.get_id());
+            model.resolve_with(record, is_intact).needs_content(record)
+        })
+}
+
 fn check_declared_loss(simulation: &mut Simulation, node: usize, loss: &Loss) {
     for sequence in loss.id.first.0..=loss.id.last.0 {
         let id = (loss.id.origin.incarnation, Sequence(sequence));
         // Corruption within a torn write hides that it was never synced.
         let may_be_torn = simulation.nodes[node].has_had_bit_flip
             && !simulation.nodes.iter().any(|other| other.ever_held.contains(id.0, id.1));
+        if is_bare_winner(simulation, id) {
+            simulation.observations.losses.unrecoverable.insert(id);
+        }
         let is_lost = simulation.observations.losses.unrecoverable.contains(&id);
         require!(
             "S7",
@@ -186,6 +208,68 @@ fn abandon_entry(simulation: &mut Simulation, id: EntryId) {
     simulation.observations.compacted.removed.insert(id);
 }
 
+/// Whether `message` refuses a request for a loss that may be a removal.
+pub fn is_lost_removal_refusal(simulation: &Simulation, message: &str) -> bool {
+    let loss_id =
+        message.strip_prefix("loss ").and_then(|rest| LossId::parse(rest.split(' ').next()?));
+    let entry =
+        loss_id.and_then(|id| simulation.model.find_entry((id.origin.incarnation, id.first)));
+    entry.is_some_and(|entry| may_have_lost_removal(simulation, entry.assistant()))
+}
+
+/// Whether `assistant` has lost a delete or erase without its row, or a purged version's superseder.
+fn may_have_lost_removal(simulation: &Simulation, assistant: &str) -> bool {
+    let Simulation { model, observations, .. } = simulation;
+    (observations.losses.abandoned.iter().filter_map(|id| model.find_record(*id))).any(|record| {
+        record.entry.as_entry().assistant() == assistant
+            && (!record.get_operation().has_content() && model.dropped.contains(&record.get_id())
+                || observations.compacted.bare.contains(&record.get_id()))
+    })
+}
+
+/// A changed memory must have exactly the state of its other writes. Only compaction can prevent that.
+fn check_previous_state(simulation: &Simulation, node: usize, (assistant, id): &(String, String)) {
+    let Simulation { model, observations, .. } = simulation;
+    let (losses, watermark) = (&observations.losses, &simulation.get_process(node).watermark);
+    let is_intact = |record: &Record| {
+        holds_entry(watermark, record.entry.as_entry())
+            && (!losses.abandoned.contains(&record.get_id())
+                || losses.recovered.contains(&record.get_id()))
+            && !losses.repair_updates.contains(&record.get_id())
+            && !model.successors.contains(&record.get_id())
+    };
+    let versions = Vec::from_iter(model.iter_written_versions(assistant, id));
+    let expected = versions
+        .iter()
+        .find(|record| is_intact(record))
+        .map(|record| model.resolve_with(record, is_intact));
+    let result = simulation.get_replica(node).get_memory(
+        assistant,
+        id,
+        &Token::default(),
+        ReadMode::Blocking,
+    );
+    let Ok(response) = result else { return };
+    let is_compacted = |record: &Record| observations.is_compacted(record.entry.as_entry());
+    // A replica that derived its rows from a skip cannot tell which memory that skip belonged to.
+    let may_be_compacted = expected.iter().flat_map(Memory::iter_content_sources).any(is_compacted)
+        || versions.iter().any(|record| {
+            losses.abandoned.contains(&record.get_id())
+                && (observations.compacted.bare.contains(&record.get_id())
+                    || observations.compacted.is_dependency(record.get_id()))
+        });
+    let is_expected = match (expected.as_ref().filter(|memory| memory.is_live()), &response.value) {
+        (None, actual) => actual.is_none(),
+        (Some(_), None) => may_be_compacted,
+        (Some(memory), Some(actual)) => {
+            memory.merge_fields().matches_entry(actual.as_entry())
+                // `find_restored_state` has checked the merge of the updates that are still whole.
+                || may_be_compacted && memory.winner.is_update()
+        }
+    };
+    require!("S7", is_expected, "node {node} has {:?} of {id:?}, not {expected:?}", response.value);
+}
+
 /// Reads every memory that was ever written from a converged replica.
 pub fn read_contents(simulation: &Simulation, node: usize) -> Contents {
     let entries = simulation.model.iter_records().map(|record| record.entry.as_entry());
@@ -194,8 +278,17 @@ pub fn read_contents(simulation: &Simulation, node: usize) -> Contents {
     let replica = simulation.get_replica(node);
     let read_memory = |name: (String, String)| {
         let result = replica.get_memory(&name.0, &name.1, &Token::default(), ReadMode::Blocking);
-        let memory =
-            result.unwrap_or_else(|error| panic!("violation S7: {name:?}: {error}")).value?;
+        let memory = match result {
+            Err(RequestError::Failed(error))
+                if error.code == ErrorCode::Repairing
+                    && may_have_lost_removal(simulation, &name.0) =>
+            {
+                None
+            }
+            result => {
+                result.unwrap_or_else(|error| panic!("violation S7: {name:?}: {error}")).value
+            }
+        }?;
         let entry = memory.as_entry();
         Some((name, (entry.text().into(), entry.metadata().into(), entry.embedding_bytes().into())))
     };
@@ -222,6 +315,22 @@ pub fn check_reported_changes(simulation: &mut Simulation, node: usize, before: 
     require!("S7", count == lost_entries.len() as u64, "node {node} counts {count} of {reports:?}");
     for name in before.keys().chain(after.keys()).filter(|name| before.get(name) != after.get(name))
     {
+        if !after.contains_key(name) && may_have_lost_removal(simulation, &name.0) {
+            continue;
+        }
+        let has_illegible_removal = lost_entries.iter().any(|entry| {
+            let id = get_entry_id(*entry);
+            entry.assistant() == name.0
+                && !entry.operation().has_content()
+                && simulation.model.dropped.contains(&id)
+                && simulation.observations.losses.unreadable.contains(&id)
+        });
+        require!(
+            "S7",
+            before.contains_key(name) || has_illegible_removal,
+            "node {node} serves the removed {name:?} again"
+        );
+        check_previous_state(simulation, node, name);
         let is_reported = lost_entries.iter().any(|entry| {
             entry.assistant() == name.0
                 && [&*name.1, ""].contains(&entry.id())

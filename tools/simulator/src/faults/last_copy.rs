@@ -1,9 +1,10 @@
 //! Corrupts the last copy of a replicated entry, which the other faults never do.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use recallstore_model::{Entry, KEY_ASSISTANT};
-use recallstore_replica::Directory;
+use recallstore_model::{Entry, KEY_ASSISTANT, Loss, LostOperation};
+use recallstore_replica::{Directory, ReadMode, Replica};
 
 use super::destructive::Corruption;
 use crate::checkers::{check_reported_changes, read_contents};
@@ -12,6 +13,8 @@ use crate::model::{EntryId, get_entry_id};
 use crate::random::Draw;
 use crate::simulation::CLUSTER_ID;
 use crate::{Crash, Simulation};
+
+const MAX_BARE_WINNER_SECONDS: usize = 30;
 
 /// How the copies of an entry are destroyed.
 #[derive(Clone, Copy, Debug)]
@@ -37,12 +40,63 @@ impl Simulation {
         let fault =
             LastCopyFault { corruption, wipes_others: self.rng.bool(), restarts: self.rng.bool() };
         self.destroy_entry(node, id, fault);
+        // A requested purge waits for the acceptance of a loss through read errors.
+        self.accept_losses(|_| true);
     }
 
-    /// Destroys every copy of entry `id` in a converged cluster, and checks the recovery. The disk
-    /// of `survivor` is never wiped. It does nothing if a change of members would be lost too.
-    pub fn destroy_entry(&mut self, survivor: usize, id: EntryId, fault: LastCopyFault) {
+    /// Destroys every copy of entry `id` in a converged cluster, and checks the recovery. Returns the
+    /// number of reported entries.
+    pub fn destroy_entry(&mut self, survivor: usize, id: EntryId, fault: LastCopyFault) -> u64 {
         let contents = read_contents(self, survivor);
+        self.corrupt_all_copies(survivor, id, fault);
+        self.wait_for_convergence();
+        for _ in 0..MAX_BARE_WINNER_SECONDS {
+            if self.list_nodes().all(|node| self.call_replica(node, Replica::run_audit).is_ok()) {
+                break;
+            }
+            self.run_for(Duration::from_secs(1));
+        }
+        // A member that has the content of a purged version now recovers it.
+        self.run_for(Duration::from_secs(2));
+        self.wait_for_convergence();
+        self.list_nodes().for_each(|node| check_reported_changes(self, node, &contents));
+        let lost_entry_count = self.get_replica(survivor).get_status().lost_entry_count;
+        self.check_recovery();
+        lost_entry_count
+    }
+
+    /// Accepts the losses for which reads are refused.
+    pub(crate) fn accept_lost_removals(&mut self) {
+        self.accept_losses(|loss| {
+            loss.is_superseder_lost
+                || loss.operation.as_ref().is_some_and(LostOperation::is_removal)
+        });
+    }
+
+    /// Accepts the losses of a converged cluster that satisfy `predicate`, as an operator does.
+    pub fn accept_losses(&mut self, predicate: impl Fn(&Loss) -> bool) {
+        let node = self.list_nodes().as_slice()[0];
+        let reports = self.call_replica(node, Replica::list_losses).expect("the replica is ready");
+        let ids = Vec::from_iter(
+            reports.iter().filter(|each| predicate(&each.loss)).map(|each| each.loss.id),
+        );
+        if ids.is_empty() {
+            return;
+        }
+        self.call_replica(node, |replica| {
+            let write = replica.prepare_loss_acceptance(&ids, ReadMode::Blocking);
+            replica.submit_write(write.expect("the losses are known"), Box::new(drop));
+        });
+        let count_lost_entries = |this: &Self| this.get_replica(node).get_status().lost_entry_count;
+        let previous_count = count_lost_entries(self);
+        let is_accepted = self
+            .run_until(Duration::from_secs(5), |this| count_lost_entries(this) < previous_count);
+        assert!(is_accepted, "violation S7: node {node} does not accept {ids:?}");
+        self.wait_for_convergence();
+    }
+
+    /// Applies `fault` to every copy of entry `id`. The disk of `survivor` is never wiped.
+    pub fn corrupt_all_copies(&mut self, survivor: usize, id: EntryId, fault: LastCopyFault) {
         let (mut images, mut ids_by_disk) = (Vec::new(), Vec::new());
         for node in self.list_nodes() {
             self.nodes[node].disk.lock().image.sync_all();
@@ -58,11 +112,11 @@ impl Simulation {
         }
         let corrupt_ids = BTreeSet::from_iter(ids_by_disk.iter().flatten().copied());
         let mut corrupt = corrupt_ids.iter().filter_map(|id| self.model.find_entry(*id));
-        if corrupt.clone().any(|entry| entry.assistant() == KEY_ASSISTANT) {
-            return;
-        }
-        // Without its row, a lost entry cannot be told from the versions that were purged for it.
-        let restarts = fault.restarts && !corrupt.any(|entry| self.has_compacted_history(entry));
+        // A member change survives in the key table. After a restart, only an operator can repeat it.
+        // Without its row, a lost entry cannot be told from the versions that were removed for it.
+        let restarts = fault.restarts
+            && !corrupt
+                .any(|entry| entry.assistant() == KEY_ASSISTANT || self.has_removed_history(entry));
         tracing::debug!(
             ?id,
             ?fault,
@@ -75,6 +129,9 @@ impl Simulation {
             .losses
             .unrecoverable
             .extend(corrupt_ids.iter().filter(is_corrupt_everywhere));
+        if matches!(fault.corruption, Corruption::ReadError) {
+            self.observations.losses.unreadable.extend(&corrupt_ids);
+        }
         for (node, image, is_wiped) in images {
             let original = std::mem::replace(&mut self.nodes[node].disk.lock().image, image);
             self.record_destroyed_data(node, &original);
@@ -84,9 +141,6 @@ impl Simulation {
             }
         }
         self.list_nodes().for_each(|node| self.start_process(node));
-        self.wait_for_convergence();
-        self.list_nodes().for_each(|node| check_reported_changes(self, node, &contents));
-        self.check_recovery();
     }
 
     fn corrupt_entry(&mut self, image: &mut Image, id: EntryId, corruption: Corruption) {
@@ -102,12 +156,12 @@ impl Simulation {
         }
     }
 
-    /// Whether an entry of the same memory, or of the assistant of an erase, was compacted.
-    fn has_compacted_history(&self, entry: Entry<'_>) -> bool {
+    /// Whether an entry of the same memory, or of the assistant of an erase, was replaced by a skip.
+    fn has_removed_history(&self, entry: Entry<'_>) -> bool {
         self.model.iter_records().map(|record| record.entry.as_entry()).any(|other| {
             other.assistant() == entry.assistant()
                 && [other.id(), ""].contains(&entry.id())
-                && self.observations.is_compacted(other)
+                && self.observations.is_removed(other)
         })
     }
 }

@@ -90,6 +90,95 @@ fn a_lost_put_leaves_the_previous_version_unless_that_was_purged() {
     }
 }
 
+/// The successor of the lost put won against the updates that were in transit.
+#[test]
+fn updates_during_a_repair_and_a_partition_are_refused_or_survive() {
+    for partition_step in 0..8 {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        cluster.put_memory(0, "drink", "coffee").unwrap();
+        cluster.wait_for_convergence();
+        // The second region lacks this update, so its own updates never read the corrupt bytes.
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        execute_operation(&mut cluster, 0, build_text_update("drink", "milk"));
+        let id = get_latest_entry(&cluster);
+        cluster.run_for(3 * SECOND);
+        cluster.compact_nodes([0, 1]);
+        let fault = LastCopyFault { wipes_others: false, restarts: false, ..WIPE_AND_RESTART };
+        cluster.corrupt_all_copies(0, id, fault);
+        cluster.heal_faults();
+        let (mut expected, mut refusal_count) = (None, 0);
+        for step in 0..40 {
+            if step == 2 * partition_step + 4 {
+                cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+            }
+            let text = format!("juice {step}");
+            let write = cluster.begin_batch(vec![build_text_update("drink", &text)]);
+            match cluster.complete_write(write, 2) {
+                Ok(()) => expected = Some(text),
+                Err(code) => refusal_count += usize::from(code == ErrorCode::Repairing),
+            }
+            cluster.run_for(SECOND / 4);
+            if let (Some(expected), Ok(text)) = (&expected, cluster.get_text(2, "drink")) {
+                assert_eq!(text, *expected);
+            }
+        }
+        cluster.check_recovery();
+        assert!(refusal_count > 0 || partition_step == 0);
+        assert_eq!(cluster.get_text(0, "drink").unwrap(), expected.unwrap());
+    }
+}
+
+/// The purged version stayed current, so its assistant could not be read.
+#[test]
+fn a_purged_version_is_replaced_after_the_loss_of_its_successor() {
+    for (purged_count, expected) in [(1, Ok("tea".to_owned())), (2, Err(ErrorCode::NotFound))] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        cluster.put_memory(0, "drink", "tea").unwrap();
+        cluster.put_memory(0, "drink", "coffee").unwrap();
+        cluster.wait_for_convergence();
+        cluster.compact_nodes(0..purged_count);
+        for node in 0..purged_count {
+            for file_index in 0..cluster.list_files(node, Directory::Rows).len() {
+                cluster.flip_bit(node, Directory::Rows, file_index, -1);
+            }
+        }
+        let fault = LastCopyFault { wipes_others: false, ..WIPE_AND_RESTART };
+        assert_eq!(
+            cluster.destroy_entry(0, get_latest_entry(&cluster), fault),
+            purged_count as u64
+        );
+        assert!(get_count("replacing a compacted version whose successor no member holds") > 0);
+        assert_eq!(
+            [0, 1].map(|node| cluster.get_text(node, "drink")),
+            [expected.clone(), expected]
+        );
+    }
+}
+
+#[test]
+fn a_requested_purge_removes_a_quarantined_file_only_after_the_acceptance() {
+    for restarts in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        put_memories(&mut cluster, 0, 4);
+        cluster.wait_for_convergence();
+        let fault =
+            LastCopyFault { corruption: Corruption::ReadError, wipes_others: restarts, restarts };
+        assert!(cluster.destroy_entry(0, get_latest_entry(&cluster), fault) > 0);
+        let has_quarantined_file = |cluster: &Simulation| {
+            cluster.list_files(0, Directory::Log).iter().any(|name| name.ends_with(".quarantine"))
+        };
+        cluster.start_compaction(0);
+        cluster.run_for(10 * SECOND);
+        assert!(
+            has_quarantined_file(&cluster)
+                && cluster.get_replica(0).get_status().compaction.is_some()
+        );
+        cluster.accept_losses(|_| true);
+        assert!(!has_quarantined_file(&cluster));
+    }
+}
+
 #[test]
 fn nothing_is_declared_lost_while_a_member_is_unreachable() {
     for later_count in [3, 30] {
@@ -118,9 +207,8 @@ fn a_batch_survives_the_loss_of_its_last_entry_at_the_end_of_the_log() {
         cluster.begin_batch(["m0", "m10"].map(|id| Operation::Delete { id: id.into() }).into());
     cluster.complete_write(write, 0).unwrap();
     cluster.wait_for_convergence();
-    cluster.destroy_entry(0, get_latest_entry(&cluster), WIPE_AND_RESTART);
+    assert_eq!(cluster.destroy_entry(0, get_latest_entry(&cluster), WIPE_AND_RESTART), 1);
     assert_eq!(cluster.get_text(1, "m0"), Err(ErrorCode::NotFound));
-    assert_eq!(count_lost_entries(&cluster), 1);
 }
 
 /// Each repair waited for the other replica's version of the memory.
@@ -251,7 +339,7 @@ fn temporary_read_errors_at_the_start_lose_nothing() {
         if is_peer_running {
             cluster.start_process(1);
         }
-        cluster.run_for(if is_peer_running { 5 } else { 20 } * SECOND);
+        cluster.run_for(20 * SECOND);
         assert!(get_count("reading a salvage file sector by sector") > 0);
         cluster.check_recovery();
         assert_eq!(cluster.get_text(1, "m3").unwrap(), "likes tea");
