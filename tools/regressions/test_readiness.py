@@ -11,6 +11,7 @@ from tools.regressions.support import (
     kill_replicas,
     poll_until,
     purge_replicas,
+    run_cli,
     run_cluster,
 )
 
@@ -45,6 +46,35 @@ async def test_connection_reset_does_not_end_catch_up(tmp_path):
             with isolate_region(cluster, "r2"):
                 assert not await is_memory_served(cluster, reader, "phone")
         await cluster.wait_until_replicated()
+
+
+async def test_commands_warn_until_the_backlog_of_a_heal_has_arrived(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, **TWO_PAIRS) as cluster:
+        writer, region = cluster.replicas[0], cluster.get_region("r2")
+        client, reader = ApiClient(cluster), region[0]
+        cluster.network.reset_links(cluster.get_boundary_links(region))
+        await cluster.wait_until_unreachable(reader, writer)
+        for index in range(20):
+            await client.put_memory(writer, f"m{index}", "", {"a": os.urandom(16 * KIB).hex()})
+        await client.put_memory(writer, "phone", "555-0100", {"kind": "contact"})
+        with cluster.network.limit_bandwidth(cluster.get_inbound_links(region), 40 * KIB):
+            cluster.network.heal_links()
+            await cluster.wait_for_ready_peers(reader)
+            for arguments, complete_output in [
+                (("export", "--assistant=ada"), "555-0100"),
+                (("delete", "ada", '--filter={"kind": "contact"}', "--json"), '"deleted_count":1'),
+            ]:
+                result = await run_cli(cluster, reader, *arguments)
+                is_warned = writer.name in result.stderr
+                is_complete = complete_output in result.stdout.replace(" ", "")
+                assert is_warned or result.returncode or is_complete, result
+        await cluster.wait_until_replicated()
+
+        async def assert_all_members_are_reached():
+            page = await client.send_until_ok(reader, "POST", "list", {"limit": 1})
+            assert "unreached_replicas" not in page
+
+        await wait_for_promise(assert_all_members_are_reached)
 
 
 async def test_start_waits_for_slow_handshakes(tmp_path):

@@ -204,7 +204,7 @@ async fn delete_matches(
     if !response.read.unreached_replicas.is_empty() {
         print_diagnostic(&format!(
             "warning: the delete does not cover {}, which {} cannot reach. Matches that were \
-             written there remain; run the command again when they are reachable",
+             written there remain; run the command again once it has caught up with them",
             join_values(&response.read.unreached_replicas),
             response.read.replica
         ));

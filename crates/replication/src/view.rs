@@ -41,6 +41,8 @@ pub struct ClusterView {
     pub is_resuming_catch_up: bool,
     known_member_count: usize,
     pub unreached_replicas: Vec<ReplicaName>,
+    /// Connected peers, each with what it held at first contact and this replica lacked.
+    peer_backlogs: Vec<(ReplicaName, Vec<(Origin, Sequence)>)>,
     /// All origins except the finished ones on which all reachable members agree.
     pub active_origins: Vec<Origin>,
     /// Entries that every member has held at some time.
@@ -60,6 +62,18 @@ pub struct ClusterView {
 }
 
 impl ClusterView {
+    /// Lists the members whose earlier writes a read at `watermark` may miss. A member that has
+    /// reconnected counts until its backlog has arrived.
+    pub fn list_uncovered_members(&self, watermark: &VersionVector) -> Vec<ReplicaName> {
+        let reconnected = self.peer_backlogs.iter().filter(|(_, entries)| {
+            entries.iter().any(|&(origin, last)| !watermark.contains(origin.incarnation, last))
+        });
+        let mut names = self.unreached_replicas.clone();
+        names.extend(reconnected.map(|(name, _)| *name));
+        names.sort_unstable();
+        names
+    }
+
     /// Selects the writes that the session's next entry depends on, so that its token can omit them.
     /// Every member has held them, so that entry stops no replica with a current disk. Their origins
     /// are finished, so a cluster without restarts stores no dependency.
@@ -314,6 +328,10 @@ impl Replicator {
             is_resuming_catch_up: self.is_resuming_catch_up,
             known_member_count: self.count_known_members(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
+            peer_backlogs: (self.iter_contacts())
+                .filter(|peer| !peer.catch_up_target.entries.is_empty())
+                .map(|peer| (peer.member.name, peer.catch_up_target.entries.clone()))
+                .collect(),
             active_origins: self.active_origins.iter().copied().collect(),
             held_by_all: self.pruning.held_by_all.clone(),
             token_origin_count: self.settings.token_origin_count,

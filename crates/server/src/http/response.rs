@@ -129,7 +129,7 @@ impl Api {
             } else {
                 context.iter_active_watermark().collect()
             },
-            unreached_replicas: context.cluster.unreached_replicas.clone(),
+            unreached_replicas: context.cluster.list_uncovered_members(&context.watermark),
         }
     }
 }
