@@ -14,4 +14,4 @@ Comparing only sequences was rejected, because writes that arrive before the fir
 
 **Cost.** A reverted replica with writes in flight needs a refill from an empty disk. A member can stop another with a false heartbeat.
 
-**Test.** `tools/regressions/test_reverted_process.py`, and `crates/replica/tests/fuzz/reversion.rs`.
+**Test.** `tools/regressions/test_reverted_process.py`, whose second test is expected to fail, and `crates/replica/tests/fuzz/reversion.rs`.

@@ -7,6 +7,8 @@ import sys
 import pytest
 
 from tools.regressions import process_checkpoint
+from tools.regressions.known_issues import mark_known_issue
+from tools.regressions.member_changes import is_acknowledged
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
 
 TUNING = {"memory_budget_mb": 64, "worker_threads": 2}
@@ -57,3 +59,30 @@ async def test_reverted_replica_acknowledges_nothing_and_exits(tmp_path):
                 reverted.name
             ] == "unreachable"
             pytest.skip("the reverted process did not connect to its peers")
+
+
+@mark_known_issue("a peer that was down has no evidence of the reversion", is_deterministic=False)
+async def test_write_of_reverted_replica_beside_uninformed_peer_survives(
+    tmp_path, wait_for_promise
+):
+    async with run_cluster(tmp_path, tuning=TUNING) as cluster:
+        client, (reverted, holder, uninformed) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(reverted, "first", "tea")
+        await purge_replicas(cluster)
+        await uninformed.kill()
+        links = cluster.get_boundary_links([holder])
+        async with revert_replica_on_exit(reverted):
+            await client.put_memory(reverted, "before", "tea")
+            cluster.network.silence_links(links)
+            cluster.replicas.remove(reverted)
+        cluster.network.reset_links(links)
+        uninformed.start()
+        request = "PUT", "memories/after", {"text": "tea"}
+        is_written = await is_acknowledged(cluster, reverted, *request, timeout_s=TIMEOUT_S)
+        cluster.network.heal_links()
+
+        async def assert_acknowledged_write_is_replicated():
+            response = await client.send_once(holder, "GET", "memories/after")
+            assert not is_written or response.code == "ok"
+
+        await wait_for_promise(assert_acknowledged_write_is_replicated)
