@@ -15,6 +15,8 @@ const STALL_DURATIONS_MS: [u64; 6] = [20, 200, 40, 120, 60, 160];
 const TIME_BETWEEN_STALLS: Duration = Duration::from_millis(150);
 const REQUEST_COUNT: usize = 1500;
 const HEDGE_BURST_COUNT: usize = 100;
+/// The mocks share the test's thread, so a run in which that was suspended had longer stalls.
+const MAX_TIMER_DELAY: Duration = Duration::from_millis(300);
 
 /// Answers every request, stalls for each of `durations_ms` in turn, and counts the requests.
 fn spawn_responder(mut replica: MockReplica, durations_ms: &'static [u64]) -> Arc<AtomicUsize> {
@@ -37,8 +39,8 @@ fn spawn_responder(mut replica: MockReplica, durations_ms: &'static [u64]) -> Ar
     request_count
 }
 
-#[tokio::test]
-async fn recurring_stalls_move_few_requests_and_open_few_connections() {
+/// Returns the counts of cold requests and of connections, and the greatest delay of a timer.
+async fn run_searches_with_stalls() -> ([usize; 2], Duration) {
     // The delay is twice the default, so that a busy machine cannot turn a stall into a long silence.
     let options = ClientOptions {
         hedge_delay: Duration::from_millis(40),
@@ -51,14 +53,29 @@ async fn recurring_stalls_move_few_requests_and_open_few_connections() {
     let cold_request_count = spawn_responder(cold, &[]);
 
     let (mut arrivals, mut searches) = (interval(Duration::from_millis(1)), Vec::new());
+    let mut timer_delay = Duration::ZERO;
     for _ in 0..REQUEST_COUNT {
-        arrivals.tick().await;
+        timer_delay = timer_delay.max(arrivals.tick().await.elapsed());
         searches.push(spawn_search(&session));
     }
     for search in searches {
+        while !search.is_finished() {
+            timer_delay = timer_delay.max(arrivals.tick().await.elapsed());
+        }
         search.await.unwrap().unwrap();
     }
-    let counts = [cold_request_count, connection_count].map(|count| count.load(Relaxed));
+    ([cold_request_count, connection_count].map(|count| count.load(Relaxed)), timer_delay)
+}
+
+#[tokio::test]
+async fn recurring_stalls_move_few_requests_and_open_few_connections() {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    let counts = loop {
+        let (counts, timer_delay) = run_searches_with_stalls().await;
+        if timer_delay <= MAX_TIMER_DELAY || Instant::now() > deadline {
+            break counts;
+        }
+    };
     let max_cold_count = HEDGE_BURST_COUNT + REQUEST_COUNT / 10;
     assert!(
         (1..=max_cold_count).contains(&counts[0]) && counts[1] <= REQUEST_COUNT / 100,
