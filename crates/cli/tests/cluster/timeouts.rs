@@ -2,14 +2,22 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
+use std::time::{Duration, Instant};
 
 use recallstore_testkit::wait_until;
 use serde_json::{Value, json};
 
 use crate::support::*;
 
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(2);
 const HEALTH_REQUEST: &str = "GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n";
 const HTTP2_PREFACE: &str = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+fn is_health_request_answered(mut stream: &TcpStream) -> bool {
+    let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
+    stream.write_all(HEALTH_REQUEST.as_bytes()).is_ok()
+        && lines.any(|line| line == r#"{"ok":true}"#)
+}
 
 #[test]
 fn stalled_connections_are_closed_while_an_active_one_stays_open() {
@@ -19,7 +27,7 @@ fn stalled_connections_are_closed_while_an_active_one_stays_open() {
     let operation = json!({"op": "add", "text": "x".repeat(64 << 10), "embedding": null});
     let operations: Value = vec![operation; 192].into();
     replica.send_json("POST A/batch", json!({"operations": operations})).expect_ok();
-    replica.set_tuning("connection_timeout_seconds", Some(2));
+    replica.set_tuning("connection_timeout_seconds", Some(CONNECTION_TIMEOUT.as_secs()));
     replica.restart();
     replica.wait_until_ready();
 
@@ -32,7 +40,8 @@ fn stalled_connections_are_closed_while_an_active_one_stays_open() {
         "POST /v1/assistants/a/list HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {}\r\n",
         cluster.admin_key()
     );
-    let mut active = BufReader::new(open_connection(HEALTH_REQUEST));
+    let mut sent_at = Instant::now();
+    let mut active = open_connection("");
     let mut silent = Vec::from(["", HEALTH_REQUEST, HTTP2_PREFACE].map(open_connection));
     silent.iter().for_each(|stream| stream.set_nonblocking(true).unwrap());
     let mut trickling = vec![
@@ -42,9 +51,14 @@ fn stalled_connections_are_closed_while_an_active_one_stays_open() {
         open_connection(&format!("{head}Content-Length: 14\r\n\r\n{{\"limit\": 200}}")),
     ];
     wait_until("all stalled connections are closed", || {
-        let mut lines = active.by_ref().lines().map(Result::unwrap);
-        assert!(lines.any(|line| line == r#"{"ok":true}"#), "the active connection was closed");
-        active.get_mut().write_all(HEALTH_REQUEST.as_bytes()).unwrap();
+        let previous_sent_at = std::mem::replace(&mut sent_at, Instant::now());
+        if !is_health_request_answered(&active) {
+            // The connection was not active if this thread was suspended for the whole timeout.
+            let was_idle = previous_sent_at.elapsed() >= CONNECTION_TIMEOUT;
+            assert!(was_idle, "the active connection was closed");
+            sent_at = Instant::now();
+            active = open_connection("");
+        }
         silent.retain_mut(|stream| stream.read_to_end(&mut Vec::new()).is_err());
         trickling.retain_mut(|stream| stream.write_all(b" ").is_ok());
         silent.is_empty() && trickling.is_empty()
