@@ -110,7 +110,7 @@ fn timestamped_key_in_quotes_is_the_same_key() {
 fn future_times_in_requests_move_no_clock_and_no_other_write() {
     let cluster = start_pair();
     let replica = &cluster["r1-1"];
-    for _ in 0..3 {
+    for _ in 0..20 {
         let now = get_time(replica);
         for time in [now + 60 * SECOND, u64::MAX] {
             let response = send_with_key(replica.build_put("m", "refused"), &format_key(time));
