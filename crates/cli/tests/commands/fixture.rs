@@ -11,6 +11,8 @@ use crate::backup::restore_pair;
 use crate::support::*;
 
 const FORMAT_VERSIONS: [u32; 3] = [1, 2, 3];
+const SEARCH_ARGUMENTS: [&str; 6] =
+    ["search", "ada", "green tea", "--filter", r#"{"round": 2}"#, "--json"];
 
 fn locate_fixture(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))
@@ -29,21 +31,37 @@ fn check_answers(cluster: &Cluster, fixture: &Path) {
         let mut command = build_command(BINARY, cluster.directory(), arguments);
         CommandOutput::capture(command.args(["--replica", "r1-1"]).env("RECALLSTORE_API_KEY", key))
     };
-    let search = ["search", "ada", "green tea", "--filter", r#"{"round": 2}"#, "--json"];
-    let response = run_with_key(&read_text(fixture, "active.key"), &search).expect_json();
+    let response = run_with_key(&read_text(fixture, "active.key"), &SEARCH_ARGUMENTS).expect_json();
     assert_eq!(response["results"], read_json(fixture, "search.json")["results"]);
-    run_with_key(&read_text(fixture, "revoked.key"), &search).expect_failure(1, "was revoked");
+    run_with_key(&read_text(fixture, "revoked.key"), &SEARCH_ARGUMENTS)
+        .expect_failure(1, "was revoked");
     assert_eq!(
         run_with_key(cluster.admin_key(), &["export"]).expect_success(),
         read_text(fixture, "export.jsonl")
     );
 }
 
-/// A real upgrade or restore purges by itself, which must change no exported value.
-fn check_export_after_purge(cluster: &Cluster, fixture: &Path) {
+/// Returns the results of a search without the two fields that a merging update changes (E2).
+fn remove_entry_ids(mut response: Value) -> Value {
+    for result in response["results"].as_array_mut().unwrap() {
+        result.as_object_mut().unwrap().retain(|name, _| name != "origin" && name != "sequence");
+    }
+    response["results"].take()
+}
+
+/// A real upgrade or restore purges by itself, which must change no memory.
+fn check_answers_after_purge(cluster: &Cluster, fixture: &Path) {
     run_command(cluster.directory(), &["compact", "--wait"]).expect_success();
     let exported = run_command(cluster.directory(), &["export"]).expect_success();
     assert_eq!(exported, read_text(fixture, "export.jsonl"));
+    let row_count = read_json(fixture, "audit.json")["row_count"].as_u64().unwrap();
+    assert_converged(&Vec::from_iter(cluster.replicas()), row_count as usize);
+    let expected = remove_entry_ids(read_json(fixture, "search.json"));
+    for replica in cluster.replicas() {
+        let arguments = [&SEARCH_ARGUMENTS[..], &["--replica", replica.name.as_str()]].concat();
+        let response = run_command(cluster.directory(), &arguments).expect_json();
+        assert_eq!(remove_entry_ids(response), expected, "{}", replica.name);
+    }
 }
 
 /// Starts `r1-1` with the data directory of `fixture`, and `r2-1` with an empty one.
@@ -94,7 +112,7 @@ fn check_data_directory(version: u32) {
     // Older releases refuse a log in which any file with a segment's name has a newer version.
     let guard = fs::read(cluster["r1-1"].directory.join("data/log/0-0.log")).unwrap();
     assert_eq!(guard[16..20], DISK_FORMAT_VERSION.to_le_bytes());
-    check_export_after_purge(&cluster, fixture);
+    check_answers_after_purge(&cluster, fixture);
 }
 
 #[test]
@@ -103,7 +121,7 @@ fn the_backup_and_its_deletions_restore_to_the_same_answers() {
         let cluster = restore_pair(fixture, "backup --deletions deletions --keys keep");
         cluster.start_replicas().unwrap();
         check_answers(&cluster, fixture);
-        check_export_after_purge(&cluster, fixture);
+        check_answers_after_purge(&cluster, fixture);
     }
 }
 

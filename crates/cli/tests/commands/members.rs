@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use recallstore_client::api::MemoryBody;
 use recallstore_client::{Client, ClientOptions, WriteOptions};
 use recallstore_testkit::{Cluster, ClusterBuilder, ReplicaProcess, wait_until};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::task::JoinHandle;
 
-use crate::support::{BINARY, run_command};
+use crate::support::{BINARY, assert_converged, run_command};
 
 /// One session for each replica. Each writes there, and reads the write on the next replica.
 struct Load {
@@ -80,25 +80,6 @@ fn wait_until_connected(replicas: &[&ReplicaProcess]) {
             let states = peers.as_array().unwrap().iter().map(|peer| &peer["state"]);
             states.eq(vec!["ready"; replicas.len() - 1])
         });
-    }
-}
-
-fn assert_converged(replicas: &[&ReplicaProcess], row_count: usize) {
-    let get_watermark = |replica: &ReplicaProcess| {
-        replica.build_request("GET", "/v1/status?full_watermark=true").send().expect_ok()["watermark"].take()
-    };
-    wait_until("the watermarks are equal", || {
-        let expected = get_watermark(replicas[0]);
-        replicas.iter().all(|replica| get_watermark(replica) == expected)
-    });
-    let run_audit =
-        |replica: &&ReplicaProcess| replica.build_request("POST", "/v1/audit").send().expect_ok();
-    let reports: Vec<Value> = replicas.iter().map(run_audit).collect();
-    for report in &reports {
-        assert_eq!(
-            (&report["row_count"], &report["digest"]),
-            (&json!(row_count), &reports[0]["digest"])
-        );
     }
 }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::mpsc::{self, Receiver};
 
-use recallstore_testkit::ClusterBuilder;
+use recallstore_testkit::{ClusterBuilder, ReplicaProcess, wait_until};
 use serde_json::Value;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_recallstore");
@@ -56,6 +56,33 @@ impl CommandOutput {
     #[track_caller]
     pub fn expect_failure(&self, exit_code: i32, message: &str) {
         assert!(self.exit_code == Some(exit_code) && self.stderr.contains(message), "{self:?}");
+    }
+}
+
+/// Checks that `replicas` have clean audits with equal digests at one watermark.
+#[track_caller]
+pub fn assert_converged(replicas: &[&ReplicaProcess], row_count: usize) {
+    let send_to_all = |method: &str, path: &str| {
+        let requests = replicas.iter().map(|replica| replica.build_request(method, path));
+        Vec::from_iter(requests.map(|request| request.send().expect_ok()))
+    };
+    let fetch_watermarks = || {
+        let statuses = send_to_all("GET", "/v1/status?full_watermark=true");
+        Vec::from_iter(statuses.iter().map(|status| status["watermark"].clone()))
+    };
+    let mut reports = Vec::new();
+    // A hedged attempt or a merging update can be committed after the last acknowledgement.
+    wait_until("the watermarks are equal before and after the audits", || {
+        let watermarks = fetch_watermarks();
+        if watermarks.iter().any(|watermark| *watermark != watermarks[0]) {
+            return false;
+        }
+        reports = send_to_all("POST", "/v1/audit");
+        fetch_watermarks() == watermarks
+    });
+    for report in &reports {
+        assert!(report["ok"] == true && report["row_count"] == row_count, "{report}");
+        assert_eq!(report["digest"], reports[0]["digest"]);
     }
 }
 
