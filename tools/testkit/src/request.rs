@@ -1,6 +1,7 @@
-//! A minimal HTTP client with no retries, so that tests see exactly what a replica answers.
+//! A minimal HTTP client without sessions or failover, so that tests see what one replica answers.
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -11,9 +12,16 @@ use hyper_util::rt::{TokioExecutor, TokioIo};
 use serde_json::Value;
 use tokio::net::TcpStream;
 
+use crate::wait::POLL_INTERVAL;
 use crate::{DEFAULT_TIMEOUT, RUNTIME};
 
+/// The refusals that a slow sync or a scheduling gap can cause. They have no effect (W2).
+const TRANSIENT_REFUSAL_CODES: [&str; 4] = ["stalled", "overloaded", "catching_up", "no_peer"];
+/// A refusal that lasts longer is returned to the test.
+const MAX_REFUSAL_DURATION: Duration = Duration::from_secs(10);
+
 /// One request, sent on a connection of its own.
+#[derive(Clone)]
 #[must_use]
 pub struct Request {
     address: SocketAddr,
@@ -51,11 +59,31 @@ impl Request {
         self
     }
 
+    /// Repeats the request while it gets a transient refusal, and returns the last response.
     #[track_caller]
     pub fn send(self) -> Response {
+        self.try_send_with_retries().expect("the request got no response")
+    }
+
+    pub fn try_send_with_retries(self) -> Result<Response> {
+        let deadline = Instant::now() + MAX_REFUSAL_DURATION;
+        loop {
+            let response = self.clone().try_send()?;
+            let code = response.json["error"]["code"].as_str().unwrap_or_default();
+            if !TRANSIENT_REFUSAL_CODES.contains(&code) || Instant::now() > deadline {
+                return Ok(response);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Sends one attempt, for tests that require or forbid a transient refusal.
+    #[track_caller]
+    pub fn send_once(self) -> Response {
         self.try_send().expect("the request got no response")
     }
 
+    /// Sends one attempt.
     pub fn try_send(self) -> Result<Response> {
         // `block_on` would panic if the caller is inside another runtime.
         let (sender, receiver) = std::sync::mpsc::channel();

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 
 /// The time within which a healed cluster must converge.
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Polls `condition` until it holds. Fails if it returns an error or `timeout` passes.
 pub fn try_wait_until(

@@ -15,9 +15,8 @@ fn acknowledged_writes_survive_sigkill_of_their_origin_and_the_loss_of_its_disk(
     std::thread::scope(|scope| {
         let writer = scope.spawn(|| {
             for index in 0.. {
-                let Ok(response) = origin.build_put(&format!("m{index}"), "note").try_send() else {
-                    break;
-                };
+                let request = origin.build_put(&format!("m{index}"), "note");
+                let Ok(response) = request.try_send_with_retries() else { break };
                 response.expect_ok();
                 acknowledged_count.fetch_add(1, Ordering::Relaxed);
             }
@@ -54,10 +53,10 @@ fn partitioned_region_acknowledges_writes_and_converges_after_the_heal() {
     cluster.wait_until_converged();
 
     cluster.partition_network(&["r1"]);
-    inside.put_batch("early", 50).expect_ok();
+    inside.build_batch("early", 50).send_once().expect_ok();
     wait_until_unreachable(inside, 4);
-    inside.put_batch("late", 50).expect_ok();
-    outside.put_batch("outside", 50).expect_ok();
+    inside.build_batch("late", 50).send_once().expect_ok();
+    outside.build_batch("outside", 50).send_once().expect_ok();
     inside.send_empty("DELETE A/memories/shared").expect_ok();
     outside.build_put("shared", "later update").with_header("if-match", "*").send().expect_ok();
     let page = inside.send_empty("POST A/list").expect_ok();
@@ -80,8 +79,8 @@ fn lone_replica_refuses_writes_and_keeps_nothing_of_them() {
     cluster.partition_network(&["r1-1"]);
     wait_until_unreachable(replica, 2);
     let durable = replica.get_status()["durable"].take();
-    assert_error(&replica.build_put("refused", "note").send(), 503, "no_peer", "");
-    assert_error(&replica.build_erase("a").send(), 503, "no_peer", "");
+    assert_error(&replica.build_put("refused", "note").send_once(), 503, "no_peer", "");
+    assert_error(&replica.build_erase("a").send_once(), 503, "no_peer", "");
     assert_eq!(replica.get_status()["durable"], durable);
     assert_eq!(replica.get_text("acknowledged").unwrap(), "note");
 
@@ -96,7 +95,7 @@ fn lone_replica_refuses_writes_and_keeps_nothing_of_them() {
 fn unconfirmed_write_is_unknown_and_its_retry_is_never_refused() {
     let cluster = configure_cluster(1, 2).with_proxies().start().unwrap();
     let send_attempt =
-        || cluster["r1-1"].build_put("m", "note").with_header("idempotency-key", "k").send();
+        || cluster["r1-1"].build_put("m", "note").with_header("idempotency-key", "k").send_once();
     cluster.partition_network(&["r1-1"]);
     assert_error(&send_attempt(), 504, "replication_timeout", "");
     wait_until_unreachable(&cluster["r1-1"], 1);
@@ -113,7 +112,10 @@ fn token_gives_the_sessions_write_or_a_retryable_refusal() {
     let receipts = [cluster["r1-1"].put_text("m", "note"), cluster["r2-1"].put_text("n", "note")];
     let tokens = receipts.each_ref().map(|receipt| get_string(receipt, "token")).join(", ");
     let send_read = || {
-        cluster["r2-1"].build_route("GET A/memories/m").with_header("recall-token", &tokens).send()
+        cluster["r2-1"]
+            .build_route("GET A/memories/m")
+            .with_header("recall-token", &tokens)
+            .send_once()
     };
     assert_error(&send_read(), 503, "behind_token", "");
     cluster["r2-1"].build_put("o", "note").with_header("recall-token", &tokens).send().expect_ok();
@@ -125,13 +127,12 @@ fn token_gives_the_sessions_write_or_a_retryable_refusal() {
 #[test]
 fn region_durability_needs_another_region() {
     let cluster = configure_cluster(2, 2).with_proxies().start().unwrap();
-    let send_put = |id| {
-        cluster["r1-1"].build_put(id, "note").with_header("recall-durability", "region").send()
-    };
-    send_put("acknowledged").expect_ok();
+    let build_put =
+        |id| cluster["r1-1"].build_put(id, "note").with_header("recall-durability", "region");
+    build_put("acknowledged").send().expect_ok();
     cluster.partition_links("r1", "r2");
     wait_until_unreachable(&cluster["r1-1"], 2);
-    assert_error(&send_put("refused"), 503, "no_peer", "");
+    assert_error(&build_put("refused").send_once(), 503, "no_peer", "");
     cluster["r1-1"].kill();
     cluster["r1-2"].kill();
     assert_converged(&cluster, 1);
@@ -160,7 +161,7 @@ fn replica_that_is_catching_up_answers_only_health_and_status() {
     replica.send_empty("GET /healthz").expect_ok();
     assert_eq!(replica.get_status()["state"], "catching_up");
     for route in ["GET /readyz", "GET A/memories/m", "POST A/list", "DELETE A/memories/m"] {
-        assert_error(&replica.send_empty(route), 503, "catching_up", "");
+        assert_error(&replica.build_route(route).send_once(), 503, "catching_up", "");
     }
     assert!(replica.terminate().success());
 }

@@ -45,7 +45,7 @@ impl<'a> TenantClient<'a> {
 
     fn send_json(&self, route: &str, body: impl ToString) -> Response {
         let request = self.replica.build_route(&self.expand_route(route)).with_body(body);
-        request.with_header("authorization", &self.authorization).send()
+        request.with_header("authorization", &self.authorization).send_once()
     }
 
     /// Sends a batch that applies `operation` to the ids from 0 to `memory_count`.
@@ -296,7 +296,7 @@ fn unread_http2_streams_without_a_key_are_refused_beyond_their_share() {
     });
     // Half of the 2,176 streams that the budget allows, and the first stream of each connection.
     assert_eq!(connections.each_ref().map(|(_, count)| *count)[9..], [100, 99, 1]);
-    cluster["r1-1"].build_put("m", "note").with_http2().send().expect_ok();
+    cluster["r1-1"].build_put("m", "note").with_http2().send_once().expect_ok();
 }
 
 /// A proxy reports a reset stream as 500, which leaves the outcome of a write unknown.

@@ -137,7 +137,7 @@ fn a_revocation_survives_erasure_restarts_and_old_or_empty_disks() {
     cluster.partition_network(&["r1-3"]);
     third.start();
     wait_until_listening(third);
-    assert_error(&revoked.request_status(third), 503, "catching_up", "");
+    assert_error(&revoked.build_route(third, "GET /v1/status").send_once(), 503, "catching_up", "");
     cluster.heal_network();
     check_keys(third);
 

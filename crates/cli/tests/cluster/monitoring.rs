@@ -76,7 +76,7 @@ fn a_partition_and_its_heal_show_in_the_metrics_and_the_overview() {
     assert_eq!(get_metric(replica, "single_region_entries"), 5.0);
     assert_eq!(get_metric(replica, r#"peer_reachable{peer="r2-1",peer_region="r2"}"#), 0.0);
     let put = replica.build_put("m", "text").with_header("recall-durability", "region");
-    assert_error(&put.send(), 503, "no_peer", "");
+    assert_error(&put.send_once(), 503, "no_peer", "");
     assert_eq!(
         get_metric(replica, r#"request_errors_total{code="no_peer",outcome="refused"}"#),
         1.0

@@ -24,14 +24,14 @@ fn a_replica_that_cannot_apply_its_peers_entries_stops_answering() {
 
     current.put_text("m", "new");
     wait_until("the full replica fails /readyz", || !full.is_ready());
-    for response in [
-        key.build_route(full, "GET /v1/status").send(),
-        full.send_empty("GET A/memories/m"),
-        full.send_empty("POST A/list"),
-        full.send_json("POST A/search", json!({"text": "old"})),
-        full.send_json("POST /v1/backups", json!({})),
+    for request in [
+        key.build_route(full, "GET /v1/status"),
+        full.build_route("GET A/memories/m"),
+        full.build_route("POST A/list"),
+        full.build_route("POST A/search").with_body(json!({"text": "old"})),
+        full.build_route("POST /v1/backups").with_body(json!({})),
     ] {
-        assert_error(&response, 503, "catching_up", "could not apply their entries");
+        assert_error(&request.send_once(), 503, "catching_up", "could not apply their entries");
     }
     current.put_text("m", "newer");
 }

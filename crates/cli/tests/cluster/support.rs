@@ -40,15 +40,19 @@ pub trait ReplicaRequests {
         self.build_put(id, text).send().expect_ok()
     }
 
-    /// Puts the memories `PREFIX-0`, `PREFIX-1`, ... in one batch.
-    #[track_caller]
-    fn put_batch(&self, prefix: &str, memory_count: usize) -> Response {
+    /// Builds a batch that puts the memories `PREFIX-0`, `PREFIX-1`, ...
+    fn build_batch(&self, prefix: &str, memory_count: usize) -> Request {
         let build_put = |index| {
             let text = format!("note {index} about topic {}", index % 7);
             json!({"op": "put", "id": format!("{prefix}-{index}"), "text": text, "metadata": {"index": index}})
         };
         let operations: Value = (0..memory_count).map(build_put).collect();
-        self.send_json("POST A/batch", json!({"operations": operations}))
+        self.build_route("POST A/batch").with_body(json!({"operations": operations}))
+    }
+
+    #[track_caller]
+    fn put_batch(&self, prefix: &str, memory_count: usize) -> Response {
+        self.build_batch(prefix, memory_count).send()
     }
 
     fn build_erase(&self, assistant: &str) -> Request {

@@ -272,7 +272,8 @@ fn an_open_backup_is_unchanged_by_writes_and_closed_by_an_erasure() {
     assert!(response.text.contains("an erasure removed content"), "{}", response.text);
 
     let id = open_backup();
-    let statuses = [(); 8].map(|()| send_request(&cluster, "POST", "/v1/backups").status);
+    let request = cluster["r2-1"].build_request("POST", "/v1/backups");
+    let statuses = [(); 8].map(|()| request.clone().send_once().status);
     assert_eq!(statuses[6..], [200, 429]);
     send_request(&cluster, "POST", &format!("/v1/backups/{id}/close")).expect_ok();
     assert_eq!(read_page(&id).status, 404);

@@ -158,7 +158,7 @@ fn a_lost_delete_is_written_again_if_it_has_a_row_and_is_reported_otherwise() {
                 (&json!("delete"), &json!("m10"))
             );
             let request = cluster["r2-1"].build_request("GET", "/v1/assistants/ada/memories/m10");
-            assert_eq!(request.send().status, 503);
+            assert_eq!(request.send_once().status, 503);
         }
     }
 }

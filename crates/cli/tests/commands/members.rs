@@ -106,7 +106,7 @@ fn replacing_members_and_restarting_all_in_turn_fails_no_request() {
     run_line("cluster add r2-1 --region r3").expect_failure(1, "already exists");
     run_line("cluster remove r1-2 --mode force").expect_failure(1, "it is in contact");
     run_line("cluster remove r1-2").expect_success();
-    let refusal = drained.build_request("GET", "/v1/assistants").send();
+    let refusal = drained.build_request("GET", "/v1/assistants").send_once();
     assert!(refusal.status == 503 && refusal.text.contains("was removed"), "{}", refusal.text);
 
     dead.kill();
