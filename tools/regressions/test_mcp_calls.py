@@ -84,7 +84,8 @@ async def test_queued_calls_finish_after_the_end_of_the_input(tmp_path):
         request_ids = [host.start_call("add_memory", text="text") for _ in range(100)]
         host.close_input()
         for request_id in request_ids:
-            assert "content" in await host.receive_result(request_id)
+            result = await host.receive_result(request_id)
+            assert not result["isError"], result
 
 
 async def test_cancelled_write_is_not_sent_afterwards(tmp_path):
