@@ -4,18 +4,41 @@ import asyncio
 import contextlib
 import multiprocessing
 import signal
+import time
+from collections import Counter
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+from tools.blackbox.checks.report import MIN_SUCCESS_COUNT
 from tools.blackbox.harness.cluster import Cluster, ClusterOptions
 from tools.blackbox.harness.observer import observe_cluster
 from tools.blackbox.harness.transport import Endpoints, Transport
-from tools.blackbox.harness.workload import Workload, WorkloadOptions
-from tools.blackbox.recording import Recorder
+from tools.blackbox.harness.workload import READ_WEIGHTS, WRITE_WEIGHTS, Workload, WorkloadOptions
+from tools.blackbox.recording import Json, Recorder
 
 Schedule = Callable[[Cluster], Awaitable[None]]
+
+# On a slow machine the load outlasts the faults, until the history is long enough to be checked.
+MAX_EXTRA_LOAD_S = 30
+
+
+class CountingRecorder(Recorder):
+    """Also counts the successful requests of each kind."""
+
+    def __init__(self, directory: Path, writer_name: str) -> None:
+        super().__init__(directory, writer_name)
+        self._success_counts: Counter[str] = Counter()
+
+    def record_event(self, stream: str, event: Json) -> None:
+        super().record_event(stream, event)
+        if event.get("status") == 200:
+            self._success_counts[event.get("kind", "")] += 1
+
+    def has_enough_successes(self, client_count: int) -> bool:
+        counts = [self._success_counts[kind] for kind in READ_WEIGHTS | WRITE_WEIGHTS]
+        return all(counts) and sum(counts) * client_count >= MIN_SUCCESS_COUNT
 
 
 @dataclass(frozen=True)
@@ -40,7 +63,7 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
         cluster.url_listeners += [sender.send for _, sender in pipes]
         clients = []
         for index, (url_receiver, _) in enumerate(pipes):
-            recorder = Recorder(cluster.recorder.directory, f"client{index}")
+            recorder = CountingRecorder(cluster.recorder.directory, f"client{index}")
             arguments = (cluster.transport.endpoints, recorder, options, url_receiver)
             clients.append(context.Process(target=run_client, args=arguments, daemon=True))
             clients[-1].start()
@@ -56,9 +79,9 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
 
 
 def run_client(
-    endpoints: Endpoints, recorder: Recorder, options: RunOptions, url_receiver: Connection
+    endpoints: Endpoints, recorder: CountingRecorder, options: RunOptions, url_receiver: Connection
 ) -> None:
-    """Runs until the parent closes the pipe or exits."""
+    """Runs until the parent has closed the pipe or exited, and enough requests have succeeded."""
 
     async def run_workload() -> None:
         transport = Transport(endpoints)
@@ -67,6 +90,11 @@ def run_client(
             with contextlib.suppress(EOFError):
                 while True:
                     workload.set_members(await asyncio.to_thread(url_receiver.recv))
+            deadline = time.monotonic() + MAX_EXTRA_LOAD_S
+            while time.monotonic() < deadline and not recorder.has_enough_successes(
+                options.client_count
+            ):
+                await asyncio.sleep(0.1)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     with contextlib.closing(recorder):
