@@ -69,4 +69,5 @@ fn the_link_of_the_only_source_is_closed_after_repeated_stalls() {
     assert!(cluster.put_memory(0, "drink", "tea").is_err());
     cluster.run_for(15 * SECOND);
     assert!(get_count("closing the link of a stalled source") > 0);
+    cluster.check_recovery();
 }
