@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import http.server
 import inspect
 import json
@@ -61,6 +62,16 @@ def test_token_is_handed_to_a_process_in_another_region(tls_cluster, assistant):
     assert subprocess.check_output(command, text=True) == "text\n"
 
 
+def assert_unavailable(call_with_timeout, message):
+    """A call lasts for its whole timeout, which grows until a connection attempt ends within it."""
+    for timeout in (0.3, 1, 4, 16):
+        with pytest.raises(UnavailableError) as raised:
+            call_with_timeout(timeout)
+        if message in str(raised.value):
+            break
+    assert message in str(raised.value)
+
+
 def test_certificate_must_come_from_the_given_authority(tls_cluster, cluster, client_type, resolve):
     def get_memory(ca_file, timeout):
         url, key = tls_cluster.urls["r1-1"], tls_cluster.read_key()
@@ -68,16 +79,18 @@ def test_certificate_must_come_from_the_given_authority(tls_cluster, cluster, cl
 
     assert get_memory(tls_cluster.directory / "ca.crt", timeout=60) is None
     for ca_file in (None, cluster.directory / "ca.crt"):
-        with pytest.raises(UnavailableError, match="cannot connect"):
-            get_memory(ca_file, timeout=0.5)
+        assert_unavailable(functools.partial(get_memory, ca_file), "cannot connect")
 
 
 def test_write_that_reaches_no_replica_is_refused(client_type, resolve):
     with socket.socket() as closed_socket:
         closed_socket.bind(("127.0.0.1", 0))
         url = f"http://127.0.0.1:{closed_socket.getsockname()[1]}"
-        with pytest.raises(UnavailableError, match=f"cannot connect to {url}"):
-            resolve(client_type(url, "key", timeout=0.3).add_memory("a", "text"))
+
+        def add_memory(timeout):
+            resolve(client_type(url, "key", timeout=timeout).add_memory("a", "text"))
+
+        assert_unavailable(add_memory, f"cannot connect to {url}")
 
 
 def test_write_fails_over_from_a_paused_region(tls_cluster, client_type, resolve, assistant):
