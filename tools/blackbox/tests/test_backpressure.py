@@ -5,6 +5,7 @@ import statistics
 import time
 from collections import defaultdict
 
+from tools.blackbox.recording import Outcome, classify_outcome
 from tools.blackbox.tests.scenario import (
     KIB,
     MIB,
@@ -51,7 +52,8 @@ async def test_writes_are_delayed_before_index_backlog(tmp_path):
         async def send_put():
             backlog = (await cluster.wait_until_ready(replica))["index"]["backlog"]
             event = await session.send_attempt(create_put("a", "x" * 4 * KIB), replica.name, {})
-            if get_code(event) == "ok":
+            # Every put that raises the backlog is measured, so that no tenth lacks a sample.
+            if classify_outcome(event["status"], event["response"]) is not Outcome.REFUSED:
                 latencies_ms[int(10 * backlog) / 10].append(get_latency_ms(event))
             return event
 
