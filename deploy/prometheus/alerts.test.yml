@@ -97,13 +97,18 @@ tests:
             exp_annotations:
               summary: A certificate expires within 21 days. Peers and clients then cannot connect.
 
-  - name: memory fires at twice the budget, and not for the fixed part of a small replica
+  - name: memory fires at twice the budget, and not for the fixed part of a small replica or for a default cache
     interval: 1m
     input_series:
       - { series: 'process_resident_memory_bytes{instance="bad"}', values: "2147483648x6" }
       - { series: 'recallstore_memory_budget_bytes{instance="bad"}', values: "1073741824x6" }
       - { series: 'process_resident_memory_bytes{instance="small"}', values: "100000000x6" }
       - { series: 'recallstore_memory_budget_bytes{instance="small"}', values: "16777216x6" }
+      - { series: 'recallstore_cache_bytes{instance="bad"}', values: "700000000x6" }
+      - { series: 'recallstore_cache_bytes{instance="small"}', values: "0x6" }
+      - { series: 'process_resident_memory_bytes{instance="default"}', values: "1850000000x6" }
+      - { series: 'recallstore_memory_budget_bytes{instance="default"}', values: "1023410176x6" }
+      - { series: 'recallstore_cache_bytes{instance="default"}', values: "1500000000x6" }
     alert_rule_test:
       - alertname: RecallstoreMemoryAboveBudget
         eval_time: 6m

@@ -45,7 +45,11 @@ groups:
           summary: A certificate expires within 21 days. Peers and clients then cannot connect.
 
       - alert: RecallstoreMemoryAboveBudget
-        expr: process_resident_memory_bytes > 1.5 * recallstore_memory_budget_bytes + 96 * 2 ^ 20
+        # Unless memory_budget_mb is set, the cache may grow beyond its two thirds of the budget.
+        expr: >-
+          process_resident_memory_bytes
+          - clamp_min(recallstore_cache_bytes - recallstore_memory_budget_bytes * 2 / 3, 0)
+          > 1.5 * recallstore_memory_budget_bytes + 96 * 2 ^ 20
         for: 5m
         labels: { severity: warning }
         annotations:
