@@ -27,12 +27,26 @@ async def wait_for_entry(cluster, replica, receipt):
     await cluster.wait_for_status(replica, "entry", has_entry)
 
 
+async def send_read(client, replica, *request):
+    """Returns a success or a 503, and repeats the read after an overload."""
+    response = None
+
+    async def is_admitted():
+        nonlocal response
+        response = await client.send_once(replica, *request)
+        return response.code != "overloaded"
+
+    await client.cluster.wait_until("admission of a read", is_admitted)
+    assert response.status in (200, 503), response
+    return response
+
+
 async def assert_texts_are_equal(client, replica):
-    response = await client.send_once(replica, "POST", "list", {})
-    if not response.is_retryable:
+    response = await send_read(client, replica, "POST", "list", {})
+    if response.status == 200:
         assert len({memory["text"] for memory in response.body["memories"]}) == 1
-    traces = [await client.send_once(replica, "GET", f"memories/{each}/trace") for each in "ab"]
-    texts = [each.body["current"]["text"] for each in traces if not each.is_retryable]
+    traces = [await send_read(client, replica, "GET", f"memories/{each}/trace") for each in "ab"]
+    texts = [each.body["current"]["text"] for each in traces if each.status == 200]
     assert texts != ["new", "old"]
 
 
