@@ -159,7 +159,7 @@ def report_created_at_of_a_later_add_attempt(history):
     operations = [create_operation("add", "y", 40)]
     history.add_write("earlier", "add", operations, key="repeated")
     history.add_write("later", "add", operations, SECOND, key="repeated", session="other")
-    history.add_patch("update", history.commits["later"][0], FIRST, session="other")
+    history.add_patch("update", history.commits["later"][0], SECOND, session="other")
     history.add_read("repeated", "get", {"id": "y"}, history.create_memory("update"))
 
 
