@@ -13,9 +13,14 @@ pub fn check_served_entry(simulation: &Simulation, entry: Entry<'_>) {
         (written.origin(), written.version(), written.assistant(), written.id())
             == (entry.origin(), entry.version(), entry.assistant(), entry.id())
     };
+    // An update of a repeated add is served with the date of the earliest attempt, which S1 checks.
+    let differs_only_in_date = |written: Entry<'_>| {
+        written.to_owned_entry().with_attempt_date(entry.created_at()).as_entry() == entry
+    };
+    let written = simulation.model.find_entry(entry.version().entry_id());
     let is_written = match entry.iter_source_versions().count() {
-        1 => is_known_form(simulation, entry),
-        _ => simulation.model.find_entry(entry.version().entry_id()).is_some_and(has_same_header),
+        1 => is_known_form(simulation, entry) || written.is_some_and(differs_only_in_date),
+        _ => written.is_some_and(has_same_header),
     };
     require!("S6", is_written, "the served bytes of {entry:?} were never written");
 }
