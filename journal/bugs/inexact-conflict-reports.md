@@ -12,6 +12,6 @@
 
 **Cost.** The counter reads the history of a memory with a new conflict twice.
 
-**Open.** The report of an id's first import omits `text` after an update of its embedding. The counter keeps undecided conflicts only in RAM, so it misses one that is decided after a restart. Losses to a repair are not reported, compaction can end a report early, and an entry stores only 1,024 parents. No fix of these was attempted.
+**Open.** Such a late delete still has `superseded`. The report of an id's first import omits `text` after an update of its embedding. The counter keeps undecided conflicts only in RAM, so it misses one that is decided after a restart. Losses to a repair are not reported, compaction can end a report early, and an entry stores only 1,024 parents. No fix of these was attempted.
 
 **Tests.** `tools/regressions/test_conflict_reports.py`, and `test_kept_update_that_a_late_delete_removes_is_named_as_the_loser` in `test_late_writes.py`. Both checkers now require the report of an erased write after a later put, and the simulator refuses an erased late put as a winner.

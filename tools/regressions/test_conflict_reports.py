@@ -41,6 +41,18 @@ async def test_late_put_is_not_reported_as_winner(module_cluster):
         assert get_entry_id(late_put) not in winners
 
 
+@mark_known_issue("a late delete counts as superseded by a put that is erased")
+async def test_late_delete_of_erased_put_is_superseded_only_with_a_report(module_cluster):
+    client, replica = ApiClient(module_cluster, "late-delete"), module_cluster.replicas[0]
+    delete_key, put_key = [await client.create_timestamped_key(replica) for _ in range(2)]
+    await client.erase_assistant(replica)
+    await client.put_memory(replica, "drink", "tea", idempotency_key=put_key)
+    delete = await client.delete_memory(replica, "drink", idempotency_key=delete_key)
+    losers = [get_entry_id(each["lost"]) for each in await list_conflicts(client, replica)]
+    with check_promise():
+        assert delete.get("superseded", False) == (get_entry_id(delete) in losers)
+
+
 async def test_report_of_erased_write_outlasts_later_put(module_cluster):
     client, (eraser, writer) = ApiClient(module_cluster, "erased"), module_cluster.replicas[::2]
     async with partition_regions(module_cluster):
