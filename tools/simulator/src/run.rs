@@ -52,6 +52,8 @@ fn simulate_seed(seed: u64) -> Report {
     if simulation.rng.draw_percent(20) {
         simulation.destroy_random_entry();
     }
+    // A requested purge waits for the acceptance of a loss through read errors.
+    simulation.accept_losses(|_| true);
     checkers::check_erasure_deadline(simulation);
     if simulation.rng.draw_percent(30) {
         simulation.check_full_compaction();

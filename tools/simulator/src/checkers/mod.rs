@@ -389,7 +389,7 @@ impl Simulation {
         self.wait_for_convergence();
         w4_availability::check_writes_after_heal(self, self.list_nodes());
         self.wait_for_convergence();
-        self.accept_lost_removals();
+        self.accept_blocking_losses();
         for node in self.list_nodes() {
             m1_agreement::check_final_members(self, node);
             w1_durability::check_final_state(self, node);

@@ -69,7 +69,9 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
             ("W5", "still takes a peer's disk for full".to_owned())
         } else if status.rebuild.is_some() {
             ("S4", "has not finished its rebuild".to_owned())
-        } else if simulation.get_process(node).compaction_request.is_some() {
+        } else if simulation.get_process(node).compaction_request.is_some()
+            && !simulation.is_awaiting_acceptance(node)
+        {
             ("E2", format!("has not finished its compaction: {:?}", status.compaction))
         } else if simulation.now < simulation.get_process(node).pause_ends_at + STALL_DRAIN_DURATION
         {

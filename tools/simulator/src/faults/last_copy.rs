@@ -40,8 +40,6 @@ impl Simulation {
         let fault =
             LastCopyFault { corruption, wipes_others: self.rng.bool(), restarts: self.rng.bool() };
         self.destroy_entry(node, id, fault);
-        // A requested purge waits for the acceptance of a loss through read errors.
-        self.accept_losses(|_| true);
     }
 
     /// Destroys every copy of entry `id` in a converged cluster, and checks the recovery. Returns the
@@ -65,10 +63,22 @@ impl Simulation {
         lost_entry_count
     }
 
-    /// Accepts the losses for which reads are refused.
-    pub(crate) fn accept_lost_removals(&mut self) {
+    /// Whether `node` has a quarantined file that only an operator's acceptance removes.
+    pub(crate) fn is_awaiting_acceptance(&self, node: usize) -> bool {
+        self.get_replica(node).get_status().lost_entry_count > 0
+            && self
+                .list_files(node, Directory::Log)
+                .iter()
+                .any(|name| name.ends_with(".quarantine"))
+    }
+
+    /// Accepts the losses for which reads are refused, or a requested purge waits.
+    pub(crate) fn accept_blocking_losses(&mut self) {
+        let has_waiting_purge =
+            self.list_nodes().any(|node| self.get_process(node).compaction_request.is_some());
         self.accept_losses(|loss| {
-            loss.is_superseder_lost
+            has_waiting_purge
+                || loss.is_superseder_lost
                 || loss.operation.as_ref().is_some_and(LostOperation::is_removal)
         });
     }
