@@ -24,7 +24,7 @@ pub struct ExpectedAnswer<'a> {
 pub fn check_answer(promise: &str, read: &Read, answer: &Answer, expected: &ExpectedAnswer<'_>) {
     let Read { node, query, .. } = read;
     let matches_memory = |(entry, memory): (&OwnedEntry, &Memory<'_>)| {
-        if memory.is_merged() {
+        if memory.is_merged() || memory.has_earlier_attempt() {
             get_entry_id(entry.as_entry()) == memory.winner.get_id()
                 && memory.merge_fields().matches_entry(entry.as_entry())
         } else {
