@@ -43,7 +43,9 @@ pub async fn run_mcp(McpArguments { assistant, client }: McpArguments) -> Result
     let (session, call_lock) = (client.create_session()?, Arc::new(Mutex::new(())));
     let server = MemoryServer { assistant, session, call_lock: Arc::clone(&call_lock) };
     let (request_writer, request_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
-    let (response_writer, response_reader) = tokio::io::duplex(PIPE_BUFFER_BYTES);
+    // `rmcp` must never wait for a slow host: after the end of its input, it discards the responses
+    // that it cannot write within a few seconds.
+    let (response_writer, response_reader) = tokio::io::duplex(usize::MAX);
     tokio::spawn(transport::forward_requests(request_writer));
     // `rmcp` cancels the queued calls a few seconds after the end of its input.
     let request_reader = transport::delay_end_of_input(request_reader, async move {
