@@ -3,7 +3,6 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-use std::iter::zip;
 
 use serde::de::{Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::Value;
@@ -92,31 +91,36 @@ pub(crate) fn join_members<'a>(members: impl Iterator<Item = (String, &'a str)>)
 
 /// Whether two validated objects have the same values, whatever their key order and spacing.
 pub fn is_equal_metadata(left: &str, right: &str) -> bool {
-    // A write without metadata stores an empty string.
-    let [left, right] = [left, right].map(|json| if json.is_empty() { "{}" } else { json.trim() });
-    is_equal_json(left, right)
+    left == right || normalize_metadata(left) == normalize_metadata(right)
 }
 
-/// Compares integers by their text, because a `Value` rounds those beyond 64 bits.
-fn is_equal_json(left: &str, right: &str) -> bool {
-    let pair = [left, right];
-    let is_integer = |json: &str| json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit());
-    match pair.map(|json| json.bytes().next()) {
-        _ if left == right => true,
-        [Some(b'{'), Some(b'{')] => {
-            let [left, right] = pair.map(|json| BTreeMap::from_iter(split_members(json)));
-            left.keys().eq(right.keys())
-                && zip(left.values(), right.values())
-                    .all(|(left, right)| is_equal_json(left, right))
+/// Returns a text that is the same for all encodings of the validated object `json`.
+pub fn normalize_metadata(json: &str) -> String {
+    // A write without metadata stores an empty string.
+    normalize_json(if json.is_empty() { "{}" } else { json.trim() })
+}
+
+/// Keeps the text of integers, because a `Value` rounds those beyond 64 bits.
+fn normalize_json(json: &str) -> String {
+    match json.bytes().next() {
+        Some(b'{') => {
+            let members: BTreeMap<String, String> = (split_members(json).into_iter())
+                .map(|(key, value)| (key, normalize_json(value)))
+                .collect();
+            join_members(members.iter().map(|(key, value)| (key.clone(), value.as_str())))
         }
-        [Some(b'['), Some(b'[')] => {
-            let [left, right]: [Vec<&RawValue>; 2] =
-                pair.map(|json| serde_json::from_str(json).unwrap_or_default());
-            left.len() == right.len()
-                && zip(left, right).all(|(left, right)| is_equal_json(left.get(), right.get()))
+        Some(b'[') => {
+            let elements: Vec<&RawValue> = serde_json::from_str(json).unwrap_or_default();
+            let elements = elements.into_iter().map(|element| normalize_json(element.get()));
+            format!("[{}]", Vec::from_iter(elements).join(","))
         }
-        _ if is_integer(left) || is_integer(right) => false,
-        _ => matches!(pair.map(str::parse::<Value>), [Ok(left), Ok(right)] if left == right),
+        _ if json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()) => json.to_owned(),
+        _ => match json.parse::<Value>() {
+            // A negative zero equals zero.
+            Ok(value) if value.as_f64() == Some(0.0) => "0.0".to_owned(),
+            Ok(value) => value.to_string(),
+            Err(_) => json.to_owned(),
+        },
     }
 }
 

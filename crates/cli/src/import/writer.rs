@@ -9,6 +9,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use recallstore_client::api::{Embedding, ImportOutcome, ImportRequest, ImportedMemory, Memory};
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::ErrorCode;
+use recallstore_model::metadata::normalize_metadata;
 use recallstore_vector::embed_text;
 use tokio::sync::Mutex;
 
@@ -203,7 +204,7 @@ fn is_embedding_mismatch(error: &anyhow::Error) -> bool {
 }
 
 fn hash_line(memory: &ImportedMemory) -> VersionHash {
-    let metadata = memory.metadata.as_ref().map_or("{}", |json| json.get());
+    let metadata = normalize_metadata(memory.metadata.as_ref().map_or("{}", |json| json.get()));
     let embedding: &[u8] = match &memory.embedding {
         Some(Some(Embedding(values))) => bytemuck::cast_slice(values),
         Some(None) => &[],
@@ -214,7 +215,8 @@ fn hash_line(memory: &ImportedMemory) -> VersionHash {
 
 /// Whether `stored`, which includes its embedding, is what the line with `version` has written.
 fn has_version(stored: &Memory<'_>, version: VersionHash) -> bool {
-    let (text, metadata) = (stored.text.as_bytes(), stored.metadata.get().as_bytes());
+    let metadata = normalize_metadata(stored.metadata.get());
+    let (text, metadata) = (stored.text.as_bytes(), metadata.as_bytes());
     let matches_with = |embedding| VersionHash::new([text, metadata, embedding]) == version;
     match stored.embedding.as_ref().and_then(Option::as_deref) {
         None => matches_with(&[]),
