@@ -8,7 +8,7 @@ use recallstore_client::api::{
     BatchOperation, BatchOperationKind, BatchRequest, DeleteMatchingRequest, Embedding, MemoryBody,
     Receipt,
 };
-use recallstore_client::{Durability, Error, Session, WriteOptions};
+use recallstore_client::{Durability, Error, SessionToken, WriteOptions};
 use recallstore_model::TimestampedKey;
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -158,7 +158,9 @@ pub async fn run_delete(arguments: DeleteArguments) -> Result<()> {
     let session = write.client.create_session()?;
     let result = match (id, filter, all) {
         (Some(id), ..) => session.delete_memory(&assistant, &id, write.to_options()).await,
-        (_, Some(filter), _) => return delete_matches(&session, &assistant, filter, &write).await,
+        (_, Some(filter), _) => {
+            return delete_matches(&session.token().export(), &assistant, filter, &write).await;
+        }
         (.., true) => session.erase_assistant(&assistant, write.to_options()).await,
         _ => unreachable!("the selection group is required"),
     };
@@ -172,26 +174,44 @@ pub async fn print_idempotency_key(client: ClientArguments) -> Result<()> {
 
 /// Repeats the request, which deletes at most 10,000 memories, until no match is left.
 async fn delete_matches(
-    session: &Session,
+    original_token: &str,
     assistant: &str,
     filter: Box<RawValue>,
     write: &WriteArguments,
 ) -> Result<()> {
     let request = DeleteMatchingRequest { filter };
     let (mut key, mut deleted_count) = (write.idempotency_key.clone(), 0);
+    let client = write.client.create_client()?;
+    let resume_session =
+        |text: &str| SessionToken::import(text).map(|token| client.resume_session(token));
+    let mut token = original_token.to_owned();
     let mut response = loop {
         let options = WriteOptions { idempotency_key: key.as_deref(), ..write.to_options() };
-        let response = (session.delete_matching(assistant, &request, options).await)
+        // A replica refuses a key whose timestamp the token of an earlier round covers.
+        let sent_token = if key.is_some() { original_token } else { token.as_str() };
+        let send_round = async {
+            let session = resume_session(sent_token)?;
+            let mut response = session.delete_matching(assistant, &request, options).await?;
+            deleted_count += response.deleted_count;
+            if sent_token != token {
+                // Only a replica can merge tokens, and every API key may make this request.
+                let session = resume_session(&format!("{token},{}", response.read.token))?;
+                response.read.token = session.list_assistants(assistant, None).await?.read.token;
+            }
+            Ok::<_, Error>(response)
+        };
+        let result = send_round.await;
+        let response = result
             .inspect_err(|error| print_unknown_outcome(error, &write.client))
             .map_err(anyhow::Error::from)
             .map_err(|error| match deleted_count {
                 0 => error.context("failed after 0 deletes"),
                 _ => error.context(PartialWrite(format!("failed after {deleted_count} deletes"))),
             })?;
-        deleted_count += response.deleted_count;
         if !response.has_more || key.is_some() && response.deleted_count == 0 {
             break response;
         }
+        token = response.read.token;
         // A suffix keeps the key's timestamp, so no round deletes what was written since then.
         key = write.idempotency_key.as_ref().map(|key| format!("{key}.{deleted_count}"));
     };
