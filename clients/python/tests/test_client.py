@@ -83,7 +83,7 @@ def test_bulk_writes_and_the_three_kinds_of_embedding(client, assistant):
 @without_proxies
 def test_embedding_is_sent_as_base64(client, assistant, sent_attempts, embedding):
     client.put_memory(assistant, "m", "text", embedding=embedding)
-    encoded = json.loads(sent_attempts[-1].body)["embedding"]
+    encoded = json.loads(sent_attempts[-1].body)["operations"][0]["embedding"]
     assert np.frombuffer(base64.b64decode(encoded), "<f4").tolist() == VECTOR
     assert client.get_memory(assistant, "m", include_embedding=True).embedding == VECTOR
 

@@ -101,7 +101,7 @@ class Simulation:
             "retryable": name in IN_DOUBT + REFUSALS,
         }
         status, body = (
-            (200, RECEIPT | {"receipts": []}) if name == "ok" else (503, {"error": error})
+            (200, RECEIPT | {"receipts": [RECEIPT]}) if name == "ok" else (503, {"error": error})
         )
         if name == "invalid_timestamp":
             status = 409

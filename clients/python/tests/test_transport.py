@@ -32,8 +32,10 @@ class Handler(http.server.BaseHTTPRequestHandler):
                 time.sleep(0.1)
             self.wfile.write(body)
 
-    def do_DELETE(self):
-        self.send_error(int(self.path.rpartition("/")[2]))
+    def do_POST(self):
+        """The id of the batch's operation is the status."""
+        batch = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        self.send_error(int(batch["operations"][0]["id"]))
 
 
 @pytest.fixture

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
-    AssistantSelection, AssistantsResponse, BatchOperationKind, BatchRequest, BatchResponse,
-    ConflictsResponse, DeleteMatchingRequest, DeleteMatchingResponse, EraseRequest, GetResponse,
-    ImportRequest, ImportResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch, Receipt,
-    SearchRequest, SearchResponse, TraceResponse,
+    AssistantSelection, AssistantsResponse, BatchOperation, BatchOperationKind, BatchRequest,
+    BatchResponse, ConflictsResponse, DeleteMatchingRequest, DeleteMatchingResponse, EraseRequest,
+    GetResponse, ImportRequest, ImportResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch,
+    Receipt, SearchRequest, SearchResponse, TraceResponse,
 };
 use recallstore_model::{EntityTag, ErrorCode, choose_request_timestamp, limits};
 use serde::de::DeserializeOwned;
@@ -75,11 +75,17 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_memory_request(Method::PUT, assistant, id)?;
-        let put_ids = vec![id.to_owned()];
-        let request = request
-            .with_write_set(WriteSet { put_ids, ..WriteSet::for_replacement(assistant, id) });
-        self.send_request(request.with_body(memory)?.into_write(options)?).await
+        let MemoryBody { text, metadata, embedding, created_at, updated_at } = memory.clone();
+        let operation = BatchOperation {
+            op: BatchOperationKind::Put,
+            text: Some(text),
+            metadata,
+            embedding,
+            created_at,
+            updated_at,
+            ..BatchOperation::default()
+        };
+        self.send_operation(assistant, id, operation, options).await
     }
 
     /// Replaces an existing memory. Unlike a put, it loses to a concurrent delete.
@@ -132,10 +138,25 @@ impl Session {
         id: &str,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let request = build_memory_request(Method::DELETE, assistant, id)?;
-        let write_set = WriteSet { has_delete: true, ..WriteSet::for_replacement(assistant, id) };
-        let request = request.with_write_set(write_set);
-        self.send_request(request.into_write(options)?).await
+        let operation =
+            BatchOperation { op: BatchOperationKind::Delete, ..BatchOperation::default() };
+        self.send_operation(assistant, id, operation, options).await
+    }
+
+    /// Sends a batch of one, which is a POST. A proxy may repeat a PUT or DELETE on another replica,
+    /// whose refusal would hide that the first one has committed it.
+    async fn send_operation(
+        &self,
+        assistant: &str,
+        id: &str,
+        operation: BatchOperation,
+        options: WriteOptions<'_>,
+    ) -> Result<Receipt<'static>, Error> {
+        limits::check_id(id).map_err(Error::from_limit)?;
+        let operations = vec![BatchOperation { id: Some(id.to_owned()), ..operation }];
+        let SingleOperationResponse { receipts: [receipt], .. } =
+            self.send_batch(assistant, &BatchRequest { operations }, options).await?;
+        Ok(receipt)
     }
 
     /// Applies the operations atomically, in order.
@@ -145,6 +166,15 @@ impl Session {
         batch: &BatchRequest,
         options: WriteOptions<'_>,
     ) -> Result<BatchResponse<'static>, Error> {
+        self.send_batch(assistant, batch, options).await
+    }
+
+    async fn send_batch<T: SessionResponse>(
+        &self,
+        assistant: &str,
+        batch: &BatchRequest,
+        options: WriteOptions<'_>,
+    ) -> Result<T, Error> {
         let mut write_set = WriteSet::new(assistant);
         for operation in &batch.operations {
             write_set.has_delete |= matches!(operation.op, BatchOperationKind::Delete);
@@ -185,7 +215,8 @@ impl Session {
         selection: &DeleteMatchingRequest,
         options: WriteOptions<'_>,
     ) -> Result<DeleteMatchingResponse, Error> {
-        let request = build_assistant_request(assistant, "/delete")?;
+        let request = build_assistant_request(assistant, "/delete")?
+            .with_write_set(WriteSet { is_filter_delete: true, ..WriteSet::new(assistant) });
         let request = request.with_body(selection)?.mark_long_if(true).require_new_time_sample();
         self.send_request(request.into_write(options)?).await
     }
@@ -343,10 +374,10 @@ impl Session {
         let writes = &self.client.cluster.unresolved_writes;
         let find_write = || writes.lock().find_write(request);
         while let Some(write) = find_write() {
-            if write.request.write_set.has_delete {
+            if !write.is_repeatable() {
                 return Err(Error::InvalidArgument(format!(
-                    "the update was not sent, because a batch with a put of its id has an unknown \
-                     outcome; repeat that batch with idempotency key {:?}, or put the memory again",
+                    "the update was not sent, because a write with a put of its id has an unknown \
+                     outcome; repeat that write with idempotency key {:?}, or put the memory again",
                     write.request.get_key()
                 )));
             }
@@ -377,6 +408,12 @@ impl Session {
 /// The field that the responses of all writes share.
 #[derive(serde::Deserialize)]
 struct WriteResponse {
+    token: String,
+}
+
+#[derive(serde::Deserialize)]
+struct SingleOperationResponse {
+    receipts: [Receipt<'static>; 1],
     token: String,
 }
 
@@ -422,6 +459,7 @@ macro_rules! implement_session_response {
 implement_session_response! {
     Receipt<'static> => token,
     BatchResponse<'static> => token,
+    SingleOperationResponse => token,
     DeleteMatchingResponse => read.token,
     GetResponse<'static> => read.token,
     TraceResponse<'static> => read.token,

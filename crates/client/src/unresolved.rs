@@ -3,10 +3,12 @@
 //! Such an attempt starts a generation of its id, which overrides every update of the previous one,
 //! even a later update. So the client repeats the write before it updates that id.
 //! It never repeats a delete, which would remove the updates that others have made since. So if the
-//! put shares its batch with a delete, the update fails instead.
+//! put shares its batch with a delete, the update fails instead. It also fails after a delete by
+//! filter, since the repeat could create a match.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -30,16 +32,13 @@ pub(crate) struct WriteSet {
     pub put_ids: Vec<String>,
     pub updated_ids: Vec<String>,
     pub is_erase: bool,
+    pub is_filter_delete: bool,
     pub has_delete: bool,
 }
 
 impl WriteSet {
     pub fn new(assistant: &str) -> Self {
         Self { assistant: assistant.to_owned(), ..Self::default() }
-    }
-
-    pub fn for_replacement(assistant: &str, id: &str) -> Self {
-        Self { replaced_ids: vec![id.to_owned()], ..Self::new(assistant) }
     }
 
     pub fn for_update(assistant: &str, id: &str) -> Self {
@@ -51,9 +50,14 @@ pub(crate) struct UnresolvedWrite {
     pub request: Request,
     timestamp: Timestamp,
     recorded_at: Instant,
+    precedes_filter_delete: AtomicBool,
 }
 
 impl UnresolvedWrite {
+    pub fn is_repeatable(&self) -> bool {
+        !self.request.write_set.has_delete && !self.precedes_filter_delete.load(Ordering::Relaxed)
+    }
+
     fn count_bytes(&self) -> usize {
         self.request.body.len() + OVERHEAD_BYTES
     }
@@ -83,8 +87,12 @@ impl UnresolvedWrites {
 
     fn record_write(&mut self, request: &Request) {
         let (timestamp, recorded_at) = (request.get_key_timestamp(), Instant::now());
-        let write =
-            Arc::new(UnresolvedWrite { request: request.to_repeat(), timestamp, recorded_at });
+        let write = Arc::new(UnresolvedWrite {
+            request: request.to_repeat(),
+            timestamp,
+            recorded_at,
+            precedes_filter_delete: AtomicBool::new(false),
+        });
         let by_id = self.latest.entry(request.write_set.assistant.clone()).or_default();
         for id in &request.write_set.put_ids {
             if by_id.get(id).is_none_or(|other| other.timestamp <= timestamp) {
@@ -94,6 +102,12 @@ impl UnresolvedWrites {
         self.byte_count += write.count_bytes();
         self.expiry_queue.push_back(write);
         self.evict_writes();
+    }
+
+    fn record_filter_delete(&self, assistant: &str) {
+        for write in self.latest.get(assistant).into_iter().flat_map(HashMap::values) {
+            write.precedes_filter_delete.store(true, Ordering::Relaxed);
+        }
     }
 
     fn evict_writes(&mut self) {
@@ -153,6 +167,9 @@ impl Drop for OutcomeGuard<'_> {
             self.writes.lock().remove_matches(write_set, |write| write.timestamp <= timestamp);
         } else if !write_set.put_ids.is_empty() && self.request.is_in_doubt() {
             self.writes.lock().record_write(self.request);
+        } else if write_set.is_filter_delete && (self.is_acknowledged || self.request.is_in_doubt())
+        {
+            self.writes.lock().record_filter_delete(&write_set.assistant);
         }
     }
 }

@@ -5,9 +5,10 @@ writes that were made after the cancellation.
 """
 
 import asyncio
+import contextlib
 import functools
 import threading
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterator
 from contextvars import ContextVar
 from typing import Any, ParamSpec
 
@@ -15,7 +16,14 @@ from recallstore._steps import T
 
 P = ParamSpec("P")
 
-cancellation_events: ContextVar[tuple[threading.Event, ...]] = ContextVar(
+
+class CancellationEvent(threading.Event):
+    def __init__(self) -> None:
+        super().__init__()
+        self.callbacks: list[Callable[[], None]] = []
+
+
+cancellation_events: ContextVar[tuple[CancellationEvent, ...]] = ContextVar(
     "cancellation_events", default=()
 )
 
@@ -27,17 +35,32 @@ def propagate_cancellation(
 
     @functools.wraps(function)
     async def run_call(*args: P.args, **kwargs: P.kwargs) -> T:
-        event = threading.Event()
+        event = CancellationEvent()
         context_token = cancellation_events.set((*cancellation_events.get(), event))
         try:
             return await function(*args, **kwargs)
         except asyncio.CancelledError:
             event.set()
+            for callback in event.callbacks.copy():
+                callback()
             raise
         finally:
             cancellation_events.reset(context_token)
 
     return run_call
+
+
+@contextlib.contextmanager
+def call_on_cancellation(callback: Callable[[], None]) -> Iterator[None]:
+    """Runs `callback` before a cancelled coroutine ends, while this thread may still be blocked."""
+    events = cancellation_events.get()
+    for event in events:
+        event.callbacks.append(callback)
+    try:
+        yield
+    finally:
+        for event in events:
+            event.callbacks.remove(callback)
 
 
 def raise_if_cancelled() -> None:

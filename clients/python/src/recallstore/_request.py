@@ -32,7 +32,10 @@ class Request(msgspec.Struct):
     put_ids: Sequence[str] = ()
     updated_ids: Sequence[str] = ()
     is_erase: bool = False
+    is_filter_delete: bool = False
     has_delete: bool = False
+    is_recorded: bool = False
+    """Whether it has been recorded as an unresolved write."""
     min_watermark: dict[str, int] | None = None
     """A successful response without one of these entries counts as a refusal."""
 

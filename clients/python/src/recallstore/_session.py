@@ -9,6 +9,7 @@ from typing import Any, Generic, Literal, Unpack
 import msgspec
 from msgspec import UNSET, UnsetType
 
+from recallstore._cancellation import call_on_cancellation
 from recallstore._dispatch import Dispatcher
 from recallstore._endpoint import UNAVAILABLE
 from recallstore._errors import (
@@ -20,6 +21,7 @@ from recallstore._errors import (
 from recallstore._inputs import (
     Add,
     BatchOperation,
+    Delete,
     Durability,
     Embedding,
     JsonObject,
@@ -52,7 +54,7 @@ from recallstore._responses import (
 )
 from recallstore._retry import WriteAttempts, generate_key
 from recallstore._steps import Steps, T, Wait
-from recallstore._targets import build_target
+from recallstore._targets import build_target, check_name
 from recallstore._token import (
     SessionToken,
     build_token_headers,
@@ -133,14 +135,13 @@ class Session:
             created_at=created_at,
             updated_at=updated_at,
         )
+        if if_match is None:
+            return self._send_operation(assistant, operation, **options)
         body = encode_fields(operation)
         body.pop("id", None)
         request = build_request(b"PUT", assistant, MEMORY_PATH, body, id)
-        if if_match is None:
-            request.replaced_ids = request.put_ids = [id]
-        else:
-            request.updated_ids = [id]
-            request.headers.append((b"If-Match", encode_header("if_match", if_match)))
+        request.updated_ids = [id]
+        request.headers.append((b"If-Match", encode_header("if_match", if_match)))
         return self._send_write(request, Receipt, **options)
 
     def update_memory(
@@ -175,9 +176,7 @@ class Session:
         self, assistant: str, id: str, **options: Unpack[WriteOptions]
     ) -> Steps[Receipt]:
         """Deletes the memory `id`. Succeeds also if it is absent."""
-        request = build_request(b"DELETE", assistant, MEMORY_PATH, id=id)
-        request.replaced_ids, request.has_delete = [id], True
-        return self._send_write(request, Receipt, **options)
+        return self._send_operation(assistant, Delete(id), **options)
 
     def write_batch(
         self, assistant: str, operations: Iterable[BatchOperation], **options: Unpack[WriteOptions]
@@ -197,7 +196,7 @@ class Session:
     ) -> Steps[Deletion]:
         """Deletes up to 10,000 matches of `filter` atomically. Repeat it while `has_more`."""
         request = build_request(b"POST", assistant, "/delete", {"filter": filter})
-        request.is_long = request.requires_new_time_sample = True
+        request.is_filter_delete = request.is_long = request.requires_new_time_sample = True
         return self._send_write(request, Deletion, **options)
 
     def erase_assistant(
@@ -339,6 +338,18 @@ class Session:
         self.token.drawn_timestamp_ns = timestamp_ns
         return timestamp_ns
 
+    def _send_operation(
+        self, assistant: str, operation: Put | Delete, **options: Unpack[WriteOptions]
+    ) -> Steps[Receipt]:
+        """Sends a batch of one, which is a POST.
+
+        A proxy may repeat a PUT or DELETE on another replica, whose refusal would hide that the
+        first one has committed it.
+        """
+        check_name("id", operation.id)
+        (receipt,) = yield from self.write_batch(assistant, [operation], **options)
+        return receipt
+
     def _send_write(
         self,
         request: Request,
@@ -356,14 +367,23 @@ class Session:
         while write := unresolved_writes.find_write(request):
             yield from self._resolve_write(write, started_at)
             unresolved_writes.remove_write(write)
+
+        def record_unknown_outcome() -> None:
+            if request.put_ids and request.is_in_doubt():
+                unresolved_writes.record_write(request, self.token)
+            elif request.is_filter_delete and request.is_in_doubt():
+                unresolved_writes.record_filter_delete(request.assistant)
+
         try:
-            response = yield from self._send_request(request, response_type, started_at)
+            with call_on_cancellation(record_unknown_outcome):
+                response = yield from self._send_request(request, response_type, started_at)
         except RefusedError:
             raise
         except BaseException:
-            if request.put_ids and request.is_in_doubt():
-                unresolved_writes.record_write(request, self.token)
+            record_unknown_outcome()
             raise
+        if request.is_filter_delete:
+            unresolved_writes.record_filter_delete(request.assistant)
         unresolved_writes.record_acknowledgement(request)
         acknowledged_write_count.set(acknowledged_write_count.get() + 1)
         return response
@@ -371,10 +391,10 @@ class Session:
     def _resolve_write(self, write: UnresolvedWrite, started_at: float) -> Steps[None]:
         """Repeats `write`, and raises `UnavailableError` if its outcome stays unknown."""
         repeat = write.request.build_repeat()
-        if repeat.has_delete and repeat.write:
+        if not write.is_repeatable() and repeat.write:
             raise UnavailableError(
-                "the update was not sent, because a batch with a put of its id has an unknown "
-                f"outcome; repeat that batch with idempotency_key {repeat.write.key!r}, "
+                "the update was not sent, because a write with a put of its id has an unknown "
+                f"outcome; repeat that write with idempotency_key {repeat.write.key!r}, "
                 "or put the memory again",
                 UNAVAILABLE,
             )

@@ -10,6 +10,12 @@ UNRESERVED_CHARACTERS = re.compile(r"[A-Za-z0-9._~-]+")
 MAX_SEGMENT_BYTES = {"assistant": MAX_ASSISTANT_BYTES, "id": MAX_ID_BYTES}
 
 
+def check_name(name: str, value: str) -> None:
+    if not isinstance(value, str):
+        raise TypeError(f"{name} has type {type(value).__name__}, but must be a string")
+    check_size(name, len(value.encode()), MAX_SEGMENT_BYTES[name])
+
+
 def build_target(template: str, segments: dict[str, str], **query: str) -> str:
     """Fills the placeholders of `template` with `segments`, and appends `query`.
 
@@ -17,9 +23,7 @@ def build_target(template: str, segments: dict[str, str], **query: str) -> str:
     and `-` replaces it in the path.
     """
     for name, value in segments.items():
-        if not isinstance(value, str):
-            raise TypeError(f"{name} has type {type(value).__name__}, but must be a string")
-        check_size(name, len(value.encode()), MAX_SEGMENT_BYTES[name])
+        check_name(name, value)
         if value in (".", "..") or not UNRESERVED_CHARACTERS.fullmatch(value):
             query[name], value = value, "-"
         template = template.replace(f"{{{name}}}", value)

@@ -3,7 +3,8 @@
 Such an attempt starts a generation of its id, which overrides every update of the previous one,
 even a later update. So the client repeats the write before it updates that id.
 It never repeats a delete, which would remove the updates that others have made since. So if the
-put shares its batch with a delete, the update fails instead.
+put shares its batch with a delete, the update fails instead. It also fails after a delete by
+filter, since the repeat could create a match.
 """
 
 from collections import deque
@@ -21,11 +22,15 @@ MAX_BYTES = 64 << 20
 OVERHEAD_BYTES = 1 << 10
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class UnresolvedWrite:
     request: Request
     session_token: SessionToken
     recorded_at: float
+    precedes_filter_delete: bool = False
+
+    def is_repeatable(self) -> bool:
+        return not (self.request.has_delete or self.precedes_filter_delete)
 
     def count_bytes(self) -> int:
         return len(self.request.body or b"") + OVERHEAD_BYTES
@@ -62,6 +67,10 @@ class UnresolvedWrites:
     def record_write(self, request: Request, session_token: SessionToken) -> None:
         write = UnresolvedWrite(request, session_token, self._monotonic_clock())
         with self._lock:
+            # Both a cancelled coroutine and its thread report the write.
+            if request.is_recorded:
+                return
+            request.is_recorded = True
             by_id = self._latest.setdefault(request.assistant, {})
             for id in request.put_ids:
                 if id not in by_id or by_id[id].is_superseded_by(request):
@@ -69,6 +78,11 @@ class UnresolvedWrites:
             self._byte_count += write.count_bytes()
             self._expiry_queue.append(write)
             self._evict_writes()
+
+    def record_filter_delete(self, assistant: str) -> None:
+        with self._lock:
+            for write in self._latest.get(assistant, {}).values():
+                write.precedes_filter_delete = True
 
     def record_acknowledgement(self, request: Request) -> None:
         with self._lock:

@@ -17,7 +17,8 @@ async fn refused_write_fails_over_and_only_writes_avoid_the_replica() {
 
     let _requests = (spawn_write(&session), spawn_search(&session));
     let (search, write) = (first.receive_request().await, second.receive_request().await);
-    assert_eq!([search.head.method, write.head.method], ["POST", "DELETE"]);
+    assert_eq!(search.head.uri.path(), "/v1/assistants/assistant/search");
+    assert_eq!(write.head.uri.path(), "/v1/assistants/assistant/batch");
 }
 
 #[tokio::test]

@@ -63,10 +63,12 @@ impl MockRequest {
         let _ = self.responder.send(response.body(body.to_string().into()).unwrap());
     }
 
-    /// Sends a body that is valid both as a receipt and as a search response.
+    /// Sends a body that is valid as the response to a write, a batch of one and a search.
     pub fn send_success(self, token: &str) {
         let body = json!({
             "token": token, "origin": "r1-1.1", "sequence": 1,
+            "receipts": [{"token": token, "origin": "r1-1.1", "sequence": 1}],
+            "deleted_count": 0, "has_more": false,
             "results": [], "skipped_count": 0, "replica": "r1-1", "watermark": {},
         });
         self.send_response(200, body);

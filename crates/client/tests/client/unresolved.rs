@@ -108,3 +108,20 @@ async fn unknown_batch_with_a_delete_blocks_updates_of_its_puts() {
     put.await.unwrap().unwrap();
     check_update_is_sent_first(&mut replica, &session, "id").await;
 }
+
+#[tokio::test]
+async fn unknown_put_is_not_repeated_after_a_delete_by_filter() {
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let ([mut replica], session) = start_replicas(options);
+    let put = spawn_put(&session);
+    replica.receive_request().await.send_error(ErrorCode::ReplicationTimeout);
+    assert!(matches!(put.await.unwrap(), Err(Error::Unknown(_))));
+    let selection = serde_json::from_str(r#"{"filter": {"n": 1}}"#).unwrap();
+    let (result, ()) =
+        tokio::join!(session.delete_matching("assistant", &selection, Default::default()), async {
+            replica.receive_request().await.send_success("delete");
+        });
+    result.unwrap();
+    check_update_is_sent_first(&mut replica, &session, "other-id").await;
+    assert!(matches!(spawn_update(&session, "id").await.unwrap(), Err(Error::InvalidArgument(_))));
+}
