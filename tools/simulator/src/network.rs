@@ -150,6 +150,15 @@ impl Simulation {
         })
     }
 
+    /// Whether a peer of `node` last reported a full index backlog, although it has none now.
+    pub(crate) fn has_outdated_backlog_report(&self, node: usize) -> bool {
+        self.get_process(node).links.iter().any(|link| {
+            let (own, peer) = self.network.get_endpoints(node, *link);
+            own.peer_backlog_percent >= 100
+                && self.get_replica(peer.node).get_status().index.backlog < 1.0
+        })
+    }
+
     pub fn heal_network(&mut self) {
         self.network.region_link = SharedLink::default();
         self.network.blocked_until.iter_mut().for_each(|row| row.fill(Duration::ZERO));

@@ -67,6 +67,8 @@ fn find_pending_work(simulation: &Simulation) -> Option<(&'static str, String)> 
             ("S6", cause)
         } else if simulation.has_outdated_disk_report(node) {
             ("W5", "still takes a peer's disk for full".to_owned())
+        } else if simulation.has_outdated_backlog_report(node) {
+            ("W5", "still takes a peer's index backlog for full".to_owned())
         } else if status.rebuild.is_some() {
             ("S4", "has not finished its rebuild".to_owned())
         } else if simulation.get_process(node).compaction_request.is_some()

@@ -16,6 +16,23 @@ fn starved_flushes_refuse_writes_until_they_run_again() {
     cluster.check_recovery();
 }
 
+#[test]
+fn the_backlog_of_a_peer_refuses_no_write_after_its_next_heartbeat() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.starve_worker(1, Worker::Flush, UNTIL_HEALED);
+    let refusal = (0..200).find_map(|_| {
+        cluster.run_for(SECOND / 20);
+        cluster.put_memory(0, "drink", "tea").err()
+    });
+    assert_eq!(refusal, Some(IndexBacklog));
+    cluster.heal_faults();
+    let has_flushed =
+        |cluster: &Simulation| cluster.get_replica(1).get_status().index.backlog < 1.0;
+    assert!(cluster.run_until(5 * SECOND, has_flushed));
+    cluster.run_for(SECOND / 10);
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+}
+
 /// The throttle of the other regions' frames counted as a hung disk, so whole regions stopped.
 #[test]
 fn starved_regions_refuse_writes_everywhere_and_serve_every_acknowledged_one() {
