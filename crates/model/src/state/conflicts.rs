@@ -296,6 +296,9 @@ impl<'a> FieldHistory<'a> {
                 self.overriders.get(&held).into_iter().flatten().copied().filter(is_other);
             // Another attempt can have been made after `late`, and does not show that it held it.
             let writer = writers.max_by_key(|write| late.has_seen_entry(write.version));
+            let writer = writer.filter(|write| {
+                late.has_seen_entry(write.version) || late.is_past_held(self.history.watermark)
+            });
             // If compaction has removed the writer, an update that kept its value can remain.
             let seen = self.history.iter_seen_entries(late).filter(is_other);
             // A write that arrived hidden by an erase was never readable, so it beat nothing.

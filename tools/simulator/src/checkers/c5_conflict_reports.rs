@@ -237,6 +237,19 @@ impl<'a> History<'a> {
                 && !each.may_have_seen(late.record)
                 && (!late.is_late_replacement() || each.record.get_rank() > late.record.get_rank())
         });
+        // The report may wait for the attempt that `late` met.
+        let is_awaited = |record: &Record| {
+            let ((origin, sequence), provenances) =
+                (record.get_id(), &self.simulation.observations.provenances);
+            !self.watermark.contains(origin, sequence)
+                && late.may_have_seen(record)
+                && provenances.find_provenance(record).is_some_and(|provenance| {
+                    writers.clone().any(|each| each.provenance.write == provenance.write)
+                })
+        };
+        if self.simulation.model.iter_records().any(is_awaited) {
+            return None;
+        }
         let erases = self.list_hiding_erases(late.record);
         let erases = erases.into_iter().filter(|erase| {
             late.record.get_operation().has_content() && late.may_have_seen(erase.record)

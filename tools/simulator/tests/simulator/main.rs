@@ -9,6 +9,7 @@ mod damage;
 mod digests;
 mod full_disks;
 mod imports;
+mod late_attempts;
 mod losses;
 mod membership;
 mod merges;
