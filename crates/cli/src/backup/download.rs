@@ -87,6 +87,10 @@ async fn repair_log(replica: &ReplicaClient) -> Result<bool> {
     Ok(false)
 }
 
+fn is_undamaged(status: &Option<StatusResponse>) -> bool {
+    status.as_ref().is_none_or(|status| status.counters.damage_pending_count == 0)
+}
+
 fn count_entries(status: &StatusResponse) -> u64 {
     status.watermark.0.iter().map(|(_, sequence)| sequence.0).sum()
 }
@@ -133,10 +137,8 @@ impl Download {
             // Every replica then serves a backup, even one whose disk is empty.
             let max_count = replicas.iter().flat_map(|(_, status)| status).map(count_entries).max();
             replicas.retain(|(_, status)| status.as_ref().map(count_entries) == max_count);
-            // That count omits the entries in salvage files.
-            replicas.sort_by_key(|(_, status)| {
-                status.as_ref().is_none_or(|status| status.counters.damage_pending_count == 0)
-            });
+            // That count omits the entries in salvage files, which only a refusal reveals.
+            replicas.sort_by_key(|(_, status)| is_undamaged(status));
         }
         let mut replicas = replicas.into_iter();
         loop {
@@ -151,6 +153,17 @@ impl Download {
             }
             let result = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await;
             match result.unwrap_or(Err(Error::Unavailable(Failure::Timeout(CONTROL_TIMEOUT)))) {
+                Ok(backup)
+                    if arguments.allow_stale
+                        && !is_undamaged(&status)
+                        && replicas.as_slice().iter().any(|(_, other)| is_undamaged(other)) =>
+                {
+                    print_diagnostic(&format!(
+                        "skipping {}: it has pending repairs",
+                        replica.url()
+                    ));
+                    _ = timeout(CONTROL_TIMEOUT, replica.close_backup(backup.id)).await;
+                }
                 Ok(backup) => {
                     check_format_version(backup.source.format_version)?;
                     if let Some(status) = &status {
