@@ -7,7 +7,7 @@
 **Cause.** No member links to a removed replica.
 
 **Fix, in part.** A member's refusal says how many entries it holds of each removed replica. The removed one logs the difference, and names it in its errors. The command says what `force` discards,
-and a runbook returns the writes through a backup.
+and a runbook returns the writes through a backup. A second tester showed that such a backup can remove all remaining members, so `restore replica` refuses a forced removal of a listed member.
 
 **Remains.** The writes do not arrive by themselves. The region must acknowledge them (W4) and cannot learn of its removal. Afterwards M3 forbids the link:
 a removal must also exclude a stolen machine, and such a replica's updates can carry erased text. For the same reason, members store no loss that it claims.

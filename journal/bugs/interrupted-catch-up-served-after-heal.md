@@ -6,7 +6,8 @@
 
 **Cause.** A replica that counts as cut off must serve, and then dropped its target. So did one that was recovering from staleness (R5).
 
-**Fix.** It keeps the unmet target, and refuses reads while a connected peer offers a part of it. It still takes writes, because a link that keeps failing is a partition.
+**Fix.** It keeps the unmet target, and refuses reads, updates and created keys, and fails `/readyz`, while a connected peer offers a part of it. It still takes the root key's other writes, and holds second copies.
+The first version refused only reads, and a second tester used a revoked key.
 
 **Remains.** During the partition it serves what it has, and names the unreached replicas. It then holds all that a region holds which was cut off when this one stopped, and W4 promises reads there.
 

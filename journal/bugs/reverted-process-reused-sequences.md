@@ -10,7 +10,7 @@
 It marks its log as filling. If it has unconfirmed entries, it marks the log as diverged instead, and no start accepts that.
 Comparing only sequences was rejected, because writes that arrive before the first new link can fill the gap. An exit alone was rejected, because the next start would recover those entries.
 
-**Remains.** A peer that has restarted or been cut off since the snapshot has no evidence, unless it holds more entries. To the process, that equals a pause.
+**Remains.** A peer that has restarted or been cut off since the snapshot has no evidence, unless it holds more entries. To the process, that equals a pause. The generation id of some hypervisors could show it, and was not tried.
 
 **Cost.** A reverted replica with writes in flight needs a refill from an empty disk. A member can stop another with a false heartbeat.
 

@@ -70,6 +70,20 @@ async def test_removed_region_reports_its_writes_and_a_backup_recovers_them(tmp_
         assert await client.list_ids(member) == ["drink"]
 
 
+async def test_restore_refuses_backup_that_removes_the_remaining_members(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        restored, member, source, _ = cluster.replicas
+        backup_path = str(tmp_path / "removed.backup")
+        await kill_replicas([restored, member])
+        await cluster.run_until_success(source, "cluster", "remove", member.name, "--mode=force")
+        await cluster.run_until_success(source, "backup", "create", backup_path, "--allow-stale")
+        await restored.delete_data()
+        config_argument = f"--config={restored.config_path}"
+        result = await run_cli(cluster, None, "restore", "replica", backup_path, config_argument)
+        assert result.returncode == 1, result
+        assert f"removes {member.name}" in result.stderr, result
+
+
 # The first removal succeeds only within the 2 s in which the silent `writer` counts as ready.
 async def test_removal_of_unreachable_members_keeps_acknowledged_write(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:

@@ -203,3 +203,19 @@ async def test_cluster_audit_fails_without_added_member(tmp_path):
         await client.send_until_ok(replica, "POST", MEMBERS_PATH, describe_absent_member("r1-3"))
         result = await run_cli(cluster, replica, *arguments)
         assert result.returncode != 0, result.stdout
+
+
+async def test_new_disk_that_lists_only_drained_replica_copies_no_erased_text(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, (replaced, drained) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(drained, "card", "card number")
+        added = [await start_new_member(cluster, name, "r1") for name in ("r1-3", "r1-4")]
+        await cluster.wait_until_replicated()
+        await cluster.run_until_success(replaced, "cluster", "remove", drained.name)
+        cluster.replicas.remove(drained)
+        await client.delete_memory(replaced, "card")
+        await kill_replicas([replaced, *added])
+        await replaced.delete_data()
+        replaced.start()
+        await cluster.wait_for_status(replaced, "status", bool)
+        assert not await poll_until(lambda: replaced.find_files(b"card number"), OBSERVATION_S)

@@ -280,6 +280,11 @@ impl Replica {
         self.conflicts.get_count()
     }
 
+    /// Says whether a load balancer should send requests to this replica.
+    pub fn probe_readiness(&self) -> Result<(), StoreError> {
+        self.borrow_ready_snapshot()?.check_catch_up_finished()
+    }
+
     pub fn check_ready(&self) -> Result<(), StoreError> {
         self.load_ready_snapshot().map(drop)
     }

@@ -117,15 +117,23 @@ impl Snapshot {
         self.missing_dependencies.origin_count() == 0
     }
 
-    /// Fails while corruption keeps entries from this replica, any of which may be an acknowledged
-    /// delete or revocation. Adds, puts and deletes need none of them.
+    /// Fails while corruption or a resumed catch-up keeps entries from this replica, any of which may
+    /// be an acknowledged delete or revocation. Adds, puts and deletes need none of them.
     pub fn check_readable(&self) -> Result<(), StoreError> {
         if !self.cluster.is_awaiting_repair {
-            return Ok(());
+            return self.check_catch_up_finished();
         }
         let message = "this replica lacks log entries until a corrupt one is repaired, which may \
                        need an unreachable member; try another replica";
         Err(StoreError::new(ErrorCode::Repairing, message))
+    }
+
+    pub fn check_catch_up_finished(&self) -> Result<(), StoreError> {
+        if !self.cluster.is_resuming_catch_up {
+            return Ok(());
+        }
+        let message = "this replica is finishing a catch-up that a partition interrupted";
+        Err(StoreError::new(ErrorCode::CatchingUp, message))
     }
 
     /// Fails while a read of `assistant` could show a part of a batch.

@@ -163,10 +163,11 @@ impl Replicator {
     /// No erasure reaches a removed replica, so a new disk links to one only if no other member has
     /// supplied its removal.
     fn has_copied_remaining_peers(&self) -> bool {
-        self.peers.iter().all(|peer| {
-            self.membership.leaving_peers.contains(&peer.member.name)
-                || peer.is_in_contact() && peer.catch_up_target.entries.is_empty()
-        })
+        let is_remaining =
+            |peer: &&Peer| !self.membership.leaving_peers.contains(&peer.member.name);
+        let mut remaining = self.peers.iter().filter(is_remaining).peekable();
+        remaining.peek().is_some()
+            && remaining.all(|peer| peer.is_in_contact() && peer.catch_up_target.entries.is_empty())
     }
 
     /// Counts the entries of removed replicas that this removed replica holds and the members lack.

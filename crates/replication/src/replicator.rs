@@ -97,6 +97,8 @@ pub struct Replicator {
     pub(crate) clock: OwnClock,
     pub(crate) synchronizer: ClockSynchronizer,
     pub(crate) reversion: Option<Reversion>,
+    /// The last own entry that a log read returned. That can precede its `handle_commit`.
+    pub(crate) last_read_sequence: Sequence,
 }
 
 impl Replicator {
@@ -150,6 +152,7 @@ impl Replicator {
             clock: OwnClock::new(now),
             synchronizer,
             reversion: None,
+            last_read_sequence: Sequence(0),
         }
     }
 

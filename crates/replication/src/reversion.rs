@@ -47,7 +47,7 @@ impl Replicator {
     pub(crate) fn detect_reversion(&mut self, link: Link, heartbeat: &Heartbeat) {
         let Some(sender) = self.find_linked_peer(link) else { return };
         let own = self.origin.incarnation;
-        let last_sequence = self.durable.get(own);
+        let last_sequence = self.durable.get(own).max(self.last_read_sequence);
         let has_unknown_entry = (heartbeat.durable.iter())
             .any(|&(origin, sequence)| origin == self.origin && sequence > last_sequence);
         let has_unknown_heartbeat = heartbeat.last_received.is_some_and(|(incarnation, time)| {

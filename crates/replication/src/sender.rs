@@ -69,6 +69,9 @@ impl Replicator {
     pub fn handle_log_read(&mut self, read: LogRead, span: Option<&FrameSpan>, now: Duration) {
         let retry_at = now + self.settings.stall_timeout;
         let origin = read.stream.origin.incarnation;
+        if let Some(span) = span.filter(|_| origin == self.origin.incarnation) {
+            self.last_read_sequence = self.last_read_sequence.max(span.last());
+        }
         match span {
             Some(span) => self.failed_reads.retain(|failed_origin, after| {
                 *failed_origin != origin || !(read.after..span.last()).contains(after)

@@ -7,7 +7,8 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{
-    ClusterId, DateTime, Entries, Incarnation, LogPosition, Timestamp, VersionVector,
+    ClusterId, DateTime, Entries, Incarnation, LogPosition, MemberChange, MemberRecord, Timestamp,
+    VersionVector,
 };
 use recallstore_replica::mark_log_restored;
 use recallstore_server::{
@@ -85,7 +86,11 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     );
     let directory = &config.data_directory;
     let mut log = StagedLog::create(directory, cluster_id, config.parse_restore_marker()?)?;
-    let contents = read_backup(&mut backup, directory, |frames| log.append_frames(frames)).await?;
+    let contents = read_backup(&mut backup, directory, |frames| {
+        check_removals(frames, &config)?;
+        log.append_frames(frames)
+    })
+    .await?;
     // The backup lacks writes that the lost disk confirmed, so it must not count toward a majority.
     log.volume.set_filling_marker(FillingMarker::Filling, true)?;
     mark_log_restored(&log.volume)?;
@@ -95,6 +100,20 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     print_diagnostic(&format!(
         "Restored {name}. Run it with: recallstore serve --config {config_path}"
     ));
+    Ok(())
+}
+
+/// The other side of a partition may have removed the members that would receive these `frames`.
+fn check_removals(frames: &Entries, config: &ServerConfig) -> Result<()> {
+    for record in frames.iter().filter_map(MemberRecord::from_entry) {
+        let MemberChange::RemoveWithForce(name) = record.change else { continue };
+        ensure!(
+            record.restored_at_micros.map(DateTime) != config.parse_restored_at()?
+                || config.members.iter().all(|member| member.name != name),
+            "the backup removes {name} with mode force, and every member would apply that; if this \
+             cluster has removed {name} too, delete it from [[members]] and repeat the command"
+        );
+    }
     Ok(())
 }
 

@@ -102,10 +102,6 @@ impl Replica {
             let snapshot = self.load_ready_snapshot()?;
             check_token(&snapshot, token)?;
             snapshot.check_readable()?;
-            if snapshot.cluster.is_resuming_catch_up {
-                let message = "this replica is finishing a catch-up that a partition interrupted";
-                return Err(StoreError::new(ErrorCode::CatchingUp, message).into());
-            }
             let (newest, unread_time, reads) = Default::default();
             match read(ReadAttempt {
                 snapshot: &snapshot,

@@ -237,7 +237,7 @@ impl Api {
             Route::Console(file) => Ok(file.to_response()),
             Route::OpenApi => Ok(mark_as_json(build_response(self.openapi_document.clone()))),
             Route::Health => Ok(render_ok()),
-            Route::Readiness => self.replica.check_ready().map(|()| render_ok()),
+            Route::Readiness => self.replica.probe_readiness().map(|()| render_ok()),
         }
     }
 }

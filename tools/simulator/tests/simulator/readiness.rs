@@ -1,6 +1,7 @@
 //! R4: whom a starting replica must hear from, and what it must fetch, before it serves.
 
 use recallstore_model::ErrorCode::{CatchingUp, NoPeer};
+use recallstore_model::KeyId;
 use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::{Crash, Parameters, Simulation};
 
@@ -165,6 +166,8 @@ fn an_interrupted_catch_up_refuses_reads_again_after_the_heal() {
     cluster.heal_network();
     cluster.run_for(SECOND / 2);
     assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
+    assert!(cluster.get_replica(2).probe_readiness().is_err());
+    assert!(cluster.get_replica(2).find_key(KeyId { number: 0, checksum: 0 }).is_err());
     assert_eq!(cluster.put_memory(2, "food", "rice"), Ok(()));
     cluster.check_recovery();
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
