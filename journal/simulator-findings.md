@@ -416,5 +416,5 @@ A review found four of these checker changes too wide, and one report that could
 | 601,936 | The checker ignored [a report in transit](bugs/checker-ignored-backlog-report-in-transit.md). |
 | 8,708,270 | One original member had written two additions, and got an empty disk. The other knew them only from greetings, and restarted. It declared an entry lost 0.3 s later, before the added members, which held it, had connected. |
 | 15,001,982 | A token had merged its session's writes into the range 21 to 135. That covered entry 123, an unacknowledged write of another session whose only copy was then corrupted. |
-| 15,004,750 | The last entry of a batch was lost, and its repair restored the batch's put in the next generation. A repeat of the batch took that generation for its own, so it had no effect and was not marked as superseded. |
+| 15,004,750 | The last entry of a batch was lost, and its repair restored the batch's put in the next generation. A repeat of the batch took that generation for its own, so it had no effect and was [not marked as superseded](bugs/repeat-below-own-repair.md). |
 | 8,609,663 | No hang. The seed limits a compaction's plan to 64 bytes, where the product's minimum is 1 MiB, so the purge scanned all rows again for each of over 89 rewrites. With a longer timeout in a copy of the checker, it ended 5 s after the limit of 60 s. That limit is unchanged, and `a_purge_of_more_garbage_than_a_plan_holds_stays_within_the_limit` covers the rescans. |

@@ -1,10 +1,12 @@
 //! S7: corruption of the last copy loses only that entry, and never silently.
 
 use recallstore_model::{ErrorCode, Incarnation, Sequence};
-use recallstore_replica::{Directory, Operation, Worker};
+use recallstore_replica::{Directory, MemoryInput, Operation, Worker};
 use recallstore_simulator::{Corruption, Crash, DiskFaults, LastCopyFault, Simulation, get_count};
 
-use crate::{SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories};
+use crate::{
+    SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt,
+};
 
 const WIPE_AND_RESTART: LastCopyFault =
     LastCopyFault { corruption: Corruption::BitFlip, wipes_others: true, restarts: true };
@@ -358,5 +360,24 @@ fn a_corrupt_log_opens_on_a_full_disk() {
     cluster.start_process(0);
     cluster.run_for(2 * SECOND);
     assert_eq!(get_count("process: exited after an error"), 0);
+    cluster.check_recovery();
+}
+
+/// The repeat took the generation of the repair for its own, and was acknowledged without an effect.
+#[test]
+fn the_repeat_of_a_batch_below_the_repair_of_its_last_entry_is_superseded() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let memory = MemoryInput { text: "tea".to_owned(), ..MemoryInput::default() };
+    let put = Operation::Put { id: "drink".to_owned(), memory };
+    let write = cluster.begin_batch(vec![put, build_text_update("drink", "coffee")]);
+    send_attempt(&mut cluster, write, 0).unwrap();
+    let id = get_latest_entry(&cluster);
+    put_memories(&mut cluster, 0, 30);
+    cluster.wait_for_convergence();
+    cluster.destroy_entry(0, id, WIPE_AND_RESTART);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+
+    let response = send_attempt(&mut cluster, write, 1).unwrap();
+    assert!(!response.is_replay && response.receipts.iter().all(|receipt| receipt.is_superseded));
     cluster.check_recovery();
 }

@@ -103,7 +103,7 @@ impl Planner<'_> {
             _ => {
                 winner.version > version
                     && (has_content || winner.has_content())
-                    && !is_own_generation
+                    && (!is_own_generation || self.context.snapshot.is_repair_generation(winner))
             }
         };
         let is_below_winner = stored.and_then(|memory| memory.heads.winner()).is_some_and(is_below);
