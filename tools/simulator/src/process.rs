@@ -48,7 +48,9 @@ pub struct Node {
     pub watermarks_at_exit: BTreeMap<Incarnation, VersionVector>,
     /// The entries that any process on this node has published.
     pub ever_held: VersionVector,
-    /// For each listed member, the value of `ever_held` when this node last learned of it.
+    /// Like `ever_held`, but a wipe of the disk resets it until an old copy is restored.
+    pub held_since_wipe: VersionVector,
+    /// For each listed member, the value of `held_since_wipe` when this node last learned of it.
     pub held_at_addition: BTreeMap<usize, VersionVector>,
     /// Whether a fault has replaced the log, so that a copy of the runs can be ahead of it.
     pub has_older_log: bool,
@@ -75,6 +77,7 @@ impl Node {
             logged_at_exit: VersionVector::default(),
             watermarks_at_exit: BTreeMap::new(),
             ever_held: VersionVector::default(),
+            held_since_wipe: VersionVector::default(),
             held_at_addition: BTreeMap::new(),
             has_older_log: false,
             arrivals: Arrivals::default(),

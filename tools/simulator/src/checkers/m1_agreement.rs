@@ -52,7 +52,10 @@ pub fn check_known_members(simulation: &mut Simulation, node: usize) {
             let is_removed = expected == ExpectedMembership::Removed;
             require!("M1", !is_removed, "node {node} holds the removal of {other}, but lists it");
             let machine = &mut simulation.nodes[node];
-            machine.held_at_addition.entry(other).or_insert_with(|| machine.ever_held.clone());
+            machine
+                .held_at_addition
+                .entry(other)
+                .or_insert_with(|| machine.held_since_wipe.clone());
         } else {
             simulation.nodes[node].held_at_addition.remove(&other);
             let is_member = expected == ExpectedMembership::Member;

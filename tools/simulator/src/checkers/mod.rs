@@ -136,6 +136,7 @@ pub fn observe_start(simulation: &mut Simulation, node: usize) {
     r2_no_orphans::check_recovered_entries(simulation, node);
     let watermark = watermark.clone();
     simulation.nodes[node].ever_held.extend(watermark.iter());
+    simulation.nodes[node].held_since_wipe.extend(watermark.iter());
     ages::record_arrivals(simulation, node);
     c6_clocks::record_held_timestamps(simulation, node, &VersionVector::default(), &watermark);
     let now = simulation.now;
@@ -260,6 +261,7 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     w3_atomic_batches::check_watermark(simulation, &status.watermark);
     w5_backpressure::check_memory_bounds(simulation, node, &status);
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
+    simulation.nodes[node].held_since_wipe.extend(status.watermark.iter());
     ages::record_arrivals(simulation, node);
     let previous = simulation.get_process(node).watermark.clone();
     c6_clocks::record_held_timestamps(simulation, node, &previous, &status.watermark);

@@ -55,6 +55,11 @@ impl Simulation {
                 && directories.len() == 1
                 && backup.iter_files().next().is_some()
                 && has_torn_tail(&machine.disk.lock().image);
+            if backup.iter_files().next().is_some() {
+                machine.held_since_wipe = machine.ever_held.clone();
+            } else if directories.len() == Directory::ALL.len() {
+                machine.held_since_wipe = Default::default();
+            }
         }
     }
 
