@@ -1,5 +1,6 @@
 """Backups and the runbook for lost entries, after read errors or a lost removal."""
 
+import asyncio
 import json
 
 from tools.regressions.entry_loss import corrupt_entries, create_backup
@@ -45,3 +46,26 @@ async def test_exported_deletions_cover_corrupt_delete(tmp_path):
         status = await cluster.fetch_status(cluster.replicas[0])
         with check_promise():
             assert response.code != "ok", f"lost_entry_count={status['lost_entry_count']}"
+
+
+async def test_memory_returns_after_read_errors_in_all_segments(tmp_path, wait_for_promise):
+    fault_duration_s = 6
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, reader, fault_path = ApiClient(cluster), cluster.replicas[0], tmp_path / "fault"
+        prefix = build_read_fault_prefix(fault_path, "EIO", path_part=".log")
+        for replica in cluster.replicas:
+            replica.command_prefix = prefix
+        await cluster.restart_in_turn()
+        await client.put_memory(reader, "drink", "tea")
+        await purge_replicas(cluster)
+        fault_path.touch()
+        for _ in range(fault_duration_s):
+            for replica in cluster.replicas:
+                await client.send_once(replica, "POST", "/v1/audit")
+            await asyncio.sleep(1)
+        fault_path.unlink()
+
+        async def assert_memory_is_readable():
+            assert (await client.send_once(reader, "GET", "memories/drink")).code == "ok"
+
+        await wait_for_promise(assert_memory_is_readable)

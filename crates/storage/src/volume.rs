@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use recallstore_model::{ClusterId, DISK_FORMAT_VERSION, INDEX_FORMAT_VERSION, ROW_FORMAT_VERSION};
 
+use crate::log::is_entry_file;
 use crate::{Directory, Disk, File, ReadMode, StorageError, StorageResult};
 
 pub(crate) const FILE_HEADER_BYTES: u64 = size_of::<FileHeader>() as u64;
@@ -71,16 +72,23 @@ impl Volume {
         read_header(file).is_some_and(|header| header.cluster_id == self.get_header_id())
     }
 
-    /// Whether the device can read the start of any log file. If not, a read error says nothing
-    /// about the stored bytes.
+    /// Whether the device can read either end of any segment or salvage file. If not, a read error
+    /// says nothing about the stored bytes.
     pub fn is_log_readable(&self) -> bool {
-        let read_first_byte = |name: &str| {
+        let read_either_end = |name: &str| {
             let file = self.disk.open_file(Directory::Log, name)?;
-            file.evict_range(0, FILE_HEADER_BYTES);
-            file.read_exact_at(&mut [0], 0, ReadMode::Blocking)
+            let read_byte = |offset| {
+                file.evict_range(offset, 1);
+                file.read_exact_at(&mut [0], offset, ReadMode::Blocking)
+            };
+            read_byte(0).or_else(|_| read_byte(file.get_length()?.saturating_sub(1)))
         };
-        let names = self.disk.list_files(Directory::Log).unwrap_or_default();
-        names.iter().any(|name| read_first_byte(name).is_ok())
+        let mut names = self.disk.list_files(Directory::Log).unwrap_or_default();
+        // One sector can cover a single such file, so the state files decide then.
+        if names.iter().filter(|name| is_entry_file(name)).count() > 1 {
+            names.retain(|name| is_entry_file(name));
+        }
+        names.iter().any(|name| read_either_end(name).is_ok())
     }
 
     /// Returns the file's format version, or `None` if its header is corrupt. An intact header of

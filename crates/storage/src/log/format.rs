@@ -15,7 +15,7 @@ pub(super) const GUARD_FILE_NAME: &str = "0-0.log";
 pub(super) fn check_format_versions(volume: &Volume, names: &[String]) -> StorageResult<()> {
     let (mut has_older_file, mut has_current_guard) = (false, false);
     for name in names {
-        if name.ends_with(SEGMENT_SUFFIX) || name.ends_with(SALVAGE_SUFFIX) {
+        if is_entry_file(name) {
             let file = volume.disk.open_file(Directory::Log, name)?;
             let version = volume.read_format_version(&*file, Directory::Log, name)?;
             has_older_file |= version.is_some_and(|version| version < DISK_FORMAT_VERSION);
@@ -29,4 +29,9 @@ pub(super) fn check_format_versions(volume: &Volume, names: &[String]) -> Storag
         guard.sync_data()?;
     }
     Ok(())
+}
+
+/// Whether `name` is that of a segment or a salvage file.
+pub(crate) fn is_entry_file(name: &str) -> bool {
+    name.ends_with(SEGMENT_SUFFIX) || name.ends_with(SALVAGE_SUFFIX)
 }

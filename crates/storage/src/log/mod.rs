@@ -18,6 +18,7 @@ mod synced;
 mod writer;
 
 pub use filling::FillingMarker;
+pub(crate) use format::is_entry_file;
 pub use map::StoredForm;
 pub use marker::Marker;
 pub use page::StoredPage;
