@@ -8,7 +8,7 @@
 
 **Fix.** The one function that makes blocking reads repeats a read that fails with `ENOMEM`. Non-blocking and direct reads already end in that function after any failure.
 Another class of error in `StorageError::from_read` would not have sufficed: the repair, the salvage and the recovery each treat any `Err` as a missing copy.
-A temporary `EIO` on every copy still loses entries. That is a known issue of its own, because `EIO` can also be permanent, so waiting cannot be its fix.
+A temporary `EIO` on every copy has [its own fix](read-error-destroyed-last-copy.md), because `EIO` can also be permanent, so a read cannot wait for its end.
 
 **Cost.** A thread that reads waits as long as the shortage lasts, and logs a warning every 250 ms.
 

@@ -12,6 +12,6 @@ A timeout was rejected, because it cannot distinguish a corrupt entry from a slo
 
 **Cost.** The replica refuses reads, updates and created keys until it has caught up, or the holder has been unreachable for 10 s.
 
-**Open.** If the entry belongs to the holder's running origin, its later writes get no second copy, so created keys can write on neither replica.
+**Related.** A corrupt entry of the holder's running origin also stopped the writes of created keys, which has [its own fix](corrupt-entry-blocked-own-origin.md).
 
 **Test.** `test_corrupt_entry_does_not_keep_restarted_peer_out_of_service` in `tools/regressions/test_damage_with_member_down.py`.
