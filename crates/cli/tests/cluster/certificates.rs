@@ -107,7 +107,8 @@ fn the_authority_is_replaced_without_a_failed_write() {
         let rotation = scope.spawn(rotate_authority);
         while !rotation.is_finished() {
             let index = write_count.fetch_add(1, Ordering::Relaxed);
-            cluster.replicas()[index % 3].put_text(&format!("m{index}"), "note");
+            let put = cluster.replicas()[index % 3].build_put(&format!("m{index}"), "note");
+            put.send_once().expect_ok();
             std::thread::sleep(std::time::Duration::from_millis(10));
         }
     });

@@ -82,7 +82,8 @@ fn lone_replica_refuses_writes_and_keeps_nothing_of_them() {
     assert_error(&replica.build_put("refused", "note").send_once(), 503, "no_peer", "");
     assert_error(&replica.build_erase("a").send_once(), 503, "no_peer", "");
     assert_eq!(replica.get_status()["durable"], durable);
-    assert_eq!(replica.get_text("acknowledged").unwrap(), "note");
+    let response = replica.build_route("GET A/memories/acknowledged").send_once();
+    assert_eq!(response.expect_ok()["text"], "note");
 
     cluster.heal_network();
     replica.restart();

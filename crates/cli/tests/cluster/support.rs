@@ -141,7 +141,8 @@ pub fn wait_until_unreachable(replica: &ReplicaProcess, peer_count: usize) {
 pub fn run_searches(replica: &ReplicaProcess) -> [Value; 2] {
     [json!({}), json!({"index": {"$gte": 3}})].map(|filter| {
         let query = json!({"text": "note about topic 3", "k": 200, "filter": filter});
-        replica.send_json("POST A/search", query).expect_ok()["results"].take()
+        let response = replica.build_route("POST A/search").with_body(query).send_once();
+        response.expect_ok()["results"].take()
     })
 }
 

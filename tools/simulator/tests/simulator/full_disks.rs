@@ -39,15 +39,29 @@ fn deletes_free_full_disks_after_a_restart_and_with_a_member_down() {
     }
 }
 
-#[test]
-fn an_erase_frees_a_full_region_after_a_heal_with_another_full_one() {
+/// Also returns the ids that node 0 wrote.
+fn heal_two_full_regions() -> (Simulation, Vec<String>) {
     let mut cluster = start_on_small_disks(&[2, 2]);
     cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
-    put_until_full(&mut cluster, 0);
+    let ids = put_until_full(&mut cluster, 0);
     put_until_full(&mut cluster, 2);
     cluster.heal_network();
     cluster.run_for(10 * SECOND);
     assert!(cluster.is_stored(0, "node 0; "));
+    (cluster, ids)
+}
+
+/// This is a known issue: the deletes get no second copy.
+#[test]
+#[should_panic(expected = "violation E4: a delete after a compaction got")]
+fn deletes_free_a_full_region_after_a_heal_with_another_full_one() {
+    let (mut cluster, ids) = heal_two_full_regions();
+    cluster.check_deletes_free_space(0, &ids);
+}
+
+#[test]
+fn an_erase_frees_a_full_region_after_a_heal_with_another_full_one() {
+    let (mut cluster, _) = heal_two_full_regions();
     let erase = cluster.begin_erase();
     cluster.complete_write(erase, 0).unwrap();
     (0..2).for_each(|node| cluster.start_compaction(node));
