@@ -22,3 +22,5 @@ B must delete the memory in the second (W4), so it does in both, and its caller 
 Only refusing every delete by filter during a partition avoids both results.
 
 Both cases have an expected-failure test in `tools/regressions/test_late_writes.py`.
+
+**Independent review.** The argument for a caller's own repeat holds under W4 and E2. For a late delete by filter, refusing only the attempts without `Recall-First-Attempt` while a member is unreached is left to try.

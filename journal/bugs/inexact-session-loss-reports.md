@@ -17,3 +17,5 @@ Now destroy all stored copies of entry i and of whatever names its writer. The r
 Storing the writer in further places only makes the necessary damage larger.
 
 **Tests.** `tools/regressions/test_session_loss_reports.py` and `test_session_continuity.py`, and the last two tests of `crates/client/tests/client/sessions.rs`.
+
+**Independent review.** The argument for another session's loss holds for tokens of bounded size.

@@ -20,3 +20,5 @@ This is no proof for every store: one that gives up C3 for such updates could wr
 **Cost.** Such a put reads the memory and stores a second entry. A replica of 0.3.0 that replays such a batch returns one more receipt for each merging update.
 
 **Tests.** `tools/regressions/test_late_writes.py`. The simulator checks every put in `t2_one_write.rs`, and the black-box check in `held_versions.py`.
+
+**Independent review.** The argument for a replica that lacks the update holds only while C1, C3 and E2 all stay, and a merging update when both entries meet is left to try. For another session's removal, refusing a put that would keep fields while a member is unreached is left to try.

@@ -17,3 +17,5 @@ A refusal denies a valid put in a cut-off region in one history (W4), and an ack
 **Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
 
 **Tests.** `tools/regressions/test_session_reads.py`, and `an_update_waits_for_reads_from_more_origins_than_a_token_lists` in the simulator, whose `c2_supersession.rs` now requires that the replica of an update held what its session saw.
+
+**Independent review.** The argument for a lagging put's embedding does not hold, because a late put can already get `behind_token`. Letting a put without an embedding wait for its session's client embeddings is left to try.
