@@ -2,14 +2,11 @@
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.support import ApiClient, run_cluster
 
-KEPT_UPDATE = mark_known_issue("A late put ignores the delete that precedes it in its batch.")
 
-
-@pytest.mark.parametrize("is_repeated", [False, pytest.param(True, marks=KEPT_UPDATE)])
+@pytest.mark.parametrize("is_repeated", [False, True])
 async def test_repeated_batch_keeps_no_update_of_the_memory_that_it_deletes(tmp_path, is_repeated):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
@@ -23,5 +20,4 @@ async def test_repeated_batch_keeps_no_update_of_the_memory_that_it_deletes(tmp_
             if is_repeated:
                 await client.commit_batch(remote, operations, idempotency_key=key)
         memory = await client.get_memory(local, "m")
-        with check_promise():
-            assert memory["text"] == "new"
+        assert memory["text"] == "new"

@@ -48,9 +48,10 @@ async def test_late_put_keeps_the_fields_of_later_updates(tmp_path):
         assert writers == [update["sequence"], put["sequence"]]
 
 
-async def test_late_batch_follows_its_last_put_or_delete_of_each_id(tmp_path):
+async def test_late_batch_keeps_updates_only_of_the_ids_that_it_does_not_delete(tmp_path):
     operations = [
-        {"op": "delete", "id": "kept"},
+        {"op": "delete", "id": "recreated"},
+        {"op": "put", "id": "recreated", "text": "late"},
         {"op": "put", "id": "kept", "text": "late"},
         {"op": "update", "id": "kept", "metadata_patch": {"pinned": True}},
         {"op": "put", "id": "deleted", "text": "late"},
@@ -58,18 +59,22 @@ async def test_late_batch_follows_its_last_put_or_delete_of_each_id(tmp_path):
     ]
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
-        for memory_id in ("kept", "deleted"):
+        for memory_id in ("kept", "deleted", "recreated"):
             await client.put_memory(replica, memory_id, "first")
         key = await client.create_timestamped_key(replica)
-        for memory_id in ("kept", "deleted"):
-            await update_text(client, replica, memory_id, "later")
+        updates = {
+            (await update_text(client, replica, memory_id, "later"))["sequence"]
+            for memory_id in ("kept", "deleted", "recreated")
+        }
 
         for _ in range(2):
             response = await client.commit_batch(replica, operations, idempotency_key=key)
             assert len(response["receipts"]) == len(operations)
         memory = await client.get_memory(replica, "kept")
         assert (memory["text"], memory["metadata"]) == ("later", {"pinned": True})
-        assert await client.list_ids(replica) == ["kept"]
+        assert (await client.get_memory(replica, "recreated"))["text"] == "late"
+        assert sorted(await client.list_ids(replica)) == ["kept", "recreated"]
+        assert len({lost for lost, _ in await list_conflicts(client, replica)} & updates) == 2
 
 
 async def test_update_that_a_late_write_removes_is_reported(tmp_path):

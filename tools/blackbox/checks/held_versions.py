@@ -69,9 +69,11 @@ def check_held_versions(history: TenantHistory) -> Iterator[str]:
 
 
 def verify_kept_updates(history: TenantHistory, attempt: Attempt, held: Sequences) -> Iterator[str]:
-    """A put keeps the text and metadata that a live memory got after the time of its key."""
-    replacements = {each.id: each for each in attempt.commit if each.op != "update"}
-    for put in (each for each in replacements.values() if each.op == "put"):
+    """A put keeps the text and metadata that a live memory got after the time of its key, unless
+    its batch also deletes that memory."""
+    puts = {each.id: each for each in attempt.commit if each.op == "put"}
+    deleted_ids = {each.id for each in attempt.commit if each.op == "delete"}
+    for put in (each for each in puts.values() if each.id not in deleted_ids):
         versions, erases = (history.list_versions(put.assistant, each) for each in (put.id, ""))
         starts = [
             each.version[0]

@@ -16,15 +16,20 @@ pub struct KeptUpdates {
     pub fields: Vec<usize>,
 }
 
-/// A put keeps each held field that was written after its time, and its frame has nothing else.
+/// A put keeps each held field that was written after its time, unless its batch also deletes the
+/// memory (C3). Its frame has nothing else.
 pub fn check_kept_updates(commit: &Commit<'_>, changes: &[Change]) -> Vec<KeptUpdates> {
     let (model, assistant) = (&commit.simulation.model, &commit.write.input.assistant);
     let mut last_records = BTreeMap::<&str, &Record>::new();
     last_records
         .extend(changes.iter().map(|each| (each.record.entry.as_entry().id(), &each.record)));
+    for Change { record, .. } in changes {
+        if !record.get_operation().has_content() {
+            last_records.remove(record.entry.as_entry().id());
+        }
+    }
     let (mut entries, mut kept) = (commit.frame.iter().skip(changes.len()), Vec::new());
-    for (id, put) in last_records.into_iter().filter(|(_, last)| last.get_operation().has_content())
-    {
+    for (id, put) in last_records {
         let held = model.find_live(assistant, id, commit.held).map(|memory| memory.to_record());
         let Some(held) = held.filter(|held| held.generation < put.generation) else { continue };
         let is_later = |field: usize| held.fields.get_rank(field).0.timestamp > put.generation;

@@ -3,7 +3,7 @@
 //! A put starts a generation, which wins over all updates of earlier ones, whatever their time. So
 //! its frame ends with a merging update that stores those updates' fields in the new generation.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use recallstore_model::limits::{MAX_MERGED_METADATA_BYTES, check_range};
 use recallstore_model::{
@@ -15,25 +15,27 @@ use super::batch::{Record, Target};
 use crate::write::validate::OperationFields;
 
 impl Planner<'_> {
-    /// Returns the fields to keep for each id whose last put or delete in `operations` is a put.
+    /// Returns the fields to keep for each id that `operations` put and do not delete. A delete
+    /// removes the later updates, also if a put follows it (C3).
     pub(super) fn collect_later_records<'a, 't>(
         &self,
         operations: impl Iterator<Item = OperationFields<'a>>,
         targets: &'t BTreeMap<&'a str, Target<'_>>,
     ) -> BTreeMap<&'a str, Record<'t>> {
         // The text of each last put, unless an update of the batch replaces it or its embedding.
-        let mut puts = BTreeMap::new();
+        let (mut puts, mut deleted_ids) = (BTreeMap::new(), BTreeSet::new());
         for operation in operations {
             let Some(id) = operation.id else { continue };
             if operation.kind == OperationKind::Put {
                 puts.insert(id, operation.text);
             } else if operation.kind == OperationKind::Delete {
-                puts.remove(id);
+                deleted_ids.insert(id);
             } else if operation.text.is_some() || operation.embedding.is_some() {
                 puts.entry(id).and_modify(|text| *text = None);
             }
         }
         (puts.into_iter())
+            .filter(|(id, _)| !deleted_ids.contains(id))
             .filter_map(|(id, text)| Some((id, self.select_later_fields(&targets[id], text)?)))
             .collect()
     }
