@@ -9,6 +9,6 @@
 **Fix.** A plan counts the text, metadata and field revisions that it processes, and charges each copy before it is made. Beyond 128 KiB it leaves the event loop, as does a get that merges as much.
 One commit repeats 2 MiB of such plans. It accepts a further one if none of its keys has a new row, so that flushes cannot starve it, and otherwise returns it to its request.
 
-**Cost.** A large write gets `overloaded` after four outdated plans, so one over 2 MiB cannot commit while other clients keep writing its memories. Waiting would need to hold back the entries of peers.
+**Cost.** A large write gets `overloaded` after four outdated plans, so it cannot commit while other clients keep changing over 2 MiB of its memories. Waiting would need to hold back the entries of peers.
 
 **Test.** The two tests about plans in `tools/regressions/test_request_cpu_time.py`, and `test_concurrent_batches_of_large_updates_stay_within_request_pool` in `test_memory_bounds.py`.

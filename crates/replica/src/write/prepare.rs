@@ -1,9 +1,8 @@
 //! Does a write's reads on the request's thread, so that the commit thread does not wait for them.
 //!
 //! The result records which keys it read. If one of them changes before the commit, the commit
-//! thread plans the write again, or returns it to its caller if that is expensive.
+//! thread plans the changed memories again, or returns the write to its caller if that is expensive.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -11,10 +10,11 @@ use recallstore_model::{
     Entries, ErrorCode, KEY_ASSISTANT, LogPosition, RequestIdentity, RequestKey, StoreError,
     Timestamp,
 };
-use recallstore_storage::{ReadMode, Row};
+use recallstore_storage::ReadMode;
 
 use super::plan::{
-    FilterMatches, FrameDraft, PlanContext, Planner, ViewSummary, find_attempt, iter_stored_reads,
+    FilterMatches, FrameDraft, PlanContext, Planner, PreviousPlan, ViewSummary, find_attempt,
+    iter_stored_reads,
 };
 use super::timing::WriteTiming;
 use super::validate::{compute_fingerprint, count_content_bytes, validate_request};
@@ -124,8 +124,14 @@ impl Replica {
             fingerprint: compute_fingerprint(request),
         });
         let mut scans = IndexScans::default();
-        let plan =
-            self.plan_write(request, (identity, timing), admission, &mut scans, &snapshot, mode)?;
+        let plan = self.plan_write(
+            request,
+            (identity, timing),
+            admission,
+            &mut scans,
+            (&snapshot, mode),
+            None,
+        )?;
         let planned_at = snapshot.log.end();
         Ok(PreparedWrite {
             api_key: None,
@@ -138,7 +144,7 @@ impl Replica {
         })
     }
 
-    /// Subtracts the work of a large plan from `budget_bytes`, and refuses one that exceeds them.
+    /// Subtracts the work for a large write from `budget_bytes`, and refuses one that exceeds them.
     pub(super) fn replan_write(
         &self,
         write: &mut PreparedWrite,
@@ -147,23 +153,28 @@ impl Replica {
     ) -> Result<(), StoreError> {
         tracing::debug!("planning a write again after a conflict");
         self.check_ready()?;
-        if let Plan::Commit(draft) = &write.plan
-            && draft.work_bytes > MAX_NON_BLOCKING_WORK_BYTES
-        {
-            match budget_bytes.checked_sub(draft.work_bytes) {
-                Some(remaining_bytes) => *budget_bytes = remaining_bytes,
-                None => return check_unchanged_keys(draft, write.planned_at, snapshot),
+        let PreparedWrite { request, identity, timing, plan, planned_at, scans, .. } = write;
+        let previous = match &*plan {
+            Plan::Commit(draft) => {
+                Some(PreviousPlan::new(draft, *planned_at, snapshot, *budget_bytes))
             }
+            Plan::Replay(_) => None,
+        };
+        if previous.as_ref().is_some_and(|previous| !previous.has_changed_keys()) {
+            return Ok(());
         }
-        let PreparedWrite { request, identity, timing, scans, .. } = write;
-        write.plan = match self.plan_write(
+        let result = self.plan_write(
             request,
             (*identity, *timing),
             Ok(()),
             scans,
-            snapshot,
-            ReadMode::Blocking,
-        ) {
+            (snapshot, ReadMode::Blocking),
+            previous.as_ref(),
+        );
+        if let Some(previous) = previous {
+            *budget_bytes = previous.get_remaining_bytes().min(*budget_bytes);
+        }
+        write.plan = match result {
             Ok(plan) => plan,
             Err(RequestError::Failed(error)) => return Err(error),
             Err(RequestError::WouldBlock) => unreachable!("the mode is Blocking"),
@@ -179,8 +190,8 @@ impl Replica {
         (identity, timing): (Option<RequestIdentity>, WriteTiming),
         admission: Result<(), StoreError>,
         scans: &mut IndexScans,
-        snapshot: &Snapshot,
-        mode: ReadMode,
+        (snapshot, mode): (&Snapshot, ReadMode),
+        previous: Option<&PreviousPlan<'_>>,
     ) -> RequestResult<Plan> {
         let context = PlanContext {
             config: &self.config,
@@ -189,6 +200,7 @@ impl Replica {
             identity,
             request_seed: &self.build_request_seed(identity),
             mode,
+            previous,
         };
         let attempt = find_attempt(context, timing.has_timestamped_key());
         let token = &request.options.token;
@@ -243,28 +255,6 @@ impl Replica {
             [self.config.origin.incarnation.0, number].map(u64::to_le_bytes).concat()
         })
     }
-}
-
-/// Refuses `draft` if one of its keys has a row from `planned_at` on. It also searches the runs,
-/// because on a busy replica a flush can follow every long plan.
-fn check_unchanged_keys(
-    draft: &FrameDraft,
-    planned_at: LogPosition,
-    snapshot: &Snapshot,
-) -> Result<(), StoreError> {
-    let is_new = |row: &Row| row.position >= planned_at;
-    let keys = BTreeSet::from_iter(draft.read_keys.iter().chain(&draft.ordered_keys));
-    // The next plan reports the error of a failed read.
-    let is_unchanged = keys.into_iter().all(|key| {
-        let new_rows = snapshot.rows().select_rows(*key, is_new, 1, ReadMode::Blocking);
-        new_rows.is_ok_and(|rows| rows.is_empty())
-    });
-    if is_unchanged {
-        return Ok(());
-    }
-    let message = "other writes changed the memories of this large write while it was planned; \
-                   retry it, or send smaller batches";
-    Err(StoreError { is_plan_outdated: true, ..StoreError::new(ErrorCode::Overloaded, message) })
 }
 
 /// The repeat of a delete by filter counts this replica as one copy of what its `frame` relied on.

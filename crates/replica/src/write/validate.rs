@@ -53,6 +53,11 @@ impl<'a> OperationFields<'a> {
         self.updated_at.or(self.created_at.filter(|_| is_imported))
     }
 
+    /// Returns the size of the text, the metadata and the patch.
+    pub fn count_content_bytes(self) -> usize {
+        [self.text, self.metadata, self.metadata_patch].into_iter().flatten().map(str::len).sum()
+    }
+
     /// Continues `hash` with what the operation means. See [`compute_fingerprint`].
     pub fn compute_fingerprint(self, mut hash: u64, has_client_dates: bool) -> u64 {
         let mut add_field = |field: Option<&[u8]>| hash = hash_field(hash, field);
@@ -112,13 +117,7 @@ impl<'a> From<&'a Operation> for OperationFields<'a> {
 
 /// Returns the size of the texts, metadata and patches in `request`.
 pub(super) fn count_content_bytes(request: &WriteRequest) -> usize {
-    let count_bytes = |fields: OperationFields<'_>| -> usize {
-        [fields.text, fields.metadata, fields.metadata_patch]
-            .into_iter()
-            .flatten()
-            .map(str::len)
-            .sum()
-    };
+    let count_bytes = OperationFields::count_content_bytes;
     match &request.action {
         WriteAction::Batch(operations) => {
             operations.iter().map(|each| count_bytes(each.into())).sum()

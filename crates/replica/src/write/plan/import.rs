@@ -22,10 +22,15 @@ use crate::write::validate::OperationFields;
 
 impl Planner<'_> {
     pub fn plan_import(&mut self, memories: &[(String, MemoryInput)]) -> Result<(), Failure> {
+        let previous_plan = self.adopt_previous_plan();
         self.follow_erase();
         let mut created = BTreeMap::new();
-        for memory in memories {
+        for (index, memory) in memories.iter().enumerate() {
             let (id, operation) = (memory.0.as_str(), OperationFields::from(memory));
+            if previous_plan.is_some_and(|plan| self.try_copy_import(plan, index, id)) {
+                continue;
+            }
+            self.reserve_work(operation.count_content_bytes())?;
             // Imports of equal content are one version, with one ETag.
             let writer = WriterId::new(&operation.compute_fingerprint(0, true).to_le_bytes(), 0);
             let root = Revision { timestamp: Timestamp(0), writer };

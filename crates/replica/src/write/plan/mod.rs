@@ -9,6 +9,7 @@ mod late_put;
 mod merge;
 mod operation;
 mod provenance;
+mod reuse;
 mod view_summary;
 
 pub(super) use attempt::find_attempt;
@@ -18,11 +19,11 @@ use recallstore_model::{
     Incarnation, OperationKind, RequestIdentity, Sequence, Timestamp, Version,
 };
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
+pub(super) use reuse::PreviousPlan;
 pub(super) use view_summary::ViewSummary;
 
 use super::timing::WriteTiming;
-use super::validate::count_content_bytes;
-use crate::error::check_work_bytes;
+use crate::error::{Failure, check_work_bytes};
 use crate::snapshot::Snapshot;
 use crate::stored_memory::StoredMemory;
 use crate::{ReplicaConfig, WriteRequest};
@@ -73,6 +74,8 @@ pub(super) struct PlanContext<'a> {
     /// Equal for all attempts of the request, so that they get the same ids and writer ids.
     pub request_seed: &'a [u8],
     pub mode: ReadMode,
+    /// Present if the commit thread repeats an outdated plan.
+    pub previous: Option<&'a PreviousPlan<'a>>,
 }
 
 /// Builds the draft of one request. Each kind of request has its method in its own module.
@@ -101,7 +104,7 @@ impl<'a> Planner<'a> {
             has_ineffective_removal: false,
             written_keys: Vec::new(),
             outcome: PlanOutcome::default(),
-            work_bytes: count_content_bytes(context.request),
+            work_bytes: 0,
             has_new_id: false,
         };
         Ok(Self { context, assistant, erase, erase_key, draft })
@@ -122,10 +125,11 @@ impl<'a> Planner<'a> {
         self.draft
     }
 
-    /// Records work on `byte_count` bytes before it is done. Fails if the plan needs a thread.
-    fn reserve_work(&mut self, byte_count: usize) -> StorageResult<()> {
+    /// Records work on `byte_count` bytes before it is done. Fails if the plan needs another thread.
+    fn reserve_work(&mut self, byte_count: usize) -> Result<(), Failure> {
         self.draft.work_bytes += byte_count;
-        check_work_bytes(self.draft.work_bytes, self.context.mode)
+        self.context.previous.map_or(Ok(()), |previous| previous.reserve_work(byte_count))?;
+        Ok(check_work_bytes(self.draft.work_bytes, self.context.mode)?)
     }
 
     fn find_memory(&self, id: &str) -> StorageResult<StoredMemory<'a>> {
