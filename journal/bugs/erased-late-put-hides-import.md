@@ -1,7 +1,8 @@
 # An erased late put hid a later import without a full report
 
-- **Found by:** The simulator, with seed 2,637 on a build shortly before this file's commit.
-- **Symptom:** C5 required a report that the late put's merging update had lost to an erase, and there was none.
-- **Cause:** From the seed's log only: a put's key preceded an erase, after which the id was imported and updated. The put then arrived and kept those updates in its own generation, which the erase hides.
-- **Fix:** None yet.
-- **Test:** Only the seed, in `tools/regressions/test_simulator_seeds.py`. It needs a direct scenario.
+- **Found by:** The simulator, with seed 2,637.
+- **Symptom:** A put's key preceded an erase, after which the id was imported and updated. The put then arrived, and the memory was gone. C5 required a report of one more field.
+- **Cause:** An import has generation 0, so the put won, and kept the updates in its own generation, which the erase hides.
+- **Fix:** A replica that holds the erase and the live memory refuses the put with `invalid_timestamp`. The put would never have been readable, so the refusal loses nothing. The simulator requires that refusal.
+- **Remains by W6:** An attempt on a replica that lacks the erase or the import is concurrent with it, and an import loses to every put that arrives later. The lost updates are reported.
+- **Test:** `a_put_that_precedes_an_erase_hides_no_later_import` in the simulator's `late_attempts.rs`. The test after it covers a replica that lacks the erase.

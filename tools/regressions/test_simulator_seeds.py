@@ -20,7 +20,6 @@ VIOLATIONS = {
     5_016_818: "C5: a lost put is not reported",
     5_018_029: "C5: a lost put is not reported",
     5_015_710: "S6: a corrupt log/parents file is not repaired",
-    2_637: "C5: the updates that an erased late put hides are not reported",
     8_002_214: "W3: an update is served before a parent that no heartbeat has announced",
 }
 

@@ -1,9 +1,12 @@
 //! C5: the receipts and reports of attempts that arrive below another write.
 
-use recallstore_model::Token;
-use recallstore_simulator::Simulation;
+use recallstore_model::{ErrorCode, Token};
+use recallstore_replica::MemoryChanges;
+use recallstore_simulator::{Simulation, WriteIndex};
 
-use crate::{SECOND, send_attempt};
+use crate::{
+    SECOND, UNTIL_HEALED, build_text_update, build_update, execute_operation, send_attempt,
+};
 
 /// The report named a later attempt of the winner, whose replica had already held the loser.
 #[test]
@@ -38,4 +41,41 @@ fn the_report_of_a_late_put_waits_for_the_attempt_that_superseded_it() {
     cluster.wait_for_convergence();
     assert_eq!(list_winners(&cluster), [origins[0]]);
     cluster.check_recovery();
+}
+
+/// Returns a put whose key precedes an erase on node 0. Then `node` imports and updates its id.
+fn begin_put_before_erase_and_import(cluster: &mut Simulation, node: usize) -> WriteIndex {
+    let put = cluster.begin_put("drink", "water");
+    cluster.create_attempt(put, 0);
+    cluster.run_for(SECOND);
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, 0).unwrap();
+    cluster.run_for(SECOND);
+    let import = cluster.begin_import("drink", "tea");
+    send_attempt(cluster, import, node).unwrap();
+    execute_operation(cluster, node, build_text_update("drink", "coffee"));
+    let metadata = Some(r#"{"level":2,"tag":1}"#.to_owned());
+    let changes = MemoryChanges { metadata, ..MemoryChanges::default() };
+    execute_operation(cluster, node, build_update("drink", changes));
+    put
+}
+
+/// The put won over the import by its generation, and the erase hid both.
+#[test]
+fn a_put_that_precedes_an_erase_hides_no_later_import() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let put = begin_put_before_erase_and_import(&mut cluster, 0);
+    assert_eq!(send_attempt(&mut cluster, put, 0).err(), Some(ErrorCode::InvalidTimestamp));
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "coffee");
+}
+
+#[test]
+fn the_updates_that_a_late_put_keeps_are_reported_if_a_concurrent_erase_hides_it() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let put = begin_put_before_erase_and_import(&mut cluster, 2);
+    assert!(send_attempt(&mut cluster, put, 2).unwrap().receipts[0].is_superseded);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
 }
