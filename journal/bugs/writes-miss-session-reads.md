@@ -10,12 +10,13 @@
 
 **Undone.** A scan of a prefix first recorded its whole watermark, because it skips an erased assistant after a compaction. Another tenant's unreplicated write then blocked the session's updates. The scan now also visits each empty assistant that has a record which some member may lack. While a member is down, that costs one read for each assistant that was emptied since.
 
-**Open, and unavoidable in general.** A put without an embedding is refused only where the memory's client embedding is held. While region B is cut off, let a session put any subset of n ids with embeddings in region A, and the others without.
+**A put that dropped its session's embedding.** Only a replica that holds a client embedding can refuse a put without one. A token now lists hashes of the last 16 memories to which its session gave one, in up to 90 characters, and such a put of one of them waits for the session's writes.
+A flag or a Bloom filter would cover all memories, but a cut-off region would then refuse the valid puts of every session that writes both kinds (W4). The Rust client can drop the list of a concurrent request, and a replica of 0.3.0 drops any.
+
+**Open, and unavoidable in general.** While region B is cut off, let a session put any subset of n ids with embeddings in region A, and the others without.
 Once n exceeds the bits of a token, two subsets give the same token, and some id is in only one of them. The session now puts that id in B without an embedding. B has the same state and request in both histories, so it gives one answer.
-A refusal denies a valid put in a cut-off region in one history (W4), and an acknowledgement replaces the embedding in the other. Keeping that embedding after the heal would pair it with another text. A token could list a few such ids, which would only move the bound.
+A refusal denies a valid put in a cut-off region in one history (W4), and an acknowledgement replaces the embedding in the other. Keeping that embedding after the heal would pair it with another text.
 
 **Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
 
 **Tests.** `tools/regressions/test_session_reads.py`, and `an_update_waits_for_reads_from_more_origins_than_a_token_lists` in the simulator, whose `c2_supersession.rs` now requires that the replica of an update held what its session saw.
-
-**Independent review.** The argument for a lagging put's embedding does not hold, because a late put can already get `behind_token`. Letting a put without an embedding wait for its session's client embeddings is left to try.

@@ -79,18 +79,42 @@ async def test_update_waits_for_the_removal_that_a_list_showed(tmp_path):
                 await assert_update_waits_after_scans(client, local, remote)
 
 
-@mark_known_issue("Only a replica that holds a client embedding refuses a put that lacks one.")
-async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_path):
+FORGOTTEN_EMBEDDING = mark_known_issue("A token lists only its last 16 client embeddings.")
+
+
+@pytest.mark.parametrize("later_count", [15, pytest.param(16, marks=FORGOTTEN_EMBEDDING)])
+async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_path, later_count):
+    put = {"op": "put", "text": "first", "embedding": [1.0] * DIMENSION}
+    memory_ids = ["m", *(f"later-{index}" for index in range(later_count))]
+    request = "PUT", "memories/m", {"text": "second"}
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
         with isolate_region(cluster, "r2"):
-            body = {"text": "first", "embedding": [1.0] * DIMENSION}
-            token = (await client.commit_write(local, "PUT", "memories/m", body))["token"]
-            code = await send_until_ready(
-                client, remote, "PUT", "memories/m", {"text": "second"}, token=token
-            )
+            batch = await client.commit_batch(local, [put | {"id": each} for each in memory_ids])
+            code = await send_until_ready(client, remote, *request, token=batch["token"])
         with check_promise():
-            assert code in ("behind_token", "embedding_mismatch")
+            assert code == "behind_token"
+        response = await client.send_until_final(remote, *request, token=batch["token"])
+        assert response.code == "embedding_mismatch"
+
+
+async def test_cut_off_region_takes_valid_puts_of_a_session_with_client_embeddings(tmp_path):
+    put = {"op": "put", "text": "first", "embedding": [1.0] * DIMENSION}
+    memory_ids = ["deleted", "recreated", "replaced"]
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        with isolate_region(cluster, "r2"):
+            batch = await client.commit_batch(local, [put | {"id": each} for each in memory_ids])
+            token = (await client.delete_memory(local, "deleted", token=batch["token"]))["token"]
+            operations = [
+                {"op": "put", "id": "deleted", "text": "second"},
+                {"op": "put", "id": "other", "text": "second"},
+                {"op": "delete", "id": "recreated"},
+                {"op": "put", "id": "recreated", "text": "second"},
+                put | {"id": "replaced"},
+            ]
+            request = "POST", "batch", {"operations": operations}
+            assert await send_until_ready(client, remote, *request, token=token) == "ok"
 
 
 async def test_delete_by_filter_waits_for_the_put_that_kept_a_memory_out_of_its_list(tmp_path):

@@ -1,5 +1,6 @@
 //! Session tokens: what a client has written and read, signed so that every replica can trust it.
 
+mod recent_embeddings;
 mod write_ranges;
 mod write_summary;
 
@@ -7,6 +8,7 @@ use base64_simd::URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use self::recent_embeddings::RecentEmbeddings;
 use self::write_ranges::WriteRange;
 use self::write_summary::{BloomFilter, Rollback, WriteSummary};
 use crate::{
@@ -52,6 +54,8 @@ pub struct Token {
     observations: Vec<ReadPosition>,
     /// Zero, or a time at which the origins of all reads that were omitted from `reads` had finished.
     pub omitted_reads_time: Timestamp,
+    /// Kept while some member may lack one of `writes`.
+    recent_embeddings: RecentEmbeddings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,12 +291,13 @@ impl Token {
         other.omitted.iter().for_each(|omitted| self.record_omitted_write(*omitted));
         other.writes.iter().for_each(|write| self.insert_write(*write));
         self.summary.merge_summary(&other.summary);
+        self.recent_embeddings.merge_list(&other.recent_embeddings);
         self.repeat_rollbacks();
         other.reads.iter().for_each(|read| self.record_read(*read));
         other.observations.iter().for_each(|observation| self.record_observation(*observation));
     }
 
-    /// Whether merging `other` into this token would add nothing.
+    /// Whether merging `other` into this token would add nothing but `recent_embeddings`.
     pub fn includes_token(&self, other: &Self) -> bool {
         let includes_write = |write: &(Incarnation, Sequence)| {
             self.writes.iter().any(|own| own.0 == write.0 && own.1 >= write.1)
@@ -327,12 +332,24 @@ impl Token {
         let dependent = (entry.incarnation(), entry.sequence());
         self.record_write(dependent.0, dependent.1);
         self.summary.assistants.add_all(BloomFilter::from_item(entry.assistant().as_bytes()));
+        self.recent_embeddings.record_entry(entry);
         for write in entry.iter_dependencies() {
             if let Some(index) = self.writes.iter().position(|own| *own == write) {
                 self.remove_write(index);
                 self.summary.has_omitted_origins = true;
                 self.record_omitted_write(OmittedWrite { write, dependent });
             }
+        }
+    }
+
+    /// Whether the memory is one of the last to which the session gave a client embedding.
+    pub fn has_recent_embedding(&self, assistant: &str, id: &str) -> bool {
+        self.recent_embeddings.contains_memory(assistant, id)
+    }
+
+    pub fn prune_recent_embeddings(&mut self, held_by_all: &VersionVector) {
+        if self.find_missing_write(held_by_all).is_none() {
+            self.recent_embeddings = RecentEmbeddings::default();
         }
     }
 
@@ -367,8 +384,8 @@ impl Token {
         let bytes = postcard::to_extend(&content, Vec::with_capacity(96))
             .expect("integers always serialize");
         let mut bytes = self.summary.append_to(bytes, &self.writes);
-        if self.omitted_reads_time != Timestamp(0) {
-            bytes = postcard::to_extend(&self.omitted_reads_time, bytes)
+        if self.omitted_reads_time != Timestamp(0) || !self.recent_embeddings.is_empty() {
+            bytes = postcard::to_extend(&(self.omitted_reads_time, &self.recent_embeddings), bytes)
                 .expect("integers always serialize");
         }
         bytes.extend(key.sign_payload(&bytes));
@@ -415,8 +432,9 @@ impl Token {
         let (token, remainder) = Self::decode_prefix(payload)?;
         let (summary, remainder) = WriteSummary::decode(remainder, &token.writes);
         // The tokens of release 0.3.0 end here.
-        let omitted_reads_time = postcard::from_bytes(remainder).unwrap_or_default();
-        Some(Self { summary, omitted_reads_time, ..token })
+        let (omitted_reads_time, recent_embeddings) =
+            postcard::from_bytes(remainder).unwrap_or_default();
+        Some(Self { summary, omitted_reads_time, recent_embeddings, ..token })
     }
 
     /// Decodes the fields before `summary`, and returns the rest of `payload` too.

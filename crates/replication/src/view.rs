@@ -97,6 +97,7 @@ impl ClusterView {
         token.known_member_count = token.known_member_count.max(self.known_member_count);
         token.date_offset_seconds = self.date_offset_seconds;
         token.prune_omitted_writes(&self.held_by_all);
+        token.prune_recent_embeddings(&self.held_by_all);
         token.retain_reads(|read| self.is_replicating(read));
         if self.holds_omitted_reads(token) {
             token.omitted_reads_time = Timestamp(0);

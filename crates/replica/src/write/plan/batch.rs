@@ -18,7 +18,7 @@ use super::provenance::describe_update;
 use super::{PlanContext, Planner};
 use crate::error::Failure;
 use crate::missing_parents::READ_PARENTS_END;
-use crate::read::check_token_for_update;
+use crate::read::{check_token, check_token_for_update};
 use crate::stored_memory::{StoredMemory, count_work_bytes};
 use crate::write::validate::{OperationFields, add_operation_index};
 use crate::{EmbeddingInput, Operation, Precondition};
@@ -228,6 +228,11 @@ impl<'a> Planner<'a> {
             keys.push(memory.key);
             let is_built_in = matches!(operation.embedding, Some(EmbeddingInput::BuiltIn));
             self.draft.built_in_keys.extend(is_built_in.then_some(memory.key));
+            let token = &self.context.request.options.token;
+            if is_built_in && !is_repeated && token.has_recent_embedding(self.assistant, id) {
+                // Only a replica that holds that embedding can refuse to drop it.
+                check_token(self.context.snapshot, token)?;
+            }
             let may_lose_embedding = is_built_in
                 && memory.heads.iter().any(Row::may_have_client_embedding)
                 && !self.draft.timing.is_later_write(memory.get_timestamp());
