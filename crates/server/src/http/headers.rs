@@ -50,11 +50,13 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
             return Err(build_value_error("Recall-Durability", value, "replica or region"));
         }
     };
-    let idempotency_key = headers.get(names::IDEMPOTENCY_KEY).map(parse_idempotency_key);
+    let key_header = headers.get(names::IDEMPOTENCY_KEY);
+    let idempotency_key = key_header.map(parse_idempotency_key);
     let parse_time = |value| parse_key_time(value, idempotency_key.as_deref());
     Ok(WriteOptions {
         token: parse_token(headers, api)?,
         key_time: headers.get(names::KEY_TIME).map(parse_time).transpose()?,
+        has_quoted_key: key_header.map(HeaderValue::as_bytes) != idempotency_key.as_deref(),
         idempotency_key,
         is_first_attempt: parse_flag_header(
             "Recall-First-Attempt",

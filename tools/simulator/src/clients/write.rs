@@ -128,6 +128,7 @@ impl Simulation {
         let options = WriteOptions {
             token,
             idempotency_key,
+            has_quoted_key: false,
             key_time: None,
             is_first_attempt,
             durability,
