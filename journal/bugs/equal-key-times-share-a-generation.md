@@ -9,7 +9,11 @@
 **Fix.** A replica refuses such a key with `invalid_timestamp`, and suggests a later time (`WriteTiming::exclude_timestamp`).
 
 **Open.** Two replicas can each accept one of the keys. Neither can refuse, because each sees what it would see without the other request (W4). No store can tell which request the caller meant to be later, since both orders give the same two requests.
-A store could keep an update from changing the winner, by a hash of the request in the generation. That was not built, because a repeat after the upgrade would then undo the updates of its first attempt.
+A store could keep an update from changing the winner, so this is not impossible. Three ways were examined in the code, and none was built:
+
+- A hash of the request in the generation makes a repeat after the upgrade undo the updates of its first attempt.
+- A rule that a delete beats its whole generation changes stored memories, because a batch can delete an id and put it again at one time. Replicas of 0.3.0 would also derive another state.
+- A delete could be stored 1 ns above its time, with its time as the revision. That order is right on 0.3.0 too. But conflict reports, repairs and exported deletions all take a delete's generation for its time, so this would change every delete for a case that needs two keys with one nanosecond.
 
 **No bug.** An erase that overlaps a put with the same time can leave that memory. The two calls are concurrent, and this is the result of the erase followed by the put. C2 covers only what the replica held when the erase arrived, and then the erase is refused.
 

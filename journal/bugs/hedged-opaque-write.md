@@ -19,8 +19,8 @@ A store could undo only the repeats whose predecessors it still has. That was no
 
 Region B holds a memory that matches. In one history, A has updated it so that it does not match, has answered the first attempt, and the repeat reaches the cut-off B. In another, A has done nothing, and B gets the first attempt.
 B must delete the memory in the second (W4), so it does in both, and its caller is told so. Restoring the memory at the heal would make searches return a memory whose delete was acknowledged, which S1 and C3 forbid.
-Only refusing every delete by filter during a partition avoids both results.
+
+Refusing only the attempts without `Recall-First-Attempt` while a member is unreached does not help in general, because the first attempt itself can be the one that B gets, after A has answered a hedge. So A must refuse that hedge too, although it may be the only attempt that arrives.
+Then no retry succeeds on either side of a partition, which is when retries are needed, and neither does any request with a caller's own key (W4). The caller can only send a new key, and B deletes the same memory for that.
 
 Both cases have an expected-failure test in `tools/regressions/test_late_writes.py`.
-
-**Independent review.** The argument for a caller's own repeat holds under W4 and E2. For a late delete by filter, refusing only the attempts without `Recall-First-Attempt` while a member is unreached is left to try.

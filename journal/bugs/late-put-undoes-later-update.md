@@ -12,13 +12,15 @@ A later update of only the embedding is kept too, by a put or an update that has
 
 **Rejected.** A refusal leaves a first attempt that wins later. A put that is stored as an update of the old generation loses to an earlier delete or erase that its replica lacks. A late delete that changes nothing would be acknowledged and leave its text searchable.
 
-**Open.** An attempt on a replica that lacks the update still wins, with a report, unless another attempt meets the update. No merge rule fixes this and keeps C1, C3 and E2.
-Let three cut-off regions take a delete at time 1, a late put with time 2, and an update of the text at time 3. The last two regions connect. If the update wins there, the put's text is dead, and an erasure removes it (E2).
-Then the delete arrives. It removes the update (C3), but not the later put, so the state of the three entries (C1) is the put's text, which exists nowhere.
-This is no proof for every store: one that gives up C3 for such updates could write a merging update when it meets both entries. That was not built.
+**Open, and unavoidable.** An attempt on a replica that lacks the update still wins, with a report, unless another attempt meets the update. No store avoids that and keeps W4, C3 and E2, whether it uses a merge rule or a merging update.
+
+1. Let three cut-off regions take a delete at time 1, a late put with time 2, and an update of the text at time 3. None can refuse (W4), because each sees what it would see without the other two requests.
+2. The last two regions connect, and cannot know whether the delete exists. If the update is to survive, they must serve its text, so the put's text is replaced, and an erasure removes it (E2).
+3. Then the delete arrives. It removes the update (C3), but not the later put, so the right text is the put's, which exists nowhere.
+
+A merging update that is written when both entries meet is step 2, and makes the update survive the delete. That would turn a reported loss into deleted text that returns.
+One that waits for all members serves the put's text meanwhile, so the update is undone for the whole partition, and for good after an erasure.
 
 **Cost.** Such a put reads the memory and stores a second entry. A replica of 0.3.0 that replays such a batch returns one more receipt for each merging update.
 
 **Tests.** `tools/regressions/test_late_writes.py`. The simulator checks every put in `t2_one_write.rs`, and the black-box check in `held_versions.py`.
-
-**Independent review.** The argument for a replica that lacks the update holds only while C1, C3 and E2 all stay, and a merging update when both entries meet is left to try. For another session's removal, refusing a put that would keep fields while a member is unreached is left to try.
