@@ -13,6 +13,7 @@ import pytest
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 MEMBERS = "/v1/cluster/members"
 REMOVAL = MEMBERS + "/{name}/remove"
+MEMORY = "/v1/assistants/{assistant}/memories/{id}"
 
 
 async def fetch_document(cluster):
@@ -78,6 +79,8 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
     # A replica would dial generated addresses, and generated names could remove its peers.
     del document["paths"][MEMBERS], document["paths"][REMOVAL]
+    # Schemathesis would not see that this form of the PUT creates a deleted memory again.
+    del document["paths"][f"{MEMORY}/put"]
     remove_segment_parameters(document)
     await add_backup_example(cluster, document)
     exit_code, _ = await run_schemathesis(cluster, tmp_path, document)
@@ -89,6 +92,11 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     # A healthy cluster has no loss to accept.
     operations.remove("POST /v1/losses/accept")
     assert set((tmp_path / "successes.txt").read_text().splitlines()) == operations
+
+
+async def test_post_form_of_put_has_the_description_of_the_put(cluster):
+    paths = (await fetch_document(cluster))["paths"]
+    assert paths[f"{MEMORY}/put"]["post"] | {"operationId": "put_memory"} == paths[MEMORY]["put"]
 
 
 async def test_membership_changes_conform_to_the_document(cluster):

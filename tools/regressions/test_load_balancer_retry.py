@@ -10,12 +10,8 @@ import pytest
 import recallstore
 from clients.python.tests.proxies import is_forwarding
 from tools.blackbox.harness.cluster import find_free_ports
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.mock_replica import serve_mock_replica
 from tools.regressions.support import ASSISTANT, ApiClient, poll_until, run_cli, run_cluster
-
-CONDITIONAL_PUT_ISSUE = mark_known_issue(
-    "a proxy repeats a conditional PUT", is_deterministic=False
-)
 
 
 @contextlib.asynccontextmanager
@@ -65,7 +61,7 @@ async def crash_origin_after_commit(directory, send_write):
         return outcome, await client.get_memory(peer, "id")
 
 
-@pytest.mark.parametrize("if_match", [None, pytest.param("*", marks=CONDITIONAL_PUT_ISSUE)])
+@pytest.mark.parametrize("if_match", [None, "*"])
 async def test_refused_put_behind_a_load_balancer_is_not_stored(tmp_path, if_match):
     async def send_put(cluster, url):
         with recallstore.Client(url, cluster.transport.endpoints.api_key, timeout=4) as client:
@@ -73,8 +69,7 @@ async def test_refused_put_behind_a_load_balancer_is_not_stored(tmp_path, if_mat
 
     outcome, memory = await crash_origin_after_commit(tmp_path, send_put)
     assert isinstance(outcome, recallstore.RefusedError | recallstore.UnknownOutcomeError)
-    with check_promise():
-        assert memory["text"] == "water" or isinstance(outcome, recallstore.UnknownOutcomeError)
+    assert memory["text"] == "water" or isinstance(outcome, recallstore.UnknownOutcomeError)
 
 
 async def test_refused_delete_command_behind_a_load_balancer_deletes_nothing(tmp_path):
@@ -83,3 +78,23 @@ async def test_refused_delete_command_behind_a_load_balancer_deletes_nothing(tmp
 
     result, memory = await crash_origin_after_commit(tmp_path, run_delete)
     assert memory or result.returncode == 4, (result.returncode, result.stderr)
+
+
+async def test_conditional_put_reaches_replica_without_the_post_route():
+    paths = []
+
+    def build_response(path):
+        paths.append(path)
+        if path.endswith("/put"):
+            error = {"code": "not_found", "message": "", "outcome": "refused", "retryable": False}
+            return {"error": error}
+        return {"id": "id", "origin": "r1-1.1", "sequence": 7, "etag": "0", "token": "token"}
+
+    async with (
+        serve_mock_replica(build_response) as url,
+        recallstore.AsyncClient(url, "k") as client,
+    ):
+        receipt = await client.put_memory("ada", "id", "tea", if_match="*")
+    path = "/v1/assistants/ada/memories/id"
+    assert (receipt.sequence, paths[-1]) == (7, path)
+    assert f"{path}/put" in paths

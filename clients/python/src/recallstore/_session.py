@@ -136,13 +136,23 @@ class Session:
             updated_at=updated_at,
         )
         if if_match is None:
-            return self._send_operation(assistant, operation, **options)
-        body = encode_fields(operation)
+            return (yield from self._send_operation(assistant, operation, **options))
+        body, started_at = encode_fields(operation), self.dispatcher.clock()
         body.pop("id", None)
-        request = build_request(b"PUT", assistant, MEMORY_PATH, body, id)
-        request.updated_ids = [id]
-        request.headers.append((b"If-Match", encode_header("if_match", if_match)))
-        return self._send_write(request, Receipt, **options)
+
+        def send_update(method: bytes, path: str) -> Steps[Receipt]:
+            request = build_request(method, assistant, path, body, id)
+            request.updated_ids = [id]
+            request.headers.append((b"If-Match", encode_header("if_match", if_match)))
+            return self._send_write(request, Receipt, started_at, **options)
+
+        # A proxy may repeat a PUT, so only replicas before 0.4.0, which lack this route, get one.
+        try:
+            return (yield from send_update(b"POST", MEMORY_PATH + "/put"))
+        except RefusedError as error:
+            if error.code != "not_found":
+                raise
+        return (yield from send_update(b"PUT", MEMORY_PATH))
 
     def update_memory(
         self,
@@ -354,6 +364,7 @@ class Session:
         self,
         request: Request,
         response_type: type[T],
+        started_at: float | None = None,
         *,
         idempotency_key: str | None = None,
         durability: Durability | None = None,
@@ -363,7 +374,9 @@ class Session:
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True
-        started_at, unresolved_writes = self.dispatcher.clock(), self.dispatcher.unresolved_writes
+        if started_at is None:
+            started_at = self.dispatcher.clock()
+        unresolved_writes = self.dispatcher.unresolved_writes
         while write := unresolved_writes.find_write(request):
             yield from self._resolve_write(write, started_at)
             unresolved_writes.remove_write(write)

@@ -202,3 +202,21 @@ async fn an_assistant_determines_the_order_within_each_region() {
         assert!(matches!(write.await.unwrap(), Err(Error::Refused(_))));
     }
 }
+
+#[tokio::test]
+async fn update_is_a_put_only_for_a_replica_without_the_post_route() {
+    let ([mut replica], session) = start_replicas(build_untimed_options());
+    let (memory, precondition) = (Default::default(), recallstore_client::Precondition::Exists);
+    let update = session.update_memory("a", "id", precondition, &memory, Default::default());
+    let (result, ()) = tokio::join!(update, async {
+        let request = replica.receive_request().await;
+        assert_eq!(request.head.method, "POST");
+        assert_eq!(request.head.uri.path(), "/v1/assistants/a/memories/id/put");
+        request.send_error(ErrorCode::NotFound);
+        let request = replica.receive_request().await;
+        assert_eq!(request.head.method, "PUT");
+        assert_eq!(request.head.headers["if-match"], "*");
+        request.send_success("token");
+    });
+    result.unwrap();
+}

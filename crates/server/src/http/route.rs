@@ -264,6 +264,8 @@ fn find_assistant_route(
         }
         ("POST", ["memories"]) => WriteRoute::Add,
         ("PUT", ["memories", id]) => WriteRoute::Put { id: decode_id(id)? },
+        // A proxy may repeat a `PUT` on another replica, but not a `POST`.
+        ("POST", ["memories", id, "put"]) => WriteRoute::Put { id: decode_id(id)? },
         ("PATCH", ["memories", id]) => WriteRoute::Patch { id: decode_id(id)? },
         ("DELETE", ["memories", id]) => WriteRoute::Delete { id: decode_id(id)? },
         ("POST", ["batch"]) => WriteRoute::Batch,

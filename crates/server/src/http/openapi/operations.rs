@@ -23,13 +23,17 @@ fn add_writes(document: &mut Document) {
         .with_request::<MemoryBody>()
         .with_response::<Receipt>()
         .with_entity_tag();
-    document
-        .add_operation("PUT", MEMORY, "put_memory")
-        .with_summary("Create or replace a memory, or with If-Match update it")
-        .with_request::<MemoryBody>()
-        .with_response::<Receipt>()
-        .with_entity_tag()
-        .with_errors(&[412, 422]);
+    for (method, suffix, name) in
+        [("PUT", "", "put_memory"), ("POST", "/put", "put_memory_by_post")]
+    {
+        document
+            .add_operation(method, &format!("{MEMORY}{suffix}"), name)
+            .with_summary("Create or replace a memory, or with If-Match update it")
+            .with_request::<MemoryBody>()
+            .with_response::<Receipt>()
+            .with_entity_tag()
+            .with_errors(&[412, 422]);
+    }
     document
         .add_operation("PATCH", MEMORY, "patch_memory")
         .with_summary("Replace the given fields of a memory")
