@@ -9,7 +9,7 @@
 **Fix.** Both clients send an unconditional put or a delete as a batch of one, which is a POST. A replica computes the same fingerprint for it, so earlier keys stay valid.
 An update in a batch cannot request the built-in embedding, so a conditional put uses the new route `POST A/memories/{id}/put`, which the router maps to the `PUT`. After the 404 of an older replica, the clients send the `PUT`.
 
-**Cost.** Metrics and logs count these writes as `batch`, which the latency alert does not cover. A delete now has a body. A conditional put to a replica of 0.3.0 takes two requests, and a proxy can still repeat the second.
+**Cost.** A delete now has a body. A conditional put to a replica of 0.3.0 takes two requests, and a proxy can still repeat the second.
 
 **Test.** `tools/regressions/test_load_balancer_retry.py`, and `update_is_a_put_only_for_a_replica_without_the_post_route` in `crates/client/tests/client/failover.rs`.
 

@@ -211,7 +211,7 @@ impl Api {
         match route {
             Route::Read(route) => self.handle_read(route, caller?, headers, parameters, body).await,
             Route::Write { assistant, route } => {
-                self.handle_write(assistant, route, headers, &parameters, body).await
+                self.handle_write(assistant, route, headers, &parameters, body, observation).await
             }
             // Boxed, so that the futures of all other requests stay small.
             Route::Keys(route) => {

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use http::{HeaderMap, HeaderValue};
 use recallstore_model::ErrorCode;
+use recallstore_replica::{Operation as BatchOperation, WriteAction};
 use tracing::Level;
 
 use super::Response;
@@ -56,6 +57,18 @@ impl<'a> Observation<'a> {
                 WriteRoute::Erase => Operation::Erase,
             },
             _ => Operation::Other,
+        };
+    }
+
+    /// Counts a batch of one as its operation. The bundled clients send single writes in that form.
+    pub fn set_batch(&mut self, action: &WriteAction) {
+        let WriteAction::Batch(operations) = action else { return };
+        self.operation = match operations[..] {
+            [BatchOperation::Add { .. }] => Operation::Add,
+            [BatchOperation::Put { .. }] => Operation::Put,
+            [BatchOperation::Update { .. }] => Operation::Patch,
+            [BatchOperation::Delete { .. }] => Operation::Delete,
+            _ => Operation::Batch,
         };
     }
 

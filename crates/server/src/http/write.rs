@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 
 use super::body::RequestBody;
 use super::execution::Workload;
+use super::observation::Observation;
 use super::response::{add_entity_tag, render_small_json};
 use super::route::{Parameters, WriteRoute, check_target};
 use super::{Api, ApiResult, Response, headers};
@@ -37,12 +38,16 @@ impl Api {
         headers: &HeaderMap,
         parameters: &Parameters,
         body: &mut RequestBody,
+        observation: &mut Observation<'_>,
     ) -> ApiResult {
         let admission = check_queue_delay(body.executor.tenant());
         let is_batch = matches!(route, WriteRoute::Batch);
         let is_import = matches!(route, WriteRoute::Import);
         let options = headers::parse_write_options(headers, self)?;
         let action = parse_action(&assistant, route, headers, body).await?;
+        if is_batch {
+            observation.set_batch(&action);
+        }
         let operation_count = match &action {
             WriteAction::Batch(operations) => operations.len(),
             WriteAction::Import(memories) => memories.len(),
