@@ -6,8 +6,8 @@
 
 **Cause.** For an admin key, `current` has the stored values of the greatest entry, which supplies only some fields of a merge. Panels and the banner changed only when a response arrived, and all failures were treated alike.
 
-**Fix.** A trace has `live` if the merge differs from `current`, and both tools show that as current. `current` keeps its values, because they can be the content of a lost write. A query clears its panels first, and a poll that takes 3 s ends the claim of health.
+**Fix.** `current` has the merged values for every key. An admin key gets the entry's own values in `stored`, because they can be the content of a lost write. A first fix only added the merged values in a new field, which left `current` wrong for every existing program. A query clears its panels first, and a poll that takes 3 s ends the claim of health.
 
 **Cost.** A trace that is open in the console stays until the next query.
 
-**Test.** `tools/console/tests/test_misleading_views.py`.
+**Test.** `tools/console/tests/test_misleading_views.py`, and `test_current_version_in_trace_equals_merged_memory` in `tools/regressions/test_conflict_reports.py`.

@@ -67,16 +67,18 @@ async def test_report_of_erased_write_outlasts_later_put(module_cluster):
         assert get_entry_id(receipt) in losers
 
 
-@mark_known_issue("an admin's trace has the stored values of one merged update as current")
 async def test_current_version_in_trace_equals_merged_memory(module_cluster):
     client, (first, second) = ApiClient(module_cluster, "merged"), module_cluster.replicas[::2]
     etag = (await client.put_memory(first, "drink", "tea"))["etag"]
     async with partition_regions(module_cluster):
         await client.patch_memory(first, "drink", {"text": "coffee"}, if_match=etag)
         await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
-    current = (await client.send_until_ok(first, "GET", "memories/drink/trace"))["current"]
-    with check_promise():
-        assert (current["text"], current["metadata"]) == ("coffee", {"pinned": True})
+    trace = await client.send_until_ok(first, "GET", "memories/drink/trace")
+    current, stored = (
+        (trace[name]["text"], trace[name]["metadata"]) for name in ("current", "stored")
+    )
+    assert current == ("coffee", {"pinned": True})
+    assert stored in [("coffee", {}), ("tea", {"pinned": True})]
 
 
 async def test_retried_write_is_counted_once(tmp_path):

@@ -230,10 +230,11 @@ pub struct AssistantsResponse {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TraceResponse<'a> {
+    /// The greatest entry, with the text and metadata that a get returns.
     pub current: LogEntry<'a>,
-    /// `current` with the text and metadata that a get returns, if those differ from its own.
+    /// For an admin key: that entry with its own text and metadata, if a merge has changed those.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub live: Option<LogEntry<'a>>,
+    pub stored: Option<LogEntry<'a>>,
     /// Absent unless the memory is live.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fields: Option<FieldSources>,

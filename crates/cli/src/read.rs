@@ -195,30 +195,29 @@ pub async fn run_trace(arguments: MemoryArguments) -> Result<()> {
     if response.history_truncated {
         print_diagnostic("warning: the history has older entries that are not shown");
     }
-    let rows = [&response.current].into_iter().chain(&response.history).enumerate().map(
-        |(index, entry)| {
-            let id = EntryId { origin: entry.origin, sequence: entry.sequence };
-            let fields = response.fields.as_ref().map_or(Vec::new(), |all| list_fields(all, id));
-            let state = match entry.lost_to {
-                Some(EntryId { origin, sequence }) => format!("lost to {origin}:{sequence}"),
-                None if index == 0 && response.live.is_none() => "current".to_owned(),
-                None if fields.is_empty() => "superseded".to_owned(),
-                None => "merged".to_owned(),
-            };
-            [
-                state,
-                format!("{:?}", entry.op).to_lowercase(),
-                entry.origin.to_string(),
-                entry.sequence.to_string(),
-                format!("{:.3}", DateTime::from(entry.timestamp)),
-                if fields.is_empty() { "-".to_owned() } else { truncate_cell(&fields.join(",")) },
-                truncate_cell(entry.text.as_deref().unwrap_or("-")),
-            ]
-        },
-    );
+    let greatest = response.stored.as_ref().unwrap_or(&response.current);
+    let rows = [greatest].into_iter().chain(&response.history).enumerate().map(|(index, entry)| {
+        let id = EntryId { origin: entry.origin, sequence: entry.sequence };
+        let fields = response.fields.as_ref().map_or(Vec::new(), |all| list_fields(all, id));
+        let state = match entry.lost_to {
+            Some(EntryId { origin, sequence }) => format!("lost to {origin}:{sequence}"),
+            None if index == 0 && response.stored.is_none() => "current".to_owned(),
+            None if fields.is_empty() => "superseded".to_owned(),
+            None => "merged".to_owned(),
+        };
+        [
+            state,
+            format!("{:?}", entry.op).to_lowercase(),
+            entry.origin.to_string(),
+            entry.sequence.to_string(),
+            format!("{:.3}", DateTime::from(entry.timestamp)),
+            if fields.is_empty() { "-".to_owned() } else { truncate_cell(&fields.join(",")) },
+            truncate_cell(entry.text.as_deref().unwrap_or("-")),
+        ]
+    });
     print_table(["STATE", "OPERATION", "ORIGIN", "SEQUENCE", "TIMESTAMP", "FIELDS", "TEXT"], rows)?;
-    if let Some(live) = &response.live {
-        let text = truncate_cell(live.text.as_deref().unwrap_or_default());
+    if response.stored.is_some() {
+        let text = truncate_cell(response.current.text.as_deref().unwrap_or_default());
         print_line(&format!("The current text, after the merge of these entries: {text}"))?;
     }
     print_line(&format!("Held by at least {}", join_values(&response.held_by)))

@@ -29,7 +29,7 @@
 /** @typedef {{origin: string, sequence: number}} EntryId */
 /** @typedef {EntryId & {op: string, timestamp: string, text?: string, metadata?: object, lost_to?: EntryId, merged?: boolean}} Entry */
 /** @typedef {{text: EntryId, embedding: EntryId, metadata: EntryId, metadata_keys?: Record<string, EntryId>}} FieldSources */
-/** @typedef {{current: Entry, live?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], fields?: FieldSources}} Trace */
+/** @typedef {{current: Entry, stored?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], fields?: FieldSources}} Trace */
 
 const KEY_ITEM = "recallstore-api-key";
 

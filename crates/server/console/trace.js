@@ -37,13 +37,14 @@ export async function loadTrace(assistant, id, signal) {
       createField("Unconfirmed", ...unconfirmed.map(({ name }) => createBadge("warning", name))),
     );
   }
+  const entries = [trace.stored ?? trace.current, ...trace.history];
   const nodes = [
     summary,
     createHtml(
       "ol",
       {},
-      ...(trace.live ? [createMergedState(trace.live)] : []),
-      ...[trace.current, ...trace.history].map((entry) => createVersion(entry, trace)),
+      ...(trace.stored ? [createMergedState(trace.current)] : []),
+      ...entries.map((entry) => createVersion(entry, trace)),
     ),
   ];
   if (trace.history_truncated) nodes.push(createPlaceholder("Older versions are omitted."));
@@ -80,7 +81,7 @@ function listSuppliedFields(entry, { fields }) {
 function createVersion(entry, trace) {
   const suppliedFields = listSuppliedFields(entry, trace);
   const badges = [];
-  if (entry === trace.current && !trace.live) badges.push(createBadge("ok", "Current"));
+  if (entry === trace.current) badges.push(createBadge("ok", "Current"));
   else if (suppliedFields.length > 0) badges.push(createBadge("ok", "Partly current"));
   else if (!entry.lost_to) badges.push(createBadge("neutral", "Superseded"));
   if (entry.lost_to) badges.push(createBadge("warning", "Lost a conflict"));

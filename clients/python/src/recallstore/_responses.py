@@ -118,8 +118,8 @@ class Trace(Struct, frozen=True):
     fields: FieldSources | None = None
     """`None` unless the memory is live."""
     conflicts: list[Conflict] = field(default_factory=list)
-    live: Entry | None = None
-    """`current` with the text and metadata that a get returns, if those differ from its own."""
+    stored: Entry | None = None
+    """For an admin key: `current` with its own text and metadata, if a merge has changed those."""
 
 
 class ConflictPage(Struct):

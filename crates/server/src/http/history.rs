@@ -8,7 +8,7 @@ use recallstore_api::{
 use recallstore_model::{Entry, FieldId, FieldName};
 use recallstore_replica::{Conflict, Trace};
 
-/// Unless `is_admin`, it shows only current values: `current` has those of the live memory.
+/// `current` has the values of the live memory. Unless `is_admin`, it shows no others.
 pub(super) fn convert_trace<'a>(
     trace: &'a Trace,
     is_admin: bool,
@@ -26,19 +26,17 @@ pub(super) fn convert_trace<'a>(
         if is_admin { converted } else { LogEntry { text: None, metadata: None, ..converted } }
     };
     let mut current = convert_entry(trace.current.as_entry());
-    let mut live = None;
+    let mut stored = None;
     if let Some(memory) = &trace.memory {
-        let (memory, stored) = (memory.as_entry(), trace.current.as_entry());
+        let (memory, entry) = (memory.as_entry(), trace.current.as_entry());
+        let is_merged = (memory.text(), memory.metadata()) != (entry.text(), entry.metadata());
+        stored = (is_admin && is_merged).then(|| convert_entry(entry));
         let LogEntry { text, metadata, .. } = LogEntry::from(memory);
-        if !is_admin {
-            (current.text, current.metadata) = (text, metadata);
-        } else if (memory.text(), memory.metadata()) != (stored.text(), stored.metadata()) {
-            live = Some(LogEntry { text, metadata, ..LogEntry::from(stored) });
-        }
+        (current.text, current.metadata) = (text, metadata);
     }
     TraceResponse {
         current,
-        live,
+        stored,
         conflicts: trace.conflicts.iter().map(|each| convert_conflict(each, is_admin)).collect(),
         fields: convert_fields(trace),
         history: trace.history.iter().map(|entry| convert_entry(entry.as_entry())).collect(),
