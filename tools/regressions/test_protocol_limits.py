@@ -123,22 +123,23 @@ async def test_peer_port_refuses_tls_1_2(module_cluster):
     assert "ALERT" in result
 
 
-@mark_known_issue("the MCP server accepts a version with batches, and refuses them")
-async def test_mcp_server_answers_batch_if_its_version_has_batches(module_cluster):
-    version, client_info = "2025-03-26", {"name": "test", "version": "1"}
-    parameters = {"protocolVersion": version, "capabilities": {}, "clientInfo": client_info}
+@pytest.mark.parametrize(
+    ("requested", "expected"), [("2025-03-26", "2024-11-05"), ("2025-06-18", "2025-06-18")]
+)
+async def test_mcp_server_selects_version_without_batches(module_cluster, requested, expected):
+    client_info = {"name": "test", "version": "1"}
+    parameters = {"protocolVersion": requested, "capabilities": {}, "clientInfo": client_info}
     messages = [
         {"jsonrpc": "2.0", "id": 1, "method": "initialize", "params": parameters},
         {"jsonrpc": "2.0", "method": "notifications/initialized"},
-        [{"jsonrpc": "2.0", "id": 2, "method": "ping"}],
+        {"jsonrpc": "2.0", "id": 2, "method": "tools/call", "params": {"name": "list_memories"}},
     ]
     text = "".join(json.dumps(message) + "\n" for message in messages)
     arguments = "mcp", f"--assistant={ASSISTANT}", "--timeout=120"
     result = await run_cli(module_cluster, module_cluster.replicas[0], *arguments, stdin=text)
-    initialization, *responses = map(json.loads, result.stdout.splitlines())
-    if initialization["result"]["protocolVersion"] == version:
-        with check_promise():
-            assert responses == [[{"jsonrpc": "2.0", "id": 2, "result": {}}]]
+    initialization, call = (json.loads(line)["result"] for line in result.stdout.splitlines())
+    assert initialization["protocolVersion"] == expected
+    assert "memories" in json.loads(call["content"][0]["text"])
 
 
 class Http2Client:
