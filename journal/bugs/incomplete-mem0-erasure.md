@@ -5,8 +5,9 @@
 - **Cause:** An add wrote its references only before its memory, and an erasure removed only what its replica could list.
 - **Fix:** An add writes its references again afterwards. Both erasures get every member's watermark from `GET /v1/cluster`, and list only on a replica that covers them. `reset` needs all members, and erases the memories again at its end.
 - **Failed attempt:** At first, a failure of the second write of the references made mem0 put the memory again, which undid a delete. That retry now writes only the references.
-- **Open:** An add that overlaps `erase_user` can write its references after the erasure, although its memory was erased. No store can promise that the user's id is gone after such an overlap: the add's requests can be delayed until `erase_user` has returned, and then equal those of a new add, which must be stored. An add could remove its references when it finds its memory erased, but not after a crash or on a lagging replica, and a tie is shared with other memories. That was not built. `test_erased_concurrent_add_leaves_no_reference` in `tools/regressions/test_adapter_data.py` shows it.
-- **Cost:** An add writes its references twice. `erase_user` takes at least 250 ms and `reset` 500 ms. `reset` fails while a member is unreachable or older than 0.4.0. A member's report grows with the number of origins.
-- **Test:** `test_mem0_add_during_an_erasure_is_erased_or_readable` in `clients/python/tests/test_adapter_faults.py`, and the tests of `reset` and `erase_user` in `clients/python/tests/test_partitions.py`.
-
-**Independent review.** The argument for an overlapping add shows that a whole add can survive, but not that references to an erased memory must. Dating the references no later than their memory, or removing them after the add, is left to try.
+- **Remainder:** The second write of the references could follow an `erase_user` that had erased their memory, which left the user's id. It now has the memory's time, and `erase_user` deletes the references at the time of its erase,
+  so they are on the same side of the erase as the memory. The first write precedes the memory, so the erasure lists every reference that it must delete. Removing a tie after the add was rejected: a lagging replica would remove one that another region's memory needs.
+  A `reset` erases only the partitions that it lists. So an add that finds its references removed and its memory live writes them once more, at the present time.
+- **Limit:** An add whose memory is later than the erase is a new add, and is stored whole. If it fails, its first references stay, as after any failed add.
+- **Cost:** An add writes its references twice, and a tie that loses to a concurrent add is reported as a conflict. An `erase_user` that runs for over an hour fails, and must be repeated. `erase_user` takes at least 250 ms and `reset` 500 ms. `reset` fails while a member is unreachable or older than 0.4.0. A member's report grows with the number of origins.
+- **Test:** `test_mem0_add_during_an_erasure_is_erased_or_readable` and `test_mem0_references_exist_only_with_their_memory_after_an_erasure` in `clients/python/tests/test_adapter_faults.py`, and the tests of `reset` and `erase_user` in `clients/python/tests/test_partitions.py`.

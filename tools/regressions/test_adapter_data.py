@@ -11,7 +11,6 @@ from langchain_core.embeddings import DeterministicFakeEmbedding
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store
-from recallstore.mem0._layout import Layout
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import DIMENSION, run_cli
@@ -98,17 +97,3 @@ async def test_mem0_memory_that_is_added_during_export_is_addressable(module_clu
     [records] = RecallMem0Store(client, "target").list({"user_id": "zoe"})
     with check_promise():
         assert not records or RecallMem0Store(client, "target").get("late")
-
-
-@mark_known_issue("an add writes its references again after a concurrent erasure")
-async def test_erased_concurrent_add_leaves_no_reference(client, monkeypatch):
-    def write_locators_after_erasure(layout, payloads):
-        store.erase_user("ada")
-        write_locators(layout, payloads)
-
-    store, write_locators = RecallMem0Store(client, "erased"), Layout.write_locators
-    monkeypatch.setattr(Layout, "write_locators", write_locators_after_erasure)
-    store.insert([[1.0] * DIMENSION], [{"user_id": "ada"}])
-    assert store.list() == [[]]
-    with check_promise():
-        assert list(client.list_assistants("mem0/erased/")) == []

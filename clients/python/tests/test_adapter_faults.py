@@ -3,6 +3,7 @@
 import asyncio
 import copy
 import dataclasses
+import itertools
 import threading
 
 import pytest
@@ -222,6 +223,37 @@ def test_mem0_add_during_an_erasure_is_erased_or_readable(
     found_ids = ["m"] if store.get("m") else []
     for filters in ({"user_id": "ada"}, {"agent_id": "travel"}):
         assert [record.id for record in store.list(filters)[0]] == found_ids
+
+
+@pytest.mark.parametrize("method", ["erase_user", "reset"])
+@pytest.mark.parametrize("write_index", range(5))
+@pytest.mark.parametrize("is_delayed", [False, True])
+def test_mem0_references_exist_only_with_their_memory_after_an_erasure(
+    client, other_client, assistant, method, write_index, is_delayed
+):
+    """The erasure runs before one of the add's five writes, which keeps its key if `is_delayed`."""
+    store, eraser = (RecallMem0Store(each, assistant) for each in (client, other_client))
+    write_indexes = itertools.count()
+
+    def erase_before_write(send_attempt, attempt):
+        if not is_write(attempt):
+            return send_attempt(attempt)
+        if next(write_indexes) == write_index:
+            eraser.reset() if method == "reset" else eraser.erase_user("ada")
+            if not is_delayed:
+                return build_refusal("no_peer", 503)
+        attempt.headers = [each for each in attempt.headers if each[0] != b"Recall-First-Attempt"]
+        # The client's own retry would count as a further write, and could have a new key.
+        results = (send_attempt(attempt) for _ in itertools.count())
+        return next(each for each in results if getattr(each, "status", 503) not in (429, 503, 504))
+
+    with intercept_attempts(client, erase_before_write):
+        store.insert([VECTOR], [{"user_id": "ada", "agent_id": "travel"}], ["m"])
+    names = [name.split("/")[2] for name in client.list_assistants(f"mem0/{assistant}/")]
+    if write_index > 2 or (write_index == 2 and is_delayed and method == "erase_user"):
+        assert names == []
+    else:
+        assert names == ["locators", "memories", "partitions"]
 
 
 @pytest.mark.parametrize("max_page_size", [10_000, 100])

@@ -62,6 +62,7 @@ from recallstore._token import (
     find_latest_timestamp,
 )
 from recallstore._unresolved import UnresolvedWrite
+from recallstore._write_times import WriteTime, last_write_time
 
 PAGE_SIZE = 500
 # A replica caches its answer to `GET /v1/cluster` for this long.
@@ -387,6 +388,7 @@ class Session:
             elif request.is_filter_delete and request.is_in_doubt():
                 unresolved_writes.record_filter_delete(request.assistant)
 
+        previous_token = b",".join(self.token.parts).decode()
         try:
             with call_on_cancellation(record_unknown_outcome):
                 response = yield from self._send_request(request, response_type, started_at)
@@ -399,6 +401,7 @@ class Session:
             unresolved_writes.record_filter_delete(request.assistant)
         unresolved_writes.record_acknowledgement(request)
         acknowledged_write_count.set(acknowledged_write_count.get() + 1)
+        last_write_time.set(WriteTime(request.write.timestamp_ns, previous_token))
         return response
 
     def _resolve_write(self, write: UnresolvedWrite, started_at: float) -> Steps[None]:

@@ -1,15 +1,16 @@
 """Reports the failed inserts that `Memory.add` catches and leaves out of its result."""
 
 import contextlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextvars import ContextVar
 
 from recallstore import PartialWriteError, UnknownOutcomeError
+from recallstore._write_times import WriteTime
 
 insert_errors: ContextVar[dict[str, Exception | None]] = ContextVar("insert_errors")
 """For each memory id of the current `Memory.add`, why its insert failed, or `None`."""
-stored_ids: ContextVar[set[str]] = ContextVar("stored_ids")
-"""The ids of its acknowledged memories. An insert can still fail after that."""
+stored_ids: ContextVar[dict[str, WriteTime]] = ContextVar("stored_ids")
+"""The time of each of its acknowledged memories, by id. An insert can still fail after that."""
 
 
 def may_have_written(error: Exception | None) -> bool:
@@ -31,7 +32,7 @@ def record_insert(ids: Sequence[str]) -> Iterator[None]:
 @contextlib.contextmanager
 def report_failed_inserts(*args: object, **kwargs: object) -> Iterator[None]:
     errors: dict[str, Exception | None] = {}
-    stored: set[str] = set()
+    stored: dict[str, WriteTime] = {}
     errors_token, stored_token = insert_errors.set(errors), stored_ids.set(stored)
     try:
         yield
@@ -44,7 +45,7 @@ def report_failed_inserts(*args: object, **kwargs: object) -> Iterator[None]:
     raise_partial_write(errors, stored)
 
 
-def raise_partial_write(errors: dict[str, Exception | None], stored: set[str]) -> None:
+def raise_partial_write(errors: dict[str, Exception | None], stored: Iterable[str]) -> None:
     """Raises if an insert has failed, unless mem0's own error is right that nothing was stored."""
     failures = {id: error for id, error in errors.items() if error}
     if failures and any(map(may_have_written, errors.values())):

@@ -6,8 +6,9 @@
 | `partitions/KEY/VALUE` | The names of the other partitions that have had this scope value |
 | `entities/...` | The same three for the entities that mem0 extracts from the memories |
 
-Locators and partition names are written before their memory, so they are harmless if that fails.
-They are written again after it, because an erasure may have removed them in between.
+Locators and partition names are the references of a memory. They are written before it, so that an
+erasure which removes the memory can list them. They are written again after it, at the memory's own
+time, and an erasure deletes them at the time of its erase. So they survive if the memory does.
 """
 
 import itertools
@@ -19,10 +20,11 @@ from urllib.parse import quote, unquote
 
 from recallstore import Client, Delete, Memory, Prefix, Put, RecallstoreError, RefusedError, Scope
 from recallstore._adapter_reads import create_update_reader
-from recallstore._batches import write_operations
+from recallstore._batches import write_at_time, write_operations
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_NAMED_ASSISTANTS
 from recallstore._locks import ProcessLocalLock
+from recallstore._write_times import WriteTime, last_write_time
 from recallstore.mem0._filters import SCOPE_KEYS, get_required_value
 
 ROOT_PREFIX = "mem0/"
@@ -31,8 +33,9 @@ MAX_RECENT_RESULTS = 20_000
 
 
 class PartitionErasure(NamedTuple):
+    partition: str
+    time: WriteTime
     memory_count: int
-    reference_count: int
 
 
 def list_scopes(fields: JsonObject) -> list[str]:
@@ -98,18 +101,39 @@ class Layout:
     def get_partition(self, payload: JsonObject) -> str:
         return self._memories_prefix + next(iter(list_scopes(payload)), "unscoped")
 
+    def _plan_references(self, payloads: dict[str, JsonObject]) -> dict[str, list[Put]]:
+        """Returns the references of the memories in `payloads`, by assistant."""
+        references: dict[str, dict[str, Put]] = defaultdict(dict)
+        for id, payload in payloads.items():
+            name = self.get_partition(payload)
+            references[self._locators][id] = build_reference(id, name, name)
+            for scope in list_scopes(payload)[1:]:
+                references[self._partitions_prefix + scope][name] = build_reference(name, "", name)
+        return {assistant: list(puts.values()) for assistant, puts in references.items()}
+
     def write_locators(self, payloads: dict[str, JsonObject]) -> None:
         """`payloads` maps the id of each memory that is about to be written to its payload."""
-        targets = {id: self.get_partition(payload) for id, payload in payloads.items()}
-        locators = (build_reference(id, name, name) for id, name in targets.items())
-        write_operations(self._client, self._locators, locators)
-        partitions = defaultdict(set)
-        for payload in payloads.values():
-            for scope in list_scopes(payload)[1:]:
-                partitions[scope].add(self.get_partition(payload))
-        for scope, names in partitions.items():
-            operations = (build_reference(name, "", name) for name in names)
-            write_operations(self._client, self._partitions_prefix + scope, operations)
+        for assistant, puts in self._plan_references(payloads).items():
+            write_operations(self._client, assistant, puts)
+
+    def renew_references(self, payloads: dict[str, JsonObject], time: WriteTime) -> None:
+        """`payloads` maps the id of each memory that was written at `time` to its payload."""
+        is_removed = False
+        for assistant, puts in self._plan_references(payloads).items():
+            receipts = write_at_time(self._client, assistant, puts, time)
+            is_removed |= any(
+                receipt.superseded and not self._client.get_memory(assistant, put.id)
+                for put, receipt in zip(puts, receipts, strict=False)
+            )
+        # A reset erases only the partitions that it lists, so a delayed memory can outlive it.
+        if is_removed:
+            self.write_locators(
+                {
+                    id: payload
+                    for id, payload in payloads.items()
+                    if self._client.get_memory(self.get_partition(payload), id)
+                }
+            )
 
     def delete_locator(self, id: str) -> None:
         """A locator without its memory is harmless, so a failure is only logged."""
@@ -146,29 +170,28 @@ class Layout:
                 return [self._memories_prefix + scope, *(other.id for other in others)]
         return Prefix(self._memories_prefix)
 
-    def erase_partition(self, partition: str, reader: Client) -> PartitionErasure:
-        """`reader` lists the references that are deleted."""
+    def erase_partition(self, scope: JsonObject) -> PartitionErasure:
+        partition = self.get_partition(scope)
         memory_count = self._client.erase_assistant(partition).erased_count
-        reference_count = self._delete_partition_names(partition, reader)
-        locator_filter = {**build_reference_filter(partition), "$text": partition}
-        locators = reader.list_memories(self._locators, filter=locator_filter)
-        deletes = [Delete(locator.id) for locator in locators]
-        write_operations(self._client, self._locators, deletes)
-        # A memory that was added meanwhile may have lost its references.
-        memory_count += self._client.erase_assistant(partition).erased_count
-        return PartitionErasure(memory_count, reference_count + len(deletes))
+        return PartitionErasure(partition, last_write_time.get(), memory_count)
 
-    def _delete_partition_names(self, partition: str, reader: Client) -> int:
+    def delete_references(self, erasure: PartitionErasure, reader: Client) -> int:
+        """Returns their number. `reader` must see all that was written before `erasure`."""
+        partition, deleted_count = erasure.partition, 0
+
+        def delete_ids(assistant: str, ids: Iterable[str]) -> int:
+            receipts = write_at_time(self._client, assistant, map(Delete, ids), erasure.time)
+            return sum(not receipt.superseded for receipt in receipts)
+
         filter = build_reference_filter(partition)
         assistants = reader.list_assistants(self._partitions_prefix)
-        deleted_count = 0
         # There is an assistant for each run, so one scan of the whole prefix could time out.
         while names := list(itertools.islice(assistants, MAX_NAMED_ASSISTANTS)):
             for reference in reader.list_memories(names, filter=filter):
                 if reference.id == partition:
-                    write_operations(self._client, reference.assistant, [Delete(partition)])
-                    deleted_count += 1
-        return deleted_count
+                    deleted_count += delete_ids(reference.assistant, [partition])
+        locators = reader.list_memories(self._locators, filter={**filter, "$text": partition})
+        return deleted_count + delete_ids(self._locators, [locator.id for locator in locators])
 
     def erase_collection(self, reader: Client) -> None:
         # The memories go first, so that an interruption leaves none without its locator.

@@ -15,10 +15,11 @@ from recallstore._adapter_reads import (
     list_newest_memories,
     wait_for_all_members,
 )
-from recallstore._batches import write_operations
+from recallstore._batches import write_operations, write_puts
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
+from recallstore._write_times import WriteTime
 from recallstore.mem0._bulk_deletes import current_bulk_delete
 from recallstore.mem0._failed_inserts import record_insert, stored_ids
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
@@ -120,7 +121,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     ) -> None:
         layout = self._open_layouts()[0]
         operations = defaultdict(list)
-        stored = stored_ids.get(set())
+        stored = stored_ids.get({})
         for id, vector, payload in zip(ids, vectors, payloads, strict=True):
             # An add must not wait for reads from a region that is now cut off.
             check_scope(payload, self._find_memory(id, for_update=False))
@@ -132,12 +133,15 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         if len(set(ids)) < len(ids):
             raise ValueError(f"ids has {len(ids)} elements, but only {len(set(ids))} distinct ones")
         payloads_by_id = dict(zip(ids, payloads, strict=True))
-        layout.write_locators(payloads_by_id)
+        layout.write_locators({id: payloads_by_id[id] for id in ids if id not in stored})
         with report_partial_writes():
             for partition, puts in operations.items():
-                write_operations(self._client, partition, puts)
-                stored.update(put.id for put in puts)
-            layout.write_locators(payloads_by_id)
+                stored.update(write_puts(self._client, partition, puts))
+            payloads_by_time: dict[WriteTime, dict[str, JsonObject]] = defaultdict(dict)
+            for id, payload in payloads_by_id.items():
+                payloads_by_time[stored[id]][id] = payload
+            for time, batch_payloads in payloads_by_time.items():
+                layout.renew_references(batch_payloads, time)
 
     def search(
         self, query: str, vectors: Embedding, top_k: int = 5, filters: JsonObject | None = None
@@ -214,12 +218,16 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         """Removes all records of `user_id`. A repeated call completes one that has failed."""
         scope = {"user_id": normalize_user_id(user_id)}
         layouts = self._open_layouts_for_erasure()
+        erasures = [layout.erase_partition(scope) for layout in layouts]
         reader, unreached_replicas = create_cluster_reader(self._client)
-        erasures = [each.erase_partition(each.get_partition(scope), reader) for each in layouts]
+        reference_count = sum(
+            layout.delete_references(erasure, reader)
+            for layout, erasure in zip(layouts, erasures, strict=True)
+        )
         return UserErasure(
             memory_count=erasures[0].memory_count,
             entity_count=sum(each.memory_count for each in erasures[1:]),
-            reference_count=sum(each.reference_count for each in erasures),
+            reference_count=reference_count,
             unreached_replicas=sorted(unreached_replicas),
         )
 
