@@ -125,28 +125,41 @@ async def test_removal_of_expiration_keeps_hash_of_concurrent_text(module_cluste
         assert fact in [result["memory"] for result in added]
 
 
-@mark_known_issue("an update of an entity writes the list of links that it has read")
-async def test_concurrent_adds_keep_their_entity_links(module_cluster, memories, monkeypatch):
+@pytest.fixture
+def add_fact(monkeypatch):
+    """Returns a function that adds one memory with the entity Oslo, and returns its id."""
     monkeypatch.setattr(
         "mem0.memory.main.extract_entities_batch", lambda texts: [[("PROPER", "Oslo")]] * len(texts)
     )
-    memory_ids = []
 
     def add_fact(memory, text):
         memory.llm.generate_response = lambda **_: f'{{"memory": [{{"text": "{text}"}}]}}'
-        memory_ids.extend(result["id"] for result in memory.add(text, **SCOPE)["results"])
+        [result] = memory.add(text, **SCOPE)["results"]
+        return result["id"]
 
-    def update_after_other_add(*arguments, **options):
-        add_fact(memories[1], "Works in Oslo")
-        update_entity(*arguments, **options)
+    return add_fact
 
-    add_fact(memories[0], "Lives in Oslo")
-    entity_store = memories[0].entity_store
-    update_entity, entity_store.update = entity_store.update, update_after_other_add
-    await module_cluster.wait_until_replicated()
-    add_fact(memories[0], "Studied in Oslo")
-    await module_cluster.wait_until_replicated()
-    [[entity]] = entity_store.list(SCOPE)
-    assert len(memory_ids) == 3
+
+def list_links(memory):
+    [[entity]] = memory.entity_store.list(SCOPE)
+    return sorted(entity.payload["linked_memory_ids"])
+
+
+async def test_concurrent_adds_keep_their_entity_links(module_cluster, memories, add_fact):
+    memory_ids = [add_fact(memories[0], "Lives in Oslo")]
+    async with partition_regions(module_cluster):
+        memory_ids += map(add_fact, memories, ["Works in Oslo", "Studied in Oslo"])
+    assert list_links(memories[0]) == sorted(memory_ids)
+    memories[0].delete(memory_ids.pop())
+    assert list_links(memories[0]) == sorted(memory_ids)
+
+
+@mark_known_issue("the removal of a link writes the links that it has read")
+async def test_delete_keeps_entity_link_of_concurrent_add(module_cluster, memories, add_fact):
+    kept_id, deleted_id = (add_fact(memories[0], text) for text in ("In Oslo", "From Oslo"))
+    async with partition_regions(module_cluster):
+        added_id = add_fact(memories[1], "Works in Oslo")
+        await wait_for_later_time(module_cluster, *module_cluster.replicas[::3])
+        memories[0].delete(deleted_id)
     with check_promise():
-        assert sorted(entity.payload["linked_memory_ids"]) == sorted(memory_ids)
+        assert list_links(memories[0]) == sorted([kept_id, added_id])

@@ -21,6 +21,7 @@ from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
 from recallstore._write_times import WriteTime
 from recallstore.mem0._bulk_deletes import current_bulk_delete
+from recallstore.mem0._entity_links import merge_link_keys, split_new_links
 from recallstore.mem0._failed_inserts import record_insert, stored_ids
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
 from recallstore.mem0._layout import (
@@ -53,10 +54,6 @@ class UserErasure:
     """The locators, and the records that tied the user to an agent or a run."""
     unreached_replicas: list[str] = field(default_factory=list)
     """The members that were out of contact. References that only they hold remain."""
-
-
-def to_record(memory: Memory, score: float | None = None) -> Record:
-    return Record(memory.id, Payload.from_memory(memory), score)
 
 
 def check_scope(payload: JsonObject, stored: Memory | None) -> None:
@@ -161,7 +158,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             layout.record_results(response.results)
             memories += response.results
         memories.sort(key=lambda memory: memory.score, reverse=True)
-        return [to_record(memory, memory.score) for memory in memories[:top_k]]
+        return [self._to_record(memory, memory.score) for memory in memories[:top_k]]
 
     def list(
         self, filters: JsonObject | None = None, top_k: int | None = None
@@ -179,11 +176,11 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         memories.sort(key=lambda memory: memory.updated_at, reverse=True)
         if bulk_delete:
             bulk_delete.remaining_count = len(memories)
-        return [[to_record(memory) for memory in memories[:top_k]]]
+        return [[self._to_record(memory) for memory in memories[:top_k]]]
 
     def get(self, vector_id: str) -> Record | None:
         memory = self._find_memory(vector_id)
-        return to_record(memory) if memory else None
+        return self._to_record(memory) if memory else None
 
     def update(
         self, vector_id: str, vector: Embedding | None = None, payload: JsonObject | None = None
@@ -193,6 +190,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         Of a payload that was read from this store and then edited, only the edits are written.
         """
         keys = None if self._get_entity_owner() else requested_keys.get()
+        if payload is not None and self._get_entity_owner():
+            payload = split_new_links(payload, vector_id)
         for attempt_number in range(1, MAX_UPDATE_ATTEMPTS + 1):
             if (memory := self._find_memory(vector_id)) is None:
                 raise ValueError(f"there is no memory with id {vector_id!r}")
@@ -252,6 +251,11 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
 
     def reset(self) -> None:
         self.delete_col()
+
+    def _to_record(self, memory: Memory, score: float | None = None) -> Record:
+        if self._get_entity_owner():
+            memory = merge_link_keys(memory)
+        return Record(memory.id, Payload.from_memory(memory), score)
 
     def _get_entity_owner(self) -> str | None:
         """Returns the collection whose entities this store holds, if it holds entities."""
