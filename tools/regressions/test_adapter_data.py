@@ -30,25 +30,18 @@ async def import_text(cluster, text):
     await cluster.wait_until_replicated()
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        {1: "a", "1": "b"},
-        pytest.param(
-            {"time": datetime(2024, 1, 1, tzinfo=UTC)},
-            marks=mark_known_issue("the LangGraph store converts keys and values to JSON"),
-        ),
-    ],
-    ids=["colliding_keys", "datetime"],
-)
-async def test_langgraph_value_is_refused_or_unchanged(client, value):
+async def test_langgraph_refuses_keys_that_are_equal_in_json(client):
+    with pytest.raises(ValueError, match="equal in JSON"):
+        RecallStore(client).put(("values",), "key", {1: "a", "1": "b"})
+
+
+async def test_langgraph_keeps_dates_tuples_and_keys(client):
+    time = datetime(2024, 1, 1, tzinfo=UTC)
+    value = {"2": time.isoformat(), 1: [(time, [3]), {None: (), 0.5: True}], "last": [{}]}
     store = RecallStore(client)
-    try:
-        store.put(("values",), "key", value)
-    except (TypeError, ValueError):
-        return
-    with check_promise():
-        assert store.get(("values",), "key").value == value
+    store.put(("values",), "key", value)
+    assert store.get(("values",), "key").value == value
+    assert [item.value for item in store.search(("values",))] == [value]
 
 
 async def test_langchain_stores_valid_texts_with_long_escapes(client):

@@ -17,6 +17,7 @@ from recallstore import BatchOperation, Delete, Embedding, Memory, Put
 from recallstore._inputs import encode_json
 from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_METADATA_BYTES
 from recallstore.langgraph._filters import build_filter_metadata, compute_digest
+from recallstore.langgraph._value_types import decode_value, encode_types
 
 IS_PRIMARY = {"vector_index": 0}
 IS_SECONDARY = {"vector_index": {"$gt": 0}}
@@ -40,7 +41,7 @@ def parse_item_fields(primary: Memory) -> dict[str, Any]:
     return {
         "namespace": parse_namespace(primary.assistant),
         "key": primary.id.partition(":")[2],
-        "value": json.loads(primary.text),
+        "value": decode_value(primary.text, primary.metadata.get("types", "")),
         "created_at": primary.created_at,
         "updated_at": primary.updated_at,
     }
@@ -79,6 +80,8 @@ def plan_write(
         "version": secrets.token_urlsafe(12),
         "vector_count": len(vectors),
     }
+    if types := encode_types(op.value):
+        metadata["types"] = types
     if len(vectors) > 1:
         metadata["primary_id"] = primary_id
     if len(encode_json(metadata)) > MAX_METADATA_BYTES:
