@@ -6,12 +6,16 @@ from datetime import datetime
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import DIMENSION, ApiClient, run_cli
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 CREATED_AT = "2020-01-01T00:00:00Z"
+LEGACY_IDS = [
+    "b06150698c17b2cef27734f58747e3ec",
+    "33a302502fdb22d8468fda8d6c2dffd1",
+    "a1b81b0cd86e25625edec865b0b0bd95",
+]
 
 
 @pytest.fixture
@@ -36,12 +40,24 @@ def get_update_year(memory):
     return datetime.fromisoformat(memory["updated_at"]).year
 
 
-@mark_known_issue("a derived id depends on the notation of a number")
 async def test_line_with_rewritten_number_is_not_duplicated(import_records):
-    await import_records({"metadata": {"importance": 1.0}})
-    memories = await import_records({"metadata": {"importance": 1}})
-    with check_promise():
-        assert len(memories) == 1
+    memories = await import_records(*({"metadata": {"rank": [rank]}} for rank in (1.0, 1, -0.0)))
+    assert len(memories) == 3
+    assert await import_records(*({"metadata": {"rank": [rank]}} for rank in (0, 1, 1))) == memories
+
+
+async def test_line_keeps_the_id_that_release_0_3_0_derived(module_cluster, import_records):
+    client, replica = ApiClient(module_cluster, "legacy"), module_cluster.replicas[0]
+    records = [{"assistant": "legacy", "metadata": {"rank": rank}} for rank in (1.0, 1, 1.0)]
+    await import_records(*(each | {"id": id} for each, id in zip(records, LEGACY_IDS, strict=True)))
+    await import_records(*records)
+    assert await client.list_ids(replica) == sorted(LEGACY_IDS)
+    await client.delete_memory(replica, LEGACY_IDS[0])
+    await import_records(*records, must_succeed=False)
+    assert await client.list_ids(replica) == sorted(LEGACY_IDS[1:])
+    await client.erase_assistant(replica)
+    await import_records(*records, must_succeed=False)
+    assert await client.list_ids(replica) == []
 
 
 async def test_last_line_of_an_id_sets_the_dates(import_records):

@@ -5,10 +5,17 @@
 
 use std::io;
 
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use recallstore_client::Session;
 use recallstore_model::hash_parts;
 
+use super::TEMPORARY_FILE_ERROR;
 use super::disk_map::DiskMap;
-use super::parser::ContentHash;
+use super::parser::{ContentHash, Line};
+
+/// Concurrent lookups of legacy ids. Each needs a socket.
+const MAX_LOOKUP_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct IdGenerator {
@@ -20,6 +27,31 @@ impl IdGenerator {
         let count = self.increment_count(content_hash)?;
         let id = hash_parts(&[&content_hash, &count.to_le_bytes()]);
         Ok(format!("{:032x}", u128::from_be_bytes(id)))
+    }
+
+    /// Gives each line the id that a release before 0.4.0 derived for it, if that id was written.
+    pub async fn assign_legacy_ids(
+        &mut self,
+        session: &Session,
+        lines: impl Iterator<Item = &mut Line>,
+    ) -> Result<()> {
+        let mut candidates = Vec::new();
+        for line in lines {
+            if let Some(hash) = line.legacy_hash {
+                candidates.push((line, self.generate_id(hash).context(TEMPORARY_FILE_ERROR)?));
+            }
+        }
+        let candidates = stream::iter(candidates).map(anyhow::Ok);
+        candidates
+            .try_for_each_concurrent(MAX_LOOKUP_COUNT, |(line, id)| async move {
+                // Unlike a get, a trace finds deleted and erased ids too.
+                let trace = session.trace_memory(&line.record.assistant, &id).await;
+                let trace = trace
+                    .with_context(|| format!("line {}: cannot look up id {id}", line.number))?;
+                line.record.id = trace.is_some().then_some(id);
+                anyhow::Ok(())
+            })
+            .await
     }
 
     fn increment_count(&mut self, content_hash: ContentHash) -> io::Result<u64> {
