@@ -17,6 +17,7 @@ from clients.python.tests.interception import build_refusal, intercept_attempts,
 from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.test_mem0 import VECTOR, install_scripted_models
 from recallstore import Client, Prefix, RefusedError
+from recallstore._steps import NoResponse
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, register_provider
@@ -197,6 +198,29 @@ def test_mem0_add_raises_if_it_stores_only_some_memories(client, mem0_config, me
         resolve_result(memory.add("Tea in Oslo", user_id="ada"))
     ((record,),) = memory.vector_store.list()
     assert f"stored the memories {[record.id]}" in str(raised.value)
+
+
+@pytest.mark.parametrize("is_response_lost", [False, True])
+async def test_async_delete_all_reports_no_refusal_after_a_delete(
+    client, mem0_config, is_response_lost
+):
+    def refuse_after_delete(send_attempt, attempt):
+        if has_deleted.is_set():
+            return build_refusal("forbidden", 403)
+        result = send_attempt(attempt)
+        if is_write(attempt) and getattr(result, "status", None) == 200:
+            has_deleted.set()
+            return NoResponse("injected loss", was_sent=True) if is_response_lost else result
+        return result
+
+    memory, has_deleted = AsyncMemory.from_config(mem0_config), threading.Event()
+    await memory.add("tea", user_id="ada", infer=False)
+    with (
+        intercept_attempts(client, refuse_after_delete),
+        pytest.raises(recallstore.PartialWriteError),
+    ):
+        await memory.delete_all(user_id="ada")
+    assert has_deleted.is_set()
 
 
 @pytest.mark.parametrize("method", ["erase_user", "reset"])

@@ -36,7 +36,7 @@ from recallstore._inputs import (
     encode_header,
 )
 from recallstore._limits import MAX_K
-from recallstore._partial_writes import acknowledged_write_count
+from recallstore._partial_writes import record_write
 from recallstore._request import CLUSTER_REQUEST, Answer, Request
 from recallstore._responses import (
     AssistantPage,
@@ -396,11 +396,13 @@ class Session:
             raise
         except BaseException:
             record_unknown_outcome()
+            if request.is_in_doubt():
+                record_write(is_acknowledged=False)
             raise
         if request.is_filter_delete:
             unresolved_writes.record_filter_delete(request.assistant)
         unresolved_writes.record_acknowledgement(request)
-        acknowledged_write_count.set(acknowledged_write_count.get() + 1)
+        record_write(is_acknowledged=True)
         last_write_time.set(WriteTime(request.write.timestamp_ns, previous_token))
         return response
 
