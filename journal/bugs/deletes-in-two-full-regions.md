@@ -1,7 +1,9 @@
-# Deletes in two full regions can block all writes after a heal
+# Deletes in two full regions blocked all writes after a heal
 
 - **Found by:** An independent tester, which is a model, in a test of the fixes for full disks.
 - **Symptom:** In one of four runs, three replicas stayed `catching_up` and the fourth answered `no_peer`. Freeing one region at a time recovered the cluster.
-- **Cause:** Not diagnosed. By reading, brief progress on one replica leaves the others blocked in `update_staleness`.
-- **Fix:** None yet.
-- **Test:** `deletes_free_a_full_region_after_a_heal_with_another_full_one` in the simulator's `full_disks.rs`, which is expected to fail. Its author had first narrowed it to one erase, which two reviewers rejected as weaker.
+- **Cause:** The first replica that applied a part of its backlog into freed space made the others stale (R5). A stale replica was no second copy, so the ready one could neither delete nor compact, and nothing else could free a disk.
+- **Fix:** A stale replica with a full disk tells each peer whose writes it still applies that its copies count. That is as durable as before, because a ready copy can become stale just after its confirmation. If no peer is current, compaction needs one second copy of each superseder.
+  Returning the stale replicas to service was rejected, because they would serve deleted memories.
+- **Cost:** One field in a heartbeat. If all replicas restart in that state, none can finish its catch-up, and the runbook frees one region at a time.
+- **Test:** `deletes_free_a_full_region_after_a_heal_with_another_full_one` in the simulator's `full_disks.rs`.

@@ -88,6 +88,8 @@ pub struct Heartbeat {
     pub last_received: Option<(Incarnation, Duration)>,
     /// See `VersionClock::is_confirmed`.
     pub is_clock_unconfirmed: bool,
+    /// See `Replicator::is_stale_second_copy`.
+    pub is_stale_second_copy: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,6 +58,7 @@ pub(crate) struct Report {
     pub is_refilling: bool,
     pub is_salvaging: bool,
     pub is_disk_full: bool,
+    pub is_stale_second_copy: bool,
     pub index_backlog_percent: u16,
     pub blocked_duration: Duration,
     pub membership_digest: Option<u64>,
@@ -141,7 +142,8 @@ impl Peer {
 
     /// Whether this peer's copy counts toward `durability`.
     pub fn is_second_copy(&self, durability: Durability) -> bool {
-        self.is_ready() && (durability == Durability::Replica || !self.is_same_region)
+        (self.is_ready() || self.report().is_some_and(|report| report.is_stale_second_copy))
+            && (durability == Durability::Replica || !self.is_same_region)
     }
 
     /// Whether this peer can supply entries of `origin` after `sequence`.

@@ -339,6 +339,7 @@ impl Replicator {
         let unreadable_origins = self.list_unreadable_origins(peer);
         let absent_since_addition = self.list_absent_since_addition(peer);
         let streams_in_transit = peer.list_streams_in_transit();
+        let is_stale_second_copy = self.is_stale_second_copy(peer);
         let fetched_origins = (self.inbound.keys())
             .filter(|origin| peer.is_same_region && self.is_fetching(**origin))
             .map(|origin| origin.incarnation)
@@ -362,6 +363,7 @@ impl Replicator {
             is_refilling,
             is_salvaging: self.pruning.is_salvaging,
             is_disk_full: self.is_disk_full,
+            is_stale_second_copy,
             index_backlog_percent,
             blocked_duration,
             membership_digest,
@@ -416,6 +418,7 @@ impl Replicator {
             is_refilling: heartbeat.is_refilling,
             is_salvaging: heartbeat.is_salvaging,
             is_disk_full: heartbeat.is_disk_full,
+            is_stale_second_copy: heartbeat.is_stale_second_copy,
             index_backlog_percent: heartbeat.index_backlog_percent,
             blocked_duration: heartbeat.blocked_duration,
             membership_digest: heartbeat.membership_digest,

@@ -12,6 +12,7 @@ use std::time::Duration;
 use recallstore_model::{Origin, Sequence};
 
 use crate::catch_up::RECONNECT_TIMEOUT;
+use crate::peer::Peer;
 use crate::receiver::Inbound;
 use crate::{ReplicaState, Replicator};
 
@@ -66,6 +67,18 @@ impl Replicator {
     pub(crate) fn get_blocked_duration(&self, now: Duration) -> Duration {
         let since = self.staleness.waits.values().map(|wait| wait.since).min();
         since.map_or(Duration::ZERO, |since| now.saturating_sub(since))
+    }
+
+    /// Whether this replica is stale on a full disk, but still applies the writes of `peer`. Its
+    /// copies then count, because only the removals that `peer` takes can free the disk.
+    pub(crate) fn is_stale_second_copy(&self, peer: &Peer) -> bool {
+        let wait = peer.current_origin().and_then(|origin| self.staleness.waits.get(&origin));
+        let now = self.clock.get_monotonic_time();
+        self.state == ReplicaState::Ready
+            && !self.is_leaving()
+            && self.staleness.is_stale()
+            && self.is_disk_full
+            && wait.is_none_or(|wait| now < wait.started_at + self.settings.stale_timeout)
     }
 
     pub(crate) fn update_staleness(&mut self, now: Duration) {

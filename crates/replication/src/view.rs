@@ -169,7 +169,7 @@ impl Replicator {
         self.peers.iter().all(Peer::is_in_contact)
     }
 
-    /// The last sequence of an origin that a ready peer has synced, as `durability` requires.
+    /// The last sequence of an origin that a second copy has synced, as `durability` requires.
     pub fn get_confirmed_sequence(
         &self,
         origin: Incarnation,
@@ -210,15 +210,16 @@ impl Replicator {
         holders.map(|peer| (peer.member.name, peer.link())).collect()
     }
 
-    /// Returns the entries that this replica and its current peers hold, if a peer is ready.
+    /// Returns the entries that this replica and its current peers hold, if it has a second copy.
     ///
     /// Compaction waits for these peers, so that they get whole entries. It does not wait for one
     /// that is out of service or far behind, as with a full disk, or its own disk would fill too.
+    /// If no peer is current, one second copy of each entry suffices.
     pub fn compute_held_by_contacts(&self) -> Option<VersionVector> {
         let count_lag =
             |peer: &Peer| self.sum_differences(|origin, own| (own, peer.durable.get(origin)));
         let ready = self.peers.iter().filter(|peer| peer.is_ready());
-        let min_lag = ready.clone().map(count_lag).min()?;
+        let min_lag = ready.clone().map(count_lag).min();
         // If all disks are full, no replica goes out of service for that.
         let is_stuck = |peer: &Peer| {
             peer.report().is_some_and(|report| {
@@ -227,13 +228,14 @@ impl Replicator {
         };
         let current = Vec::from_iter(ready.filter(|peer| {
             let lag = count_lag(peer);
-            lag == min_lag || lag <= self.settings.replay_entry_count && !is_stuck(peer)
+            (Some(lag) == min_lag || lag <= self.settings.replay_entry_count) && !is_stuck(peer)
         }));
+        let copies = self.peers.iter().filter(|peer| peer.is_second_copy(Durability::Replica));
+        copies.clone().next()?;
         let get_common = |(origin, own): (Origin, Sequence)| {
-            (
-                origin,
-                current.iter().map(|peer| peer.durable.get(origin.incarnation)).fold(own, Ord::min),
-            )
+            let get_held = |peer: &Peer| peer.durable.get(origin.incarnation).min(own);
+            let common = current.iter().copied().map(get_held).min();
+            (origin, common.or_else(|| copies.clone().map(get_held).max()).unwrap_or_default())
         };
         let mut held = VersionVector::default();
         held.extend(self.durable.iter().map(get_common));

@@ -51,12 +51,12 @@ fn heal_two_full_regions() -> (Simulation, Vec<String>) {
     (cluster, ids)
 }
 
-/// This is a known issue: the deletes get no second copy.
+/// The first replica that used freed space made all others stale, and then had no second copy.
 #[test]
-#[should_panic(expected = "violation E4: a delete after a compaction got")]
 fn deletes_free_a_full_region_after_a_heal_with_another_full_one() {
     let (mut cluster, ids) = heal_two_full_regions();
     cluster.check_deletes_free_space(0, &ids);
+    cluster.check_recovery();
 }
 
 #[test]
