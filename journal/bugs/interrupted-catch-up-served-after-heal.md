@@ -9,8 +9,9 @@
 **Fix.** It keeps the unmet target, and refuses reads, updates and created keys, and fails `/readyz`, while a connected peer offers a part of it. It still takes the root key's other writes, and holds second copies.
 The first version refused only reads, and a second tester used a revoked key.
 
-**Remains.** During the partition it serves what it has, and names the unreached replicas. It then holds all that a region holds which was cut off when this one stopped, and W4 promises reads there.
+A reviewer objected that it still served its old state during the partition. It now refuses reads and updates there too, and takes the other writes of all keys, as W4 requires.
+It serves beside a ready peer without such a target, which has the same state. Otherwise a member that died with one unshipped entry would end the reads of a restarted replica for good. The target is dropped when all members lack it.
 
-**Cost.** Such a replica serves no reads for the remainder of that replay.
+**Cost.** Such a replica serves no reads until the end of that replay, and a region of them none during the partition, unless an operator restarts one.
 
-**Test.** `an_interrupted_catch_up_refuses_reads_again_after_the_heal` in the simulator.
+**Test.** The three scenarios `an_interrupted_catch_up_*` in the simulator's `readiness.rs`.

@@ -90,6 +90,8 @@ pub struct Heartbeat {
     pub is_clock_unconfirmed: bool,
     /// See `Replicator::is_stale_second_copy`.
     pub is_stale_second_copy: bool,
+    /// Whether the sender became ready without entries that it knows of, and still lacks them.
+    pub has_postponed_target: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

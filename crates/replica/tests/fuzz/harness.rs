@@ -111,6 +111,7 @@ impl Harness {
             is_salvaging: false,
             is_disk_full: false,
             is_stale_second_copy: false,
+            has_postponed_target: false,
             index_backlog_percent: 0,
             blocked_duration: Duration::ZERO,
             membership_digest: Some(

@@ -124,6 +124,33 @@ fn the_dead_half_of_a_pair_can_be_replaced_under_a_new_name() {
     cluster.check_full_compaction();
 }
 
+/// The others cannot exclude that the replacement had an earlier disk, with copies of the old member.
+#[test]
+fn an_old_member_that_stops_after_the_addition_of_its_replacement_must_return_or_be_forced() {
+    for is_returning in [true, false] {
+        let mut cluster = Simulation::start_cluster(&[3]);
+        cluster.put_memory(2, "drink", "tea").unwrap();
+        let added = cluster.create_node(0, "a");
+        execute_request(&mut cluster, Add, added, 0).unwrap();
+        cluster.run_for(SECOND);
+        cluster.crash_process(2, Crash::Kill);
+        cluster.start_process(added);
+        cluster.run_for(12 * SECOND);
+        assert_eq!(cluster.put_memory(added, "food", "rice"), Ok(()));
+        assert!(cluster.get_replica(added).get_status().lag > 0);
+        assert_eq!(execute_request(&mut cluster, RemoveUnreachable, 2, 0), Err(PreconditionFailed));
+        if is_returning {
+            cluster.start_process(2);
+        } else {
+            cluster.retire_node(2);
+            execute_request(&mut cluster, Force, 2, 0).unwrap();
+        }
+        cluster.check_recovery();
+        assert_eq!(cluster.get_replica(added).get_status().lag, 0);
+        assert_eq!(cluster.get_text(added, "drink").unwrap(), "tea");
+    }
+}
+
 #[test]
 fn a_session_continues_without_the_writes_that_were_lost_with_a_region() {
     let mut cluster = Simulation::start_cluster(&[3, 2]);
