@@ -35,16 +35,28 @@ def describe_absent_member(name):
     return {"name": name, "region": "r1", "url": f"http://{address}", "peer_address": address}
 
 
-@mark_known_issue("readiness waits only for the listed members", is_deterministic=False)
-async def test_new_disks_wait_for_paused_member_that_they_do_not_list(tmp_path):
+@pytest.mark.parametrize(
+    "keeps_member_files",
+    [
+        True,
+        pytest.param(
+            False, marks=mark_known_issue("no file names the added member", is_deterministic=False)
+        ),
+    ],
+)
+async def test_new_disks_wait_for_paused_member_that_they_do_not_list(tmp_path, keeps_member_files):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, originals = ApiClient(cluster), list(cluster.replicas)
         await client.put_memory(originals[0], "drink", "tea")
         added = await start_new_member(cluster, "r2-1", "r2")
         await cluster.wait_until_replicated()
+        paths = [replica.directory / "replica.members" for replica in originals]
+        await cluster.wait_until("files of added members", lambda: all(p.exists() for p in paths))
         await kill_replicas(originals)
-        for replica in originals:
+        for replica, path in zip(originals, paths, strict=True):
             await replica.delete_data()
+            if not keeps_member_files:
+                path.unlink()
         with added.pause_process():
             for replica in originals:
                 replica.start()
@@ -55,6 +67,26 @@ async def test_new_disks_wait_for_paused_member_that_they_do_not_list(tmp_path):
         response = await read_task
         with check_promise():
             assert response.code == "ok" or "unreached_replicas" in response.body
+
+
+async def test_new_disks_do_not_wait_for_added_member_after_its_removal(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        originals = list(cluster.replicas)
+        paths = [replica.directory / "replica.members" for replica in originals]
+
+        def count_listing_files():
+            return sum(path.exists() and "r1-3" in path.read_text() for path in paths)
+
+        member = describe_absent_member("r1-3")
+        await ApiClient(cluster).send_until_ok(originals[0], "POST", MEMBERS_PATH, member)
+        await cluster.wait_until("recorded addition", lambda: count_listing_files() == 2)
+        await cluster.run_until_success(originals[0], "cluster", "remove", "r1-3", "--mode=force")
+        await cluster.wait_until("recorded removal", lambda: count_listing_files() == 0)
+        await kill_replicas(originals)
+        for replica in originals:
+            await replica.delete_data()
+            replica.start()
+        await ApiClient(cluster).put_memory(originals[0], "drink", "tea")
 
 
 async def replace_region(cluster, region):

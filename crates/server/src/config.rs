@@ -46,6 +46,9 @@ pub struct ServerConfig {
     pub tuning: Tuning,
     /// The members before the logged changes are applied, this one included.
     pub members: Vec<Member>,
+    /// Where the replica keeps the members that `members` lacks.
+    #[serde(skip)]
+    pub(crate) added_members_file: PathBuf,
 }
 
 /// Overrides of values that are otherwise derived from the machine. See docs/configuration.md.
@@ -82,6 +85,7 @@ impl ServerConfig {
         config.validate_fields().map_err(|FieldError { key_path, cause }| {
             cause.context(format!("{} at line {}", describe_failure(), find_line(&text, &key_path)))
         })?;
+        config.added_members_file = path.with_extension("members");
         let directory = path.parent().unwrap_or(Path::new(""));
         let optional_files =
             [&mut config.https_certificate_file, &mut config.https_private_key_file];

@@ -169,6 +169,7 @@ fn build_config(
         listen_address: None,
         peer_listen_address: None,
         tuning: Tuning::default(),
+        added_members_file: PathBuf::new(),
         members,
     }
 }
