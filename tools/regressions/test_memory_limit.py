@@ -1,13 +1,17 @@
 """A replica near its memory limit. It reads a mock cgroup, so that the kernel kills nothing."""
 
+import functools
 import re
 import subprocess
 
 import aiohttp
 import pytest
 
-from tools.blackbox.tests.scenario import KIB, MIB
+from tools.blackbox.tests.scenario import MIB
 from tools.regressions.support import ApiClient, purge_replicas, run_cluster
+from tools.regressions.test_memory_bounds import fetch_map_and_filter_bytes
+
+TUNING = {"memory_budget_mb": 64}
 
 
 @pytest.fixture
@@ -31,30 +35,67 @@ def set_memory_limit(cgroup_root, limit_bytes):
         (cgroup_root / name).write_text(str(limit_bytes))
 
 
+async def store_deleted_ids(cluster, cgroup_root):
+    """Moves the first replica into the mock cgroup, and returns the RAM that its ids take."""
+    limited = cluster.replicas[0]
+    limited.command_prefix = build_mount_prefix(cgroup_root)
+    await cluster.restart_replica(limited)
+    await ApiClient(cluster).put_memory(limited, "live", "tea")
+    for start in range(0, 5000, 1000):
+        deletes = [{"op": "delete", "id": str(index)} for index in range(start, start + 1000)]
+        await ApiClient(cluster).commit_batch(limited, deletes)
+    await purge_replicas(cluster)
+    return await fetch_map_and_filter_bytes(cluster, limited)
+
+
+async def is_add_refused(cluster, replica, cause):
+    response = await ApiClient(cluster).send_once(replica, "POST", "memories", {"text": "new"})
+    return response.code == "overloaded" and cause in response.body["error"]["message"]
+
+
 async def test_new_ids_are_refused_while_stored_ids_fill_the_memory(tmp_path, cgroup_root):
-    tuning = {"memory_budget_mb": 64}
-    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         client, (limited, peer) = ApiClient(cluster), cluster.replicas
-        limited.command_prefix = build_mount_prefix(cgroup_root)
-        await cluster.restart_replica(limited)
-        await client.put_memory(limited, "live", "tea")
-        deletes = [{"op": "delete", "id": str(index)} for index in range(1000)]
-        await client.commit_batch(limited, deletes)
-        await purge_replicas(cluster)
-
-        async def is_add_refused():
-            response = await client.send_once(limited, "POST", "memories", {"text": "new"})
-            return response.code == "overloaded" and "RAM" in response.body["error"]["message"]
-
-        set_memory_limit(cgroup_root, 4 * KIB)
-        await cluster.wait_until("refusal of a new id", is_add_refused)
+        id_bytes = await store_deleted_ids(cluster, cgroup_root)
+        is_refused = functools.partial(is_add_refused, cluster, limited, "RAM for new memory ids")
+        set_memory_limit(cgroup_root, int(3.5 * id_bytes))
+        await cluster.wait_until("refusal of a new id", is_refused)
         await client.put_memory(limited, "live", "coffee")
         await client.delete_memory(limited, "live")
         await client.erase_assistant(limited)
         await client.put_memory(peer, "foreign", "tea")
-        await cluster.wait_until("further refusal of a new id", is_add_refused)
+        await cluster.wait_until("further refusal of a new id", is_refused)
         set_memory_limit(cgroup_root, 1024 * MIB)
         await client.put_memory(limited, "new", "tea")
+
+
+@pytest.mark.parametrize("replica_count", [2, 3])
+async def test_entries_of_peers_wait_while_stored_ids_exhaust_the_memory(
+    tmp_path, cgroup_root, replica_count
+):
+    async with run_cluster(tmp_path, replicas_per_region=replica_count, tuning=TUNING) as cluster:
+        client, (limited, peer, *_) = ApiClient(cluster), cluster.replicas
+        key = await client.create_api_key(peer, "read")
+        id_bytes = await store_deleted_ids(cluster, cgroup_root)
+        await cluster.wait_until_connected()
+        set_memory_limit(cgroup_root, int(2 * id_bytes))
+
+        async def is_write_refused(replica, cause):
+            return cause in str((await client.send_once(replica, "DELETE", "memories/live")).body)
+
+        await cluster.wait_until("refusal", lambda: is_write_refused(limited, "RAM"))
+        await client.revoke_api_key(peer, key["id"])
+        if replica_count == 2:
+            await cluster.wait_until("backlog", lambda: is_write_refused(peer, "index_backlog"))
+        else:
+            await client.put_memory(peer, "foreign", "tea")
+            await cluster.wait_for_status(
+                limited, "staleness", lambda status: status["state"] == "catching_up"
+            )
+        set_memory_limit(cgroup_root, 1024 * MIB)
+        await client.put_memory(peer, "later", "tea")
+        await cluster.wait_until_replicated()
+        assert await client.get_memory(limited, "later")
 
 
 async def test_replicas_in_one_cgroup_divide_its_limit(tmp_path, tmp_path_factory, cgroup_root):

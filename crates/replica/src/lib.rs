@@ -41,6 +41,7 @@ pub use keys::{ApiKey, KeyState, REVOCATION_SUFFIX};
 pub use losses::{LossReport, push_loss_record};
 pub use lost_writes::SessionLoss;
 pub use maintenance::mark_log_restored;
+pub use memory_use::MemoryPressure;
 pub use read::export::PinnedMemories;
 pub use read::request::{
     AssistantPage, ListRequest, LogPage, QueryInput, ReadContext, ReadResponse, Scope,

@@ -7,6 +7,16 @@ use recallstore_model::{ErrorCode, StoreError};
 
 use crate::Replica;
 
+/// How far the stored ids, which stay resident, have filled the RAM.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MemoryPressure {
+    Normal,
+    /// The replica refuses its clients' writes of ids that it has never held.
+    Full,
+    /// It commits only revocations and member changes, of its clients and of its peers.
+    Exhausted,
+}
+
 impl Replica {
     /// The host sets the cache's capacity to the memory that the other parts leave.
     pub fn cache(&self) -> &AssistantCache {
@@ -21,17 +31,31 @@ impl Replica {
         [snapshot.log.count_resident_bytes() as u64, filter_bytes]
     }
 
-    /// While `is_full`, the replica refuses its clients' writes of ids that it has never held.
-    pub fn set_memory_full(&self, is_full: bool) {
-        self.is_memory_full.store(is_full, Ordering::Relaxed);
+    pub fn set_memory_pressure(&self, pressure: MemoryPressure) {
+        let previous = self.memory_pressure.swap(pressure as u8, Ordering::Relaxed);
+        if pressure == MemoryPressure::Exhausted && previous != pressure as u8 {
+            tracing::warn!(
+                "the stored ids fill the RAM, so this replica applies no entries; raise its memory limit"
+            );
+        }
     }
 
-    pub(crate) fn check_memory_for_new_ids(&self) -> Result<(), StoreError> {
-        if !self.is_memory_full.load(Ordering::Relaxed) {
+    pub(crate) fn has_memory_pressure(&self, min_pressure: MemoryPressure) -> bool {
+        self.memory_pressure.load(Ordering::Relaxed) >= min_pressure as u8
+    }
+
+    /// Refuses a write at `min_pressure` or above.
+    pub(crate) fn check_memory_pressure(
+        &self,
+        min_pressure: MemoryPressure,
+    ) -> Result<(), StoreError> {
+        if !self.has_memory_pressure(min_pressure) {
             return Ok(());
         }
+        let subject =
+            if min_pressure == MemoryPressure::Full { "new memory ids" } else { "new entries" };
         let message = format!(
-            "replica {} has no RAM for new memory ids; raise its memory limit",
+            "replica {} has no RAM for {subject}; raise its memory limit",
             self.config.origin.replica
         );
         Err(StoreError::new(ErrorCode::Overloaded, message))

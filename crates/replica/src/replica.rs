@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
@@ -56,8 +56,8 @@ pub struct Replica {
     pub(crate) maintenance: Maintenance,
     /// Makes the ids of adds without an idempotency key unique within this origin.
     pub(crate) anonymous_request_count: AtomicU64,
-    /// Whether the host lacks the RAM for further ids.
-    pub(crate) is_memory_full: AtomicBool,
+    /// The discriminant of the `MemoryPressure` that the host has measured.
+    pub(crate) memory_pressure: AtomicU8,
     /// A copy of `Replicator::is_replaying`, which workers read without the lock.
     pub(crate) is_replaying: AtomicBool,
     /// Whether the disk has each `FillingMarker`. The commit worker keeps them at
@@ -168,7 +168,7 @@ impl Replica {
             core: Mutex::new(core),
             log_writer: Mutex::new(writer),
             anonymous_request_count: 0.into(),
-            is_memory_full: AtomicBool::new(false),
+            memory_pressure: AtomicU8::new(0),
             is_replaying: false.into(),
             has_filling_marker: [has_filling_marker.into(), has_refilling_marker.into()],
             disk_space: DiskSpace::new(settings),

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{io, thread};
 
-use recallstore_replica::Replica;
+use recallstore_replica::{MemoryPressure, Replica};
 
 use crate::resources::MemoryLimit;
 
@@ -22,6 +22,8 @@ const CHECKS_PER_CORRECTION: u64 = 100;
 /// New ids are refused only if the stored ones take this fraction of the limit. With the documented
 /// RAM and no deletes, they take under a tenth.
 const ID_MEMORY_DIVISOR: u64 = 4;
+/// The entries of peers wait only if the stored ids take this fraction of the limit.
+const EXHAUSTING_ID_MEMORY_DIVISOR: u64 = 3;
 
 /// Makes the allocator return its free pages to the operating system.
 pub type ReleaseFreeMemory = fn();
@@ -30,6 +32,7 @@ pub type ReleaseFreeMemory = fn();
 pub(crate) fn enforce_memory_limit(
     replica: Arc<Replica>,
     mut limit: MemoryLimit,
+    budget_bytes: u64,
     release_free_memory: ReleaseFreeMemory,
 ) -> io::Result<()> {
     if read_anonymous_bytes().is_none() {
@@ -47,7 +50,10 @@ pub(crate) fn enforce_memory_limit(
                     let capacity_bytes =
                         compute_cache_capacity(limit, used_bytes, cache.byte_count());
                     cache.set_capacity(capacity_bytes.min(max_cache_bytes));
-                    replica.set_memory_full(is_memory_full(&replica, limit, used_bytes));
+                    let other_bytes = used_bytes.saturating_sub(cache.byte_count());
+                    let id_bytes = replica.measure_id_memory().iter().sum();
+                    let pressure = classify_pressure(limit, budget_bytes, other_bytes, id_bytes);
+                    replica.set_memory_pressure(pressure);
                 }
                 thread::sleep(CHECK_INTERVAL);
             }
@@ -57,10 +63,27 @@ pub(crate) fn enforce_memory_limit(
     thread::Builder::new().name("memory".into()).spawn(resize_cache).map(drop)
 }
 
-/// Whether `used_bytes` are critical even without the cache, and the stored ids are a main cause.
-fn is_memory_full(replica: &Replica, limit: MemoryLimit, used_bytes: u64) -> bool {
-    used_bytes.saturating_sub(replica.cache().byte_count()) > limit.critical_bytes()
-        && replica.measure_id_memory().iter().sum::<u64>() > limit.limit_bytes / ID_MEMORY_DIVISOR
+/// `other_bytes` is the anonymous memory without the cache, of which the stored ids take `id_bytes`.
+/// The budget counts even while it is unused, because a load can take it at any moment.
+fn classify_pressure(
+    limit: MemoryLimit,
+    budget_bytes: u64,
+    other_bytes: u64,
+    id_bytes: u64,
+) -> MemoryPressure {
+    let MemoryLimit { limit_bytes, .. } = limit;
+    if id_bytes > limit_bytes / EXHAUSTING_ID_MEMORY_DIVISOR
+        && (other_bytes > limit.target_bytes().midpoint(limit_bytes)
+            || id_bytes + budget_bytes > limit_bytes)
+    {
+        MemoryPressure::Exhausted
+    } else if id_bytes > limit_bytes / ID_MEMORY_DIVISOR
+        && (other_bytes > limit.critical_bytes() || id_bytes + budget_bytes > limit.target_bytes())
+    {
+        MemoryPressure::Full
+    } else {
+        MemoryPressure::Normal
+    }
 }
 
 /// `used_bytes` is the anonymous memory of the process, of which the cache holds `cache_bytes`.
@@ -86,6 +109,26 @@ pub(crate) fn read_anonymous_bytes() -> Option<u64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn stored_ids_stop_growing_while_the_budget_still_fits() {
+        use MemoryPressure::{Exhausted, Full, Normal};
+
+        let limit = MemoryLimit::new(u64::MAX, 1000 << 20, 1);
+        for (budget_mib, other_mib, id_mib, expected) in [
+            (450, 990, 200, Normal),
+            (450, 400, 300, Normal),
+            (450, 990, 300, Full),
+            (450, 500, 450, Full),
+            (450, 990, 450, Exhausted),
+            (450, 600, 560, Exhausted),
+            (100, 700, 600, Normal),
+        ] {
+            let pressure =
+                classify_pressure(limit, budget_mib << 20, other_mib << 20, id_mib << 20);
+            assert_eq!(pressure, expected, "{budget_mib} {other_mib} {id_mib}");
+        }
+    }
 
     #[test]
     fn the_cache_gets_what_the_other_parts_leave() {

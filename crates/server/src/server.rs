@@ -78,7 +78,8 @@ pub fn run_server(config: ServerConfig, release_free_memory: ReleaseFreeMemory) 
 
     client_runtime.spawn(api.serve_peer_requests());
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
-    enforce_memory_limit(replica.clone(), resources.memory_limit, release_free_memory)?;
+    let Resources { memory_limit, memory_budget_bytes, .. } = resources;
+    enforce_memory_limit(replica.clone(), memory_limit, memory_budget_bytes, release_free_memory)?;
     record_added_members(replica.clone(), &config)?;
     host.start_threads(&replica, &failure_sender)?;
     tracing::info!(

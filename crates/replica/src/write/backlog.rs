@@ -24,6 +24,9 @@ const MAX_DELAY: Duration = Duration::from_millis(200);
 pub(crate) struct IndexBacklog(pub f64);
 
 impl IndexBacklog {
+    /// Only exempt requests and spans pass it.
+    pub const BLOCKING: Self = Self(APPLY_LIMIT);
+
     pub fn measure(snapshot: &Snapshot, settings: &Settings) -> Self {
         let layout = &snapshot.layout;
         let unflushed_bytes = snapshot.log.end() - layout.flushed_range().end;

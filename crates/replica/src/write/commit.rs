@@ -23,7 +23,7 @@ use crate::membership::is_member_change;
 use crate::missing_parents::MissingParents;
 use crate::replica::Core;
 use crate::snapshot::{DerivedBatch, Snapshot};
-use crate::{Replica, Worker, WriteCallback};
+use crate::{MemoryPressure, Replica, Worker, WriteCallback};
 
 /// The `work_bytes` of the large plans that one commit may repeat. They take up to about 70 ms.
 const REPLAN_BUDGET_BYTES: usize = 2 << 20;
@@ -58,6 +58,8 @@ impl Replica {
         }
         let backlog = if is_exempt_request(&write.request, &snapshot.keys) {
             IndexBacklog(0.0)
+        } else if let Err(error) = self.check_memory_pressure(MemoryPressure::Exhausted) {
+            return callback(Err(error));
         } else {
             IndexBacklog::measure(&snapshot, &self.config.settings)
         };
@@ -95,11 +97,17 @@ impl Replica {
         let snapshot = self.snapshot.load_full();
         writer.record_flush(snapshot.layout.flushed_range().end);
         self.maintenance.update_fences.activate_fences();
-        let backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
+        // Without RAM it acts as with a broken index, so peers that need it refuse their writes.
+        let is_exhausted = self.has_memory_pressure(MemoryPressure::Exhausted);
+        let backlog = if is_exhausted {
+            IndexBacklog::BLOCKING
+        } else {
+            IndexBacklog::measure(&snapshot, &self.config.settings)
+        };
         let mut space = self.disk_space.measure_budget(&*self.volume.disk, &snapshot)?;
         let (mut local, foreign, markers) = self.update_core(|core, now| {
             let has_failed_flush = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
-            core.replicator.set_index_backlog(backlog.0, has_failed_flush, now);
+            core.replicator.set_index_backlog(backlog.0, has_failed_flush || is_exhausted, now);
             let foreign = core.queue.take_foreign_spans(
                 &core.replicator,
                 backlog,

@@ -23,7 +23,10 @@ use crate::error::{Failure, MAX_NON_BLOCKING_WORK_BYTES};
 use crate::keys::KeyTable;
 use crate::read::{build_context, check_token_for_update};
 use crate::snapshot::Snapshot;
-use crate::{ApiKey, Operation, Replica, RequestError, RequestResult, WriteAction, WriteRequest};
+use crate::{
+    ApiKey, MemoryPressure, Operation, Replica, RequestError, RequestResult, WriteAction,
+    WriteRequest,
+};
 
 /// A larger batch is prepared on a thread that may block.
 const MAX_NON_BLOCKING_OPERATION_COUNT: usize = 32;
@@ -231,7 +234,7 @@ impl Replica {
             .timing
             .check_key(self.config.settings.history_retention, self.read_version_clock())?;
         if draft.has_new_id && request.assistant != KEY_ASSISTANT {
-            self.check_memory_for_new_ids()?;
+            self.check_memory_pressure(MemoryPressure::Full)?;
         }
         draft.builder.push_dependencies(&snapshot.select_omitted_writes(token));
         Ok(Plan::Commit(Box::new(draft)))
