@@ -127,3 +127,22 @@ async def test_replicas_in_one_cgroup_divide_its_limit(tmp_path, tmp_path_factor
         for name in ("cgroup.procs", "memory/cgroup.procs"):
             (cgroup_root / name).write_text("\n".join(map(str, process_ids)))
         await wait_for_cache_capacity(0, limit_bytes / 4)
+
+
+async def test_search_whose_results_exceed_the_memory_limit_is_refused(tmp_path, cgroup_root):
+    set_memory_limit(cgroup_root, 160 * MIB)
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, limited = ApiClient(cluster), cluster.replicas[0]
+        limited.command_prefix = build_mount_prefix(cgroup_root)
+        await cluster.restart_replica(limited)
+        metadata = {str(index): "x" * 65_000 for index in range(63)}
+        for index in range(8):
+            memory = {"id": str(index), "text": f"tea {index}", "metadata": metadata}
+            await client.send_until_ok(limited, "POST", "import", {"memories": [memory]})
+        await cluster.wait_until_replicated()
+        response = await client.send_until_final(limited, "POST", "search", {"text": "tea"})
+        assert response.code == "invalid_request"
+        assert "48 MiB" in response.body["error"]["message"]
+        for replica, k in [(limited, 1), (cluster.replicas[1], 8)]:
+            page = await client.send_until_ok(replica, "POST", "search", {"text": "tea", "k": k})
+            assert len(page["results"]) == k

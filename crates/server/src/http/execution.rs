@@ -78,6 +78,8 @@ pub(super) struct RequestExecutor {
     pub is_displaced: bool,
     /// The caller's key, unless it is the root key. It can be revoked while the request waits.
     pub key: Option<Arc<ApiKey>>,
+    /// A call that needs more memory is refused. Only a search has no other bound.
+    pub max_call_bytes: usize,
     api: &'static Api,
     tenant: Tenant,
     /// Covers all that the request has received, decoded and read so far.
@@ -88,7 +90,15 @@ pub(super) struct RequestExecutor {
 impl RequestExecutor {
     pub fn new(api: &'static Api, tenant: Tenant) -> Self {
         let memory = Reservation::new(&api.pools.memory);
-        Self { is_displaced: false, key: None, api, tenant, memory, has_submitted_write: false }
+        Self {
+            is_displaced: false,
+            key: None,
+            max_call_bytes: usize::MAX,
+            api,
+            tenant,
+            memory,
+            has_submitted_write: false,
+        }
     }
 
     /// Fails if `key` is revoked. A key is marked before any later write becomes visible, so a read
@@ -164,6 +174,13 @@ impl RequestExecutor {
                     Box::pin(self.run_on_thread(workload, base_bytes, run_call)).await?;
             }
             self.check_key()?;
+            if usage.byte_count > self.max_call_bytes {
+                return Err(StoreError::invalid_request(format!(
+                    "the results need more than the {} MiB of RAM that this replica has for one \
+                     search; lower k",
+                    self.max_call_bytes >> 20
+                )));
+            }
             let required_bytes = base_bytes + workload.estimate_memory(usage.byte_count);
             if usage.is_exceeded
                 || result.is_ok() && !self.memory.try_resize(tenant, required_bytes)
@@ -297,14 +314,16 @@ impl RequestExecutor {
         base_bytes: usize,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> ApiResult<(T, MemoryUsage)> {
-        let tenant = self.tenant;
+        let (tenant, max_call_bytes) = (self.tenant, self.max_call_bytes);
         let run_metered_job = move |memory: &Arc<Mutex<Reservation>>| {
             workload.get_read_cause().assign_to_thread();
             let memory = memory.clone();
             let try_grow = move |metered_bytes| {
                 let required_bytes = base_bytes + workload.estimate_memory(metered_bytes);
                 let mut memory = memory.lock();
-                required_bytes <= memory.byte_count() || memory.try_resize(tenant, required_bytes)
+                metered_bytes <= max_call_bytes
+                    && (required_bytes <= memory.byte_count()
+                        || memory.try_resize(tenant, required_bytes))
             };
             meter_memory(Box::new(try_grow), job)
         };

@@ -8,7 +8,7 @@ use tokio::sync::Semaphore;
 
 use super::blocking_pool::BlockingPool;
 use super::disk_admission::DiskAdmission;
-use super::request_memory::MemoryBudget;
+use super::request_memory::{MemoryBudget, OVERSIZED_REQUEST_COUNT};
 use crate::fair_semaphore::{FairLimits, FairSemaphore, Shares};
 use crate::resources::Resources;
 
@@ -18,9 +18,13 @@ const STREAMS_PER_CONNECTION_SLOT: usize = 4;
 /// One in this many connections can have a large HTTP/2 window.
 const CONNECTION_SLOTS_PER_LARGE_WINDOW: usize = 32;
 const MAX_PENDING_REFUSAL_COUNT: usize = 512;
+/// Holds a part of an assistant's index, and one memory of the largest size with its JSON.
+const MIN_SEARCH_LIMIT_BYTES: usize = 48 << 20;
 
 pub(super) struct Pools {
     pub memory: MemoryBudget,
+    /// The oversized searches that run at once fit in the RAM beside the budget.
+    pub max_search_bytes: usize,
     /// Disk reads, long searches, and the parsing and rendering of large bodies.
     pub request_threads: BlockingPool,
     /// Scans of an unbounded number of assistants.
@@ -42,6 +46,8 @@ pub(super) struct Pools {
 impl Pools {
     pub fn new(resources: &Resources, settings: &Settings) -> std::io::Result<Self> {
         let budget_bytes = resources.memory_budget_bytes as usize;
+        let spare_bytes =
+            (resources.memory_limit.limit_bytes as usize).saturating_sub(budget_bytes);
         let affordable_thread_count = budget_bytes / (8 << 20);
         let write_limits = FairLimits {
             resource_name: "a commit",
@@ -52,6 +58,7 @@ impl Pools {
         };
         Ok(Self {
             memory: MemoryBudget::new(budget_bytes),
+            max_search_bytes: (spare_bytes / OVERSIZED_REQUEST_COUNT).max(MIN_SEARCH_LIMIT_BYTES),
             request_threads: BlockingPool::new(FairLimits {
                 resource_name: "a thread",
                 // More threads than cores, because most of them wait for the disk.

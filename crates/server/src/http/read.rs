@@ -114,6 +114,7 @@ impl Reader<'_> {
             self.body.parse_and_convert(convert_body).await?;
         let (replica, workload) = (&self.api.replica, self.enter_scope(&request.scope)?);
         request.filter = self.parse_filter(filter).await?;
+        self.body.executor.max_call_bytes = self.api.pools.max_search_bytes;
         let estimate_response = move |results: &SearchResults| {
             estimate_bytes(results.hits.iter().map(|hit| &hit.entry), include_embedding)
         };

@@ -20,7 +20,7 @@ const MIN_LARGE_CAPACITY_BYTES: usize = 64 << 20;
 /// A large request has at most this fraction of the capacity, so it fits beside two full shares.
 const LARGE_REQUEST_DIVISOR: usize = 5;
 /// The least number of oversized requests with which one tenant cannot exclude the others.
-const OVERSIZED_REQUEST_COUNT: usize = 2;
+pub(super) const OVERSIZED_REQUEST_COUNT: usize = 2;
 const QUEUE_LENGTH: usize = 256;
 /// Exceeds two `STALL_INTERVAL`s, within which a stalled transfer gives up its memory.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(5);
