@@ -6,7 +6,7 @@
 
 **Cause.** Only members with the same host in their URLs counted as sharing the memory.
 
-**Fix.** Partial. Every 2 s, a replica counts the `serve` processes in the cgroup that sets its limit, and divides the limit for its cache by that. The default budget is still fixed at the start, when the others may not run yet.
+**Fix.** Partial. Every 2 s, a replica counts the `serve` processes in the cgroup that sets its limit, and divides the limit for its cache by that. The default budget uses the count at the start, so it misses the replicas that start later. Shrinking it would need tails, windows and pools that resize while they are in use, which was not attempted.
 
 **Cost.** Two reads of procfs for each process of that cgroup.
 

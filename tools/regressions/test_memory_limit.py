@@ -98,6 +98,12 @@ async def test_entries_of_peers_wait_while_stored_ids_exhaust_the_memory(
         assert await client.get_memory(limited, "later")
 
 
+async def fetch_metric(cluster, replica, name):
+    url = f"{cluster.transport.endpoints.urls[replica.name]}/metrics"
+    async with aiohttp.request("GET", url, raise_for_status=True) as response:
+        return float(re.search(rf"(?m)^recallstore_{name}\S* (\S+)", await response.text())[1])
+
+
 async def test_replicas_in_one_cgroup_divide_its_limit(tmp_path, tmp_path_factory, cgroup_root):
     limit_bytes = 1024 * MIB
     set_memory_limit(cgroup_root, limit_bytes)
@@ -113,12 +119,8 @@ async def test_replicas_in_one_cgroup_divide_its_limit(tmp_path, tmp_path_factor
 
         async def wait_for_cache_capacity(min_bytes, max_bytes):
             async def is_in_range():
-                url = f"{cluster.transport.endpoints.urls[replica.name]}/metrics"
-                async with aiohttp.request("GET", url, raise_for_status=True) as response:
-                    pattern = r"(?m)^recallstore_cache_capacity_bytes\S* (\S+)"
-                    return (
-                        min_bytes < float(re.search(pattern, await response.text())[1]) < max_bytes
-                    )
+                capacity_bytes = await fetch_metric(cluster, replica, "cache_capacity_bytes")
+                return min_bytes < capacity_bytes < max_bytes
 
             await cluster.wait_until(f"cache capacity below {max_bytes}", is_in_range)
 
@@ -127,6 +129,10 @@ async def test_replicas_in_one_cgroup_divide_its_limit(tmp_path, tmp_path_factor
         for name in ("cgroup.procs", "memory/cgroup.procs"):
             (cgroup_root / name).write_text("\n".join(map(str, process_ids)))
         await wait_for_cache_capacity(0, limit_bytes / 4)
+        previous_bytes = await fetch_metric(cluster, replica, "memory_budget_bytes")
+        await cluster.restart_replica(replica)
+        await cluster.wait_until_ready(replica)
+        assert await fetch_metric(cluster, replica, "memory_budget_bytes") < previous_bytes * 2 / 3
 
 
 async def test_search_whose_results_exceed_the_memory_limit_is_refused(tmp_path, cgroup_root):

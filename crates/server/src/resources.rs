@@ -99,7 +99,8 @@ impl Resources {
         let memory_limit = MemoryLimit {
             counts_cgroup_replicas: !has_own_budget,
             ..MemoryLimit::read(if has_own_budget { 1 } else { local_member_count as u64 })
-        };
+        }
+        .reload();
         let memory_budget_bytes = match config.tuning.memory_budget_mb {
             Some(megabytes) => u64::from(megabytes.get()) << 20,
             None => compute_default_memory_budget(memory_limit.limit_bytes),
