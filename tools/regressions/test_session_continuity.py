@@ -71,8 +71,19 @@ def copy_disk_image(replica, source_suffix, target_suffix):
     replica.disk.mount()
 
 
-@mark_known_issue("a token omits a version that all members have held", is_deterministic=False)
-async def test_update_on_old_disks_supersedes_version_that_its_session_read(tmp_path):
+@pytest.mark.parametrize(
+    "is_newest_read",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=mark_known_issue("a token keeps one replicated read", is_deterministic=False),
+        ),
+    ],
+)
+async def test_update_on_old_disks_supersedes_version_that_its_session_read(
+    tmp_path, is_newest_read
+):
     require_loop_mounts()
     options = {"region_count": 2, "replicas_per_region": 2, "loop_disk_bytes": 32 * MIB}
     tuning = {"segment_bytes": MIB, "reserved_disk_bytes": 5 * MIB}
@@ -82,19 +93,30 @@ async def test_update_on_old_disks_supersedes_version_that_its_session_read(tmp_
         client = ApiClient(cluster)
         await client.put_memory(writer, "drink", "tea")
         await cluster.wait_until_replicated()
-        await kill_replicas(reverted)
+        with isolate_region(cluster, "r2"):
+            await client.put_memory(writer, "drink", "coffee")
+            # The snapshots lack that version, but hold this newer one.
+            await client.put_memory(updater, "food", "rice")
+            await kill_replicas(reverted)
         for replica in reverted:
             copy_disk_image(replica, ".img", ".snapshot")
             replica.start()
-        await client.put_memory(writer, "drink", "coffee")
+        await cluster.wait_until_replicated()
 
-        async def is_held_by_all():
-            trace = await client.send_until_ok(writer, "GET", "memories/drink/trace")
-            return len(trace["held_by"]) == len(cluster.replicas)
+        async def read_memories(memory_ids):
+            token = None
+            for memory_id in memory_ids:
+                path = f"memories/{memory_id}"
+                token = (await client.send_until_ok(writer, "GET", path, token=token))["token"]
+            return token
 
-        await cluster.wait_until("copy on every member", is_held_by_all)
-        await cluster.wait_until_connected()
-        token = (await client.get_memory(writer, "drink"))["token"]
+        # A trace lists all holders a round of heartbeats before tokens omit a read.
+        async def is_one_read_omitted():
+            tokens = [await read_memories(ids) for ids in (["food"], ["drink", "food"])]
+            return len(tokens[0]) == len(tokens[1])
+
+        await cluster.wait_until("omission of a read", is_one_read_omitted)
+        token = await read_memories(["drink"] if is_newest_read else ["drink", "food"])
 
         async def is_update_acknowledged():
             request = (updater, "PATCH", "memories/drink", {"metadata_patch": {"pinned": True}})

@@ -48,6 +48,7 @@ pub struct Token {
     /// Writes that have left `writes`, while the entry that depends on them can still be lost.
     omitted: Vec<OmittedWrite>,
     /// The newest version that the session read from each origin, while some member may lack it.
+    /// One of the others stays too.
     reads: Vec<ReadPosition>,
     /// The same for the other entries that its answers depended on. No update waits for those, but
     /// a write that supersedes one is no conflict.

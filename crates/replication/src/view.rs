@@ -95,7 +95,10 @@ impl ClusterView {
         dependencies
     }
 
+    /// Of the reads that every member has held, `token` keeps the newest. A disk that is reverted to
+    /// a snapshot lacks that one first.
     pub fn prune_token(&self, token: &mut Token) {
+        let newest_held = token.reads().iter().copied().find(|read| self.is_held_by_all(read));
         token.known_member_count = token.known_member_count.max(self.known_member_count);
         token.date_offset_seconds = self.date_offset_seconds;
         token.prune_omitted_writes(&self.held_by_all);
@@ -104,6 +107,13 @@ impl ClusterView {
         if self.holds_omitted_reads(token) {
             token.omitted_reads_time = Timestamp(0);
         }
+        if let Some(read) = newest_held {
+            token.record_read(read);
+        }
+    }
+
+    pub fn is_held_by_all(&self, read: &ReadPosition) -> bool {
+        self.held_by_all.contains(read.incarnation, read.sequence)
     }
 
     /// Removes the reads of finished origins that `watermark` has, and records that in `token`.

@@ -146,11 +146,20 @@ impl Replica {
 
     /// An update builds on the held state, so a later timestamp does not make it supersede `reads`.
     fn record_reads(&self, context: &mut ReadContext, reads: impl Iterator<Item = ReadPosition>) {
+        let mut newest_held = None::<ReadPosition>;
         for read in reads {
             if context.cluster.is_replicating(&read) {
                 context.token.record_read(read);
+            } else if newest_held.is_none_or(|newest| newest.timestamp < read.timestamp)
+                && context.cluster.is_held_by_all(&read)
+            {
+                newest_held = Some(read);
             }
             context.record_observation(read);
+        }
+        if let Some(read) = newest_held {
+            context.token.record_read(read);
+            context.cluster.prune_token(&mut context.token);
         }
         let token = &mut context.token;
         if token.reads().len() > MAX_TOKEN_READ_COUNT {

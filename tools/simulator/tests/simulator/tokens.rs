@@ -45,7 +45,9 @@ fn a_token_does_not_grow_with_restarts_and_is_served_by_a_cut_off_replica() {
     let session = start_session(&mut cluster);
     // The size of a random incarnation's varint varies, so it does not count.
     let count_bytes = |cluster: &Simulation| {
-        let token = cluster.get_token(session);
+        let mut token = cluster.get_token(session).clone();
+        assert!(token.reads().len() <= 1 && token.observations().is_empty());
+        token.retain_reads(|_| false);
         let varint_bytes = token.writes()[0].0.0.ilog2() as usize / 7 + 1;
         token.encode(&TokenKey([0; 32])).len() * 3 / 4 - varint_bytes
     };
@@ -258,6 +260,33 @@ fn an_update_waits_for_a_read_version_whose_holders_are_stopped() {
     [2, 3].into_iter().for_each(|node| cluster.crash_process(node, Crash::Kill));
     cluster.run_for(20 * SECOND);
     assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Err(BehindToken));
+}
+
+/// A token omitted every version that all members had held.
+#[test]
+fn an_update_on_reverted_disks_waits_for_the_newest_version_that_its_session_read() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let session = cluster.create_session();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.put_memory(1, "food", "rice").unwrap();
+    cluster.wait_for_convergence();
+    let snapshots = [2, 3].map(|node| (node, cluster.copy_disk(node)));
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    cluster.run_for(2 * SECOND);
+    for id in ["food", "drink", "food"] {
+        cluster.get_text_in_session(session, 0, id).unwrap();
+    }
+    assert_eq!(cluster.get_token(session).reads().len(), 1);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    for (node, snapshot) in &snapshots {
+        cluster.crash_process(*node, Crash::Kill);
+        cluster.restore_directories(*node, snapshot, &Directory::ALL);
+    }
+    (2..4).for_each(|node| cluster.start_process(node));
+    cluster.run_for(12 * SECOND);
+    assert_eq!(update_text_in_session(&mut cluster, session, 2, "drink", "milk"), Err(BehindToken));
+    cluster.check_recovery();
+    assert_eq!(update_text_in_session(&mut cluster, session, 2, "drink", "milk"), Ok(()));
 }
 
 /// A token kept only the reads of its 24 most recent origins.
