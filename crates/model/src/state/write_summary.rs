@@ -1,8 +1,13 @@
 //! What conflict detection keeps of one entry.
 
+use std::sync::Arc;
+
 use super::provenance::Position;
 use super::{FieldId, FieldRevisions, ReplacedState, Revision, WriterId};
 use crate::{Dependencies, Entry, Incarnation, OperationKind, Timestamp, Version, VersionVector};
+
+/// A summary with more key revisions shares them. About this many minimize the total for 2,000 keys.
+const MAX_OWN_KEY_COUNT: usize = 64;
 
 /// Equal for the attempts of one write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,6 +34,8 @@ pub struct WriteSummary {
     /// The parents, and the earlier entries of the same origin.
     pub(super) seen: Dependencies,
     revisions: FieldRevisions<'static>,
+    /// The revisions of the metadata keys that `revisions` omits.
+    shared_keys: Option<Arc<FieldRevisions<'static>>>,
     /// The fields that this update wrote or lost, sorted.
     updated_fields: Vec<FieldId>,
     lost_fields: Vec<FieldId>,
@@ -73,6 +80,7 @@ impl From<Entry<'_>> for WriteSummary {
             replaced,
             seen: entry.collect_seen_entries(),
             revisions: revisions.iter().collect(),
+            shared_keys: None,
             updated_fields,
             lost_fields,
         }
@@ -80,6 +88,37 @@ impl From<Entry<'_>> for WriteSummary {
 }
 
 impl WriteSummary {
+    /// Every version lists all patched keys, so this keeps only those that differ from a table of
+    /// `previous`. Returns the bytes that this summary adds to a history.
+    pub fn share_key_revisions(&mut self, previous: Option<&Self>) -> usize {
+        let mut byte_count = size_of::<Self>() + size_of_val(&self.updated_fields[..]);
+        if self.revisions.count_metadata_keys() > MAX_OWN_KEY_COUNT {
+            let reused = previous.and_then(|previous| {
+                let shared = previous.shared_keys.as_ref()?;
+                Some((self.subtract_revisions(shared)?, shared.clone()))
+            });
+            let (own, shared) = reused.unwrap_or_else(|| {
+                let shared = self.revisions.select_fields(FieldId::is_metadata_key);
+                byte_count += shared.as_bytes().len();
+                (self.revisions.select_fields(|field| !field.is_metadata_key()), shared.into())
+            });
+            (self.revisions, self.shared_keys) = (own, Some(shared));
+        }
+        let replaced_bytes =
+            self.replaced.as_ref().map_or(0, |each| each.revisions.as_bytes().len());
+        byte_count + self.revisions.as_bytes().len() + replaced_bytes
+    }
+
+    /// Returns the revisions that differ from `shared`, if they are few and it has no other field.
+    fn subtract_revisions(&self, shared: &FieldRevisions<'_>) -> Option<FieldRevisions<'static>> {
+        let mut remaining = shared.iter().peekable();
+        let own: FieldRevisions<'static> = (self.revisions.iter())
+            .filter(|item| remaining.next_if(|(field, _)| *field == item.0) != Some(*item))
+            .collect();
+        (remaining.peek().is_none() && own.count_metadata_keys() <= MAX_OWN_KEY_COUNT)
+            .then_some(own)
+    }
+
     /// Whether the header shows that the writer had seen the entry with `version`.
     pub fn has_seen_entry(&self, version: Version) -> bool {
         self.seen.contains(version.incarnation, version.sequence)
@@ -95,6 +134,14 @@ impl WriteSummary {
     }
 
     pub(super) fn get_position(&self, field: FieldId) -> Position {
+        if let Some(shared) = self.shared_keys.as_ref().filter(|_| field.is_metadata_key())
+            && self.revisions.get_revision(field) == Revision::default()
+        {
+            let container = (FieldId::METADATA, self.revisions.get_revision(FieldId::METADATA));
+            let revisions =
+                FieldRevisions::from_iter([container, (field, shared.get_revision(field))]);
+            return Position::new(self.version.generation, &revisions, field);
+        }
         Position::new(self.version.generation, &self.revisions, field)
     }
 
@@ -118,7 +165,8 @@ impl WriteSummary {
     /// Yields the fields that have a revision in the stored or in the replaced state.
     pub(super) fn iter_listed_fields(&self) -> impl Iterator<Item = FieldId> {
         let replaced = self.replaced.iter().flat_map(|replaced| replaced.revisions.iter());
-        self.revisions.iter().chain(replaced).map(|(field, _)| field)
+        let shared = self.shared_keys.iter().flat_map(|shared| shared.iter());
+        self.revisions.iter().chain(shared).chain(replaced).map(|(field, _)| field)
     }
 
     pub(super) fn writes_field(&self, field: FieldId) -> bool {

@@ -75,3 +75,38 @@ fn a_put_and_its_update_each_lose_their_own_fields() {
     ];
     assert_eq!(list_lost_fields(&steps), expected);
 }
+
+/// Each summary held the revisions of all keys.
+#[test]
+fn summaries_share_the_revisions_of_unchanged_keys_without_changing_a_report() {
+    let (key_count, mut rng) = (500, fastrand::Rng::with_seed(1));
+    let members = Vec::from_iter((0..key_count).map(|key| format!(r#""{key}": 0"#)));
+    let patch_of_all_keys = Change::Patch(format!("{{{}}}", members.join(",")));
+    let mut entries = vec![write_change(9, 1, &Change::Put, &[])];
+    for time in 2..300 {
+        let change = match time {
+            2 | 200 => patch_of_all_keys.clone(),
+            190 => Change::Metadata("{}".to_owned()),
+            _ => build_patch(&rng.usize(..if time % 2 == 0 { 3 } else { key_count }).to_string()),
+        };
+        // Every tenth write is concurrent with the two before it.
+        let held_count = entries.len() - if time % 10 == 0 { 2 } else { 0 };
+        entries.push(write_change(time % 3 + 1, time, &change, &entries[..held_count]));
+    }
+    let mut entries = Vec::from_iter(entries.iter().map(OwnedEntry::as_entry));
+    entries.sort_by_key(|entry| entry.version());
+    let mut watermark = VersionVector::default();
+    watermark.extend(entries.iter().map(|entry| (entry.origin(), entry.sequence())));
+    let whole = Vec::from_iter(entries.iter().copied().map(WriteSummary::from));
+    let mut shared = Vec::new();
+    for mut summary in whole.clone() {
+        summary.share_key_revisions(shared.last());
+        shared.push(summary);
+    }
+    let expected = find_conflicts(&whole, &[], &watermark);
+    assert!(!expected.is_empty());
+    assert_eq!(find_conflicts(&shared, &[], &watermark), expected);
+    let whole_bytes = whole[51].clone().share_key_revisions(None);
+    let shared_bytes = whole[51].clone().share_key_revisions(Some(&shared[50]));
+    assert!(whole_bytes - shared_bytes > 20 * key_count, "{whole_bytes} {shared_bytes}");
+}

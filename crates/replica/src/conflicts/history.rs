@@ -8,7 +8,9 @@ use recallstore_model::{
     HasLineage, KEY_ASSISTANT, LostFields, OperationKind, Version, WriteSummary, find_conflicts,
     is_erased,
 };
-use recallstore_storage::{ReadMode, Row, RowKey, StorageResult, reduce_memory_charge};
+use recallstore_storage::{
+    ReadMode, Row, RowKey, StorageResult, charge_memory, reduce_memory_charge,
+};
 
 use crate::snapshot::{Snapshot, group_rows};
 
@@ -122,10 +124,12 @@ impl<'a> HistoryReader<'a> {
     }
 
     pub(super) fn find_conflicts(&mut self, history: &MemoryHistory) -> StorageResult<Findings> {
-        let (mut writes, mut assistant) = (Vec::new(), String::new());
+        let (mut writes, mut assistant, mut byte_count) = (Vec::new(), String::new(), 0);
         for row in history.rows.iter().rev().filter(|row| self.snapshot.has_entry(row)) {
-            let (name, summary) = self.read_summary(row)?;
+            let (name, mut summary) = self.read_summary(row)?;
             assistant = name;
+            byte_count += summary.share_key_revisions(writes.last());
+            charge_memory(byte_count)?;
             writes.push(summary);
         }
         if assistant == KEY_ASSISTANT {
