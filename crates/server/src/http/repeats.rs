@@ -26,7 +26,10 @@ impl Api {
     ) -> StoreError {
         let Some((assistant, key)) = self.parse_attempt_key(head) else { return refusal };
         let find_attempt = move |mode| self.replica.holds_attempt(&assistant, &key, mode);
-        if executor.call_replica(Workload::KeyedWrite, find_attempt).await == Ok(false) {
+        // No rate limit bounds the number of these lookups, so the pools must be able to refuse them.
+        let is_rate_limited = refusal.code == ErrorCode::RateLimited;
+        let workload = if is_rate_limited { Workload::Write } else { Workload::KeyedWrite };
+        if executor.call_replica(workload, find_attempt).await == Ok(false) {
             return refusal;
         }
         let message = format!(
