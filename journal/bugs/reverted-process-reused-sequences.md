@@ -10,7 +10,9 @@
 It marks its log as filling. If it has unconfirmed entries, it marks the log as diverged instead, and no start accepts that.
 Comparing only sequences was rejected, because writes that arrive before the first new link can fill the gap. An exit alone was rejected, because the next start would recover those entries.
 
-**Remains.** A peer that has restarted or been cut off since the snapshot has no evidence, unless it holds more entries. To the process, that equals a pause. The generation id of some hypervisors could show it, and was not tried.
+**Remains.** A peer that has restarted or been cut off since the snapshot has no evidence, unless it holds more entries. To the process, that equals a pause. So no rule can act on the reversion alone, and two ways remain. Neither was built.
+A hypervisor's generation id would show it, but the `vmgenid` device has no attribute to read, and only a real snapshot could test its event.
+A process could also take a new incarnation whenever it has lost all links. It would then have to withhold the entries that it committed before it noticed, although they are visible and later entries build on them.
 
 **Cost.** A reverted replica with writes in flight needs a refill from an empty disk. A member can stop another with a false heartbeat.
 

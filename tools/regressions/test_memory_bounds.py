@@ -32,7 +32,8 @@ def check_peak_growth(replica, max_growth_bytes):
 
 
 async def reset_peak_memory(cluster, replica):
-    # Otherwise the peak includes freed memory, by an amount that depends on the machine's speed.
+    # The bounds are on held memory. Freed pages would add an amount that depends on the machine's
+    # speed, and test_freed_memory_is_returned_near_the_limit shows that they cannot fill the RAM.
     replica.command_prefix = ["env", "_RJEM_MALLOC_CONF=dirty_decay_ms:0"]
     await cluster.restart_replica(replica)
     await cluster.wait_until_replicated()

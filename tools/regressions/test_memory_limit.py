@@ -152,3 +152,23 @@ async def test_search_whose_results_exceed_the_memory_limit_is_refused(tmp_path,
         for replica, k in [(limited, 1), (cluster.replicas[1], 8)]:
             page = await client.send_until_ok(replica, "POST", "search", {"text": "tea", "k": k})
             assert len(page["results"]) == k
+
+
+async def test_freed_memory_is_returned_near_the_limit(tmp_path, cgroup_root):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
+        client, limited = ApiClient(cluster), cluster.replicas[0]
+        # Without any decay, only the check of the limit can return freed pages.
+        environment = ["env", "_RJEM_MALLOC_CONF=dirty_decay_ms:-1"]
+        limited.command_prefix = build_mount_prefix(cgroup_root) + environment
+        await cluster.restart_replica(limited)
+        await client.put_memory(limited, "large", "x" * 60_000)
+        # The last update fails, so that all memory of the batch is freed.
+        ids = ["large"] * 500 + ["absent"]
+        updates = [{"op": "update", "id": each, "metadata_patch": {"a": 1}} for each in ids]
+        response = await client.send_until_final(limited, "POST", "batch", {"operations": updates})
+        assert response.code == "precondition_failed"
+        max_bytes = limited.get_resident_bytes() - 16 * MIB
+        set_memory_limit(cgroup_root, 8 * MIB)
+        await cluster.wait_until(
+            "return of pages", lambda: limited.get_resident_bytes() < max_bytes
+        )

@@ -59,6 +59,21 @@ async def test_reverted_replica_acknowledges_nothing_and_exits(tmp_path):
                 reverted.name
             ] == "unreachable"
             pytest.skip("the reverted process did not connect to its peers")
+        # The put is either refused before its commit, or stored under a sequence that was used.
+        is_diverged = (reverted.data_directory / "log/diverged").exists()
+        message = "may have reused sequences" if is_diverged else "start it again"
+        assert reverted.get_process().returncode == 1
+        assert message in reverted.output_path.read_text()
+        assert is_diverged or (reverted.data_directory / "log/filling").exists()
+
+        await reverted.kill()
+        if is_diverged:
+            await reverted.delete_data()
+        cluster.replicas.append(reverted)
+        reverted.start()
+        await cluster.wait_until_replicated()
+        for replica in cluster.replicas:
+            assert await client.list_ids(replica) == ["before", "first"]
 
 
 @mark_known_issue("a peer that was down has no evidence of the reversion", is_deterministic=False)
