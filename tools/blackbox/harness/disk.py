@@ -166,6 +166,7 @@ class LoopDisk:
 
     def fill_free_space(self) -> None:
         with self._filler.open("ab") as filler:
+            self._verify_ownership(filler.fileno())
             for chunk_bytes in (1 << 20, 4096):
                 try:
                     while True:
@@ -184,7 +185,7 @@ class LoopDisk:
         run_command("sync", "--file-system", self.mount_point)
 
     def _verify_ownership(self, descriptor: int) -> None:
-        """An ioctl disables whichever file system holds `descriptor`, so it must be the image."""
+        """A fault disables whichever file system holds `descriptor`, so it must be the image."""
         device = os.fstat(descriptor).st_dev
         attribute = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/loop/backing_file")
         if not attribute.exists() or Path(attribute.read_text().strip()) != self._image:

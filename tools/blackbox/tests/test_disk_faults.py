@@ -294,3 +294,11 @@ async def test_replica_that_is_catching_up_is_not_a_second_copy(tmp_path):
             stale_peer.set_tuning({})
             await cluster.restart_replica(stale_peer)
             assert (await write_until(cluster, writer, write))["replayed"]
+
+
+def test_unmounted_disk_is_not_filled(tmp_path, monkeypatch):
+    require_loop_mounts()
+    disk = LoopDisk(tmp_path / "disk", 16 * MIB)
+    monkeypatch.setattr(os, "posix_fallocate", lambda *_: pytest.fail("filled another file system"))
+    with pytest.raises(RuntimeError, match="not a loop mount"):
+        disk.fill_free_space()
