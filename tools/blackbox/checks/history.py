@@ -220,6 +220,8 @@ class TenantHistory:
     def _add_request(self, event: Json) -> None:
         kind, status, response = event["kind"], event["status"], event["response"]
         self.counts[kind, get_result_code(status, response)] += 1
+        if any(each["time"] < event["end"] for each in self.cluster.events["schedule_end"]):
+            self.counts["late_successes" if status == 200 else "late_failures", kind] += 1
         conditions = event.get("query", event).get("filter", {})
         if is_invalid := count_costly_conditions(conditions) > COSTLY_CONDITION_LIMIT:
             self.invalid_requests.append(event)

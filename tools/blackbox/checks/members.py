@@ -1,6 +1,7 @@
 """Checks the promises about changes of the members and of their certificates."""
 
 import math
+import re
 from collections.abc import Iterator
 
 from tools.blackbox.checks.events import Request
@@ -40,6 +41,23 @@ def check_removal_targets(history: ClusterHistory) -> Iterator[str]:
     for change in history.events["member_change"]:
         if change["status"] == 404 and change["name"] in history.regions:
             yield describe_change(change)
+
+
+def requires_force(status: int, response: Json) -> bool:
+    """Whether a removal was refused for writes that its member shared with a removed one."""
+    return status == 412 and "shared with the removed" in response["error"]["message"]
+
+
+def check_refused_removals(history: ClusterHistory) -> Iterator[str]:
+    """The operator continues with mode `force`, so such a refusal must name its cause."""
+    undrained_names: set[str] = set()
+    for change in history.events["member_change"]:
+        if requires_force(change["status"], change["response"]):
+            names = set(re.findall(r"[\w-]+", change["response"]["error"]["message"]))
+            if not names & undrained_names - {change["name"]}:
+                yield f"without an undrained removal that it names, {describe_change(change)}"
+        elif change["kind"] in ("unreachable", "force") and change["status"] == 200:
+            undrained_names.add(change["name"])
 
 
 def check_drains(history: ClusterHistory) -> Iterator[str]:

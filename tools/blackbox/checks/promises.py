@@ -138,7 +138,12 @@ PROMISES = [
         "M1",
         "All replicas list the acknowledged members",
         [],
-        [members.check_member_lists, members.check_member_errors, members.check_removal_targets],
+        [
+            members.check_member_lists,
+            members.check_member_errors,
+            members.check_removal_targets,
+            members.check_refused_removals,
+        ],
     ),
     Promise("M2", "A drain needs two other ready members", [], [members.check_drains]),
     Promise("M3", "A removed replica stops serving", [members.check_removed_replicas]),

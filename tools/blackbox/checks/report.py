@@ -68,11 +68,22 @@ class Report:
 
 
 def check_progress(counts: Counter[tuple[str, str]], kinds: set[str]) -> Iterator[str]:
-    """A cluster that refuses everything violates no other check."""
+    """A cluster that refuses everything violates no other check.
+
+    Requests after the schedule's end lengthen the history, but show no progress under faults.
+    """
     request_count = sum(count for (kind, _), count in counts.items() if kind in kinds)
     success_count = sum(counts[kind, "ok"] for kind in kinds)
+    late_success_count = sum(counts["late_successes", kind] for kind in kinds)
+    late_count = late_success_count + sum(counts["late_failures", kind] for kind in kinds)
+    timely_count, timely_success_count = (
+        request_count - late_count,
+        success_count - late_success_count,
+    )
     if success_count < max(MIN_SUCCESS_COUNT, MIN_SUCCESS_RATIO * request_count):
         yield f"only {success_count} of {request_count} requests succeeded"
+    elif timely_success_count < max(1, MIN_SUCCESS_RATIO * timely_count):
+        yield f"only {timely_success_count} of {timely_count} requests succeeded during the faults"
     yield from (f"no {kind} succeeded" for kind in sorted(kinds) if not counts[kind, "ok"])
     unverifiable_count = counts["total", "unverifiable_reads"]
     if unverifiable_count > MAX_UNVERIFIABLE_RATIO * counts["total", "verified_reads"]:

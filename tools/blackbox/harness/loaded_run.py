@@ -69,6 +69,7 @@ async def record_run(directory: Path, options: RunOptions, run_schedule: Schedul
             clients[-1].start()
         try:
             await run_schedule(cluster)
+            cluster.recorder.record_control("schedule_end")
         finally:
             for _, sender in pipes:
                 sender.close()

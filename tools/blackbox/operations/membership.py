@@ -10,6 +10,7 @@ import itertools
 import shutil
 import time
 
+from tools.blackbox.checks.members import requires_force
 from tools.blackbox.harness.certificates import issue_certificate
 from tools.blackbox.harness.cluster import SPARE_ENDPOINTS, configure_replica, find_free_ports
 from tools.blackbox.harness.faults import FaultInjector, partition_links
@@ -168,6 +169,6 @@ class Membership:
         self._cluster.recorder.record_control(
             "member_change", **event, is_unsafe=is_unsafe, status=status, response=response
         )
-        if status == 412 and "shared with the removed" in response["error"]["message"]:
+        if requires_force(status, response):
             self._names_requiring_force.add(member["name"])
         return status == 200

@@ -108,6 +108,9 @@ def test_every_checker_has_a_planted_fault():
         ({("put", "no_peer"): 100_000}, 1),
         ({("get", "ok"): 0}, 1),
         ({("total", "unverifiable_reads"): 50}, 1),
+        ({("put", "no_peer"): 1000, ("late_successes", "put"): 2000}, 0),
+        ({("put", "no_peer"): 2000, ("late_successes", "put"): 2000}, 1),
+        ({("late_successes", "put"): 2000, ("late_successes", "get"): 500}, 1),
     ],
 )
 def test_progress_requires_enough_verified_successes(changes, violation_count):

@@ -96,6 +96,14 @@ def omit_initial_member_from_new_member(history):
     history.control.append(removal | {"name": "r2-1", "status": 404, "response": error})
 
 
+@detected_by(members.check_refused_removals)
+def require_force_after_a_drain(history):
+    error = create_error("precondition_failed", is_retryable=False)
+    error["error"]["message"] = "it may hold writes that it shared with the removed [drained]"
+    refusal = {"kind": "unreachable", "name": "r2-1", "status": 412, "response": error}
+    history.control.append(history.get_last_control("member_change") | refusal)
+
+
 @detected_by(members.check_drains)
 def drain_with_one_other_member(history):
     history.get_last_control("member_change")["is_unsafe"] = True
