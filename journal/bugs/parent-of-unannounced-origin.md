@@ -1,7 +1,9 @@
 # An update was served before a parent from an unannounced origin
 
-- **Found by:** The simulator, with seed 8,002,214 on a build shortly before this file's commit. An independent tester, which is a model, had suspected it.
+- **Found by:** The simulator, with seed 8,002,214. An independent tester, which is a model, had suspected it.
 - **Symptom:** W3 failed, because a replica served an update 2 ms before the update that it had read arrived.
-- **Cause:** From the seed's log and by reading: that parent was the first entry of a restarted replica. No heartbeat had reported it, so `may_receive_entries` took it for an entry that no member holds.
-- **Fix:** None yet.
-- **Test:** Only the seed, in `tools/regressions/test_simulator_seeds.py`. It needs a direct scenario.
+- **Cause:** That parent was the first entry of a restarted replica. The reader had been paused, and applied the update before the heartbeats that announced the new origin. By its old reports no member held the parent, so it gave the parent up.
+- **Fix:** A parent is given up only after a round of reports that starts after the update has arrived. Reads wait until then. A concurrent commit no longer brings a parent back that was given up.
+- **Rejected, on paper:** Waiting 10 s for an announcement. Every refill would then refuse the assistants with a lost parent for that long.
+- **Cost:** If a parent is really lost, its assistant's reads wait for about two more heartbeats.
+- **Test:** `an_update_waits_for_a_parent_whose_origin_is_not_announced_yet` in the simulator's `missing_parents.rs`.

@@ -7,10 +7,12 @@ use imbl::{OrdMap, OrdSet};
 use recallstore_model::{
     Entry, ErrorCode, Incarnation, LogPosition, OperationKind, Sequence, StoreError, VersionVector,
 };
-use recallstore_replication::ClusterView;
+use recallstore_replication::{ClusterView, LossCheck};
 use recallstore_storage::{Directory, LogRange, RowKey, StateFile, StorageResult, Volume};
 use serde::{Deserialize, Serialize};
 
+use crate::Replica;
+use crate::replica::Core;
 use crate::snapshot::Snapshot;
 
 /// Among the parents of an update, follows those that it read. It names no entry.
@@ -33,6 +35,37 @@ pub(crate) struct MissingParents {
     latest: OrdMap<ParentKey, Sequence>,
     /// The items of `latest`, in the order in which each origin supplies them.
     by_sequence: OrdSet<(Incarnation, Sequence, ParentKey)>,
+}
+
+/// Origins of missing parents that no member has reported, and a request for newer reports.
+pub(crate) struct ParentSearch {
+    origins: Vec<Incarnation>,
+    check: LossCheck,
+}
+
+impl Replica {
+    /// Gives up the parents that no member holds. Only reports from after an update's arrival show
+    /// that, because its frame can overtake the heartbeats that announce the parent.
+    pub(crate) fn remove_lost_parents(&self, core: &mut Core) {
+        let snapshot = self.snapshot.load();
+        let is_unreported = |origin: &Incarnation| !snapshot.cluster.may_receive_entries(*origin);
+        let Some(ParentSearch { origins, check }) = &core.parent_search else {
+            let origins =
+                Vec::from_iter(snapshot.missing_parents.iter_origins().filter(is_unreported));
+            core.parent_search = (!origins.is_empty())
+                .then(|| ParentSearch { origins, check: core.replicator.start_report_round() });
+            return;
+        };
+        let Some(reported) = core.replicator.poll_reported_entries(*check) else { return };
+        for origin in origins.iter().copied().filter(is_unreported) {
+            if core.replicator.find_process_digest().is_some()
+                && snapshot.watermark.get(origin) >= reported.get(origin)
+            {
+                self.publish_snapshot(|next| next.missing_parents.remove_origin(origin));
+            }
+        }
+        core.parent_search = None;
+    }
 }
 
 impl Snapshot {
@@ -110,19 +143,23 @@ impl MissingParents {
         }
     }
 
-    /// Returns an origin whose missing parents no member holds. They must be removed, or they would
-    /// be awaited again whenever a member is unreachable.
-    pub fn find_lost_origin(&self, cluster: &ClusterView) -> Option<Incarnation> {
-        let mut origin = self.by_sequence.get_min()?.0;
-        while cluster.may_receive_entries(origin) {
+    fn iter_origins(&self) -> impl Iterator<Item = Incarnation> {
+        std::iter::successors(self.by_sequence.get_min().map(|item| item.0), |origin| {
             let start = (Incarnation(origin.0.checked_add(1)?), Sequence(0), ParentKey::default());
-            origin = self.by_sequence.range(start..).next()?.0;
-        }
-        Some(origin)
+            Some(self.by_sequence.range(start..).next()?.0)
+        })
     }
 
-    pub fn remove_origin(&mut self, origin: Incarnation) {
+    fn remove_origin(&mut self, origin: Incarnation) {
         self.remove_applied(origin, Sequence(u64::MAX));
+    }
+
+    /// Removes the origins that `earlier` has and `later` has given up.
+    pub fn repeat_removals(&mut self, earlier: &Self, later: &Self) {
+        let remaining = Vec::from_iter(later.iter_origins());
+        for origin in earlier.iter_origins().filter(|origin| !remaining.contains(origin)) {
+            self.remove_origin(origin);
+        }
     }
 
     /// Fails while `assistant` lacks a parent that some member may still supply.
@@ -138,8 +175,7 @@ impl MissingParents {
         let awaited = (self.latest.range(ParentKey { assistant_hash, ..ParentKey::default() }..))
             .take_while(|(key, _)| key.assistant_hash == assistant_hash)
             // A session that fails over must not stop its assistant's reads in a cut-off region.
-            .filter(|(key, _)| key.is_read || cluster.unreached_replicas.is_empty())
-            .find(|(key, _)| cluster.may_receive_entries(key.origin));
+            .find(|(key, _)| key.is_read || cluster.unreached_replicas.is_empty());
         let Some((&ParentKey { origin: incarnation, .. }, &sequence)) = awaited else {
             return Ok(());
         };

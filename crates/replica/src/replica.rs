@@ -20,6 +20,7 @@ use crate::disk_space::DiskSpace;
 use crate::error::Failure;
 use crate::maintenance::Maintenance;
 use crate::membership::MembershipState;
+use crate::missing_parents::ParentSearch;
 use crate::peers::ShipJob;
 use crate::recovery::recover_snapshot;
 use crate::snapshot::Snapshot;
@@ -74,6 +75,7 @@ pub(crate) struct Core {
     pub queue: CommitQueue,
     pub pending: PendingWrites,
     pub ship_jobs: VecDeque<ShipJob>,
+    pub parent_search: Option<ParentSearch>,
     pub counters: Counters,
     next_maintenance_at: Duration,
 }
@@ -146,6 +148,7 @@ impl Replica {
             queue: CommitQueue::new(settings.small_write_bytes),
             pending: PendingWrites::default(),
             ship_jobs: VecDeque::new(),
+            parent_search: None,
             counters: Counters::default(),
             next_maintenance_at: now,
         };
@@ -194,10 +197,7 @@ impl Replica {
             core.replicator.set_complete(self.snapshot.load().is_complete());
             core.replicator.set_disk_full(self.disk_space.is_full());
             core.replicator.handle_tick(now, self.host.get_wall_time());
-            let snapshot = self.snapshot.load();
-            if let Some(origin) = snapshot.missing_parents.find_lost_origin(&snapshot.cluster) {
-                self.publish_snapshot(|next| next.missing_parents.remove_origin(origin));
-            }
+            self.remove_lost_parents(core);
             self.is_replaying.store(core.replicator.is_replaying(), Ordering::Relaxed);
             core.queue.refuse_expired_writes(now);
             core.pending.fail_expired_writes(now, self.config.settings.acknowledgement_timeout);

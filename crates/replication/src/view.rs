@@ -140,7 +140,7 @@ impl ClusterView {
             && (read.timestamp >= self.reported_before || self.is_active(read.incarnation))
     }
 
-    /// False if `origin` has ended, and all members report the same entries of it as this replica.
+    /// False if `origin` has ended, and all members last reported the same entries of it as this replica.
     pub fn may_receive_entries(&self, origin: Incarnation) -> bool {
         self.reported_before == Timestamp(0) || self.is_active(origin)
     }

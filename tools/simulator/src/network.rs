@@ -172,6 +172,22 @@ impl Simulation {
         links.all(|link| !self.network.get_endpoints(node, *link).1.is_closed)
     }
 
+    /// Delays what `sender` sends to `receiver` on `channel` of their open links for `duration`.
+    pub fn stall_channel(
+        &mut self,
+        [sender, receiver]: [usize; 2],
+        channel: Channel,
+        duration: Duration,
+    ) {
+        for ends in self.network.connections.values_mut() {
+            if ends.iter().any(|end| end.node == sender) {
+                for end in ends.iter_mut().filter(|end| end.node == receiver) {
+                    end.queues[channel as usize].stalled_until = self.now + duration;
+                }
+            }
+        }
+    }
+
     /// Stalls one direction of one channel of one link.
     pub(crate) fn stall_random_channel(&mut self, duration: Duration) {
         if let Some(ends) = self.rng.choice(self.network.connections.values_mut()) {

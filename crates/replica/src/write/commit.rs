@@ -372,7 +372,8 @@ impl Replica {
             writer.extend_reader(&mut next.log);
             next.watermark = watermark;
             next.missing_dependencies = missing;
-            next.missing_parents = missing_parents;
+            let current = std::mem::replace(&mut next.missing_parents, missing_parents);
+            next.missing_parents.repeat_removals(&previous.missing_parents, &current);
             next.keys.merge_table(new_keys);
             if is_tail_full {
                 Arc::make_mut(&mut next.layout).start_tail(end, &self.config);

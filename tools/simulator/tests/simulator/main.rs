@@ -13,6 +13,7 @@ mod late_attempts;
 mod losses;
 mod membership;
 mod merges;
+mod missing_parents;
 mod readiness;
 mod retries;
 mod seeds;
