@@ -23,6 +23,7 @@ pub(crate) struct TimeRecorder {
     earlier_running_time: Duration,
     opened_at: Duration,
     checkpoints: AgeCheckpoints,
+    has_marker: bool,
     next_save_at: Duration,
 }
 
@@ -48,6 +49,7 @@ impl TimeRecorder {
             earlier_running_time: Duration::from_nanos(running_time).max(saved_at),
             opened_at: now,
             checkpoints,
+            has_marker: !markers.is_empty(),
             next_save_at: now,
         };
         Ok((recorder, reading))
@@ -80,8 +82,10 @@ impl TimeRecorder {
         }
         self.next_save_at = now + interval;
         let running_time = self.get_running_time(now);
-        CLOCK_MARKER
-            .write_values(volume, [version_time.0, wall_time.0, running_time.as_nanos() as u64])?;
+        // After a crash before the first checkpoints, every entry counts as old as this time.
+        let marked_time = if self.has_marker { running_time.as_nanos() as u64 } else { 0 };
+        CLOCK_MARKER.write_values(volume, [version_time.0, wall_time.0, marked_time])?;
+        self.has_marker = true;
         // An unchanged file is written too, which repairs any corruption.
         let value = (running_time, &self.checkpoints);
         AGES_FILES.iter().try_for_each(|file| file.write_value(volume, &value))

@@ -1,8 +1,8 @@
 //! C6: one clock orders all writes, and wrong wall clocks affect neither it nor the retention.
 
 use recallstore_model::ErrorCode::{self, BehindToken, NoPeer, NotFound};
-use recallstore_replica::Worker;
-use recallstore_simulator::{Crash, Parameters, RetryStyle, Simulation};
+use recallstore_replica::{Directory, Worker};
+use recallstore_simulator::{Crash, DiskFaults, Parameters, RetryStyle, Simulation};
 
 use crate::compaction::delete_memory;
 use crate::{
@@ -190,6 +190,17 @@ fn a_retry_that_is_queued_behind_a_later_write_gets_its_receipt() {
     assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
 }
 
+/// Runs both nodes for 5 s. A start on a later `day` by the wall clocks begins with a periodic purge.
+fn restart_with_purge(cluster: &mut Simulation, day: i64) {
+    (0..2).for_each(|node| cluster.crash_process(node, Crash::Kill));
+    cluster.run_for(30 * SECOND);
+    for node in 0..2 {
+        cluster.set_clock_offset(node, day * DAY_NANOSECONDS);
+        cluster.start_process(node);
+    }
+    cluster.run_for(5 * SECOND);
+}
+
 #[test]
 fn the_retention_counts_in_running_time_across_restarts_and_clock_jumps() {
     let mut parameters = Parameters::for_script(&[2]);
@@ -199,18 +210,36 @@ fn the_retention_counts_in_running_time_across_restarts_and_clock_jumps() {
     cluster.wait_for_convergence();
     cluster.put_memory(0, "code", SECRET).unwrap();
     delete_memory(&mut cluster, 0, "code");
-    // Each start is a day later by the wall clocks, so it begins with a periodic purge.
     for day in 1..=8 {
-        (0..2).for_each(|node| cluster.crash_process(node, Crash::Kill));
-        cluster.run_for(30 * SECOND);
-        for node in 0..2 {
-            cluster.set_clock_offset(node, day * DAY_NANOSECONDS);
-            cluster.start_process(node);
-        }
-        cluster.run_for(5 * SECOND);
+        restart_with_purge(&mut cluster, day);
         assert!(day > 4 || cluster.is_stored(0, SECRET), "purged after {day} starts");
     }
     assert!(!cluster.is_stored(0, SECRET), "violation E2: restarts reset the ages");
+}
+
+/// A clock file without `ages` meant lost ages, so every entry counted as old as the disk.
+#[test]
+fn a_crash_before_the_first_ages_file_does_not_shorten_the_retention() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = 20 * SECOND;
+    parameters.settings.erasure_deadline = 60 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.starve_worker(0, Worker::Checkpoint, 25 * SECOND);
+    cluster.run_for(23 * SECOND);
+    cluster.put_memory(0, "code", SECRET).unwrap();
+    delete_memory(&mut cluster, 0, "code");
+    cluster.run_for(SECOND);
+    cluster.set_disk_faults(0, DiskFaults { next_sync_delay: SECOND, ..DiskFaults::default() });
+    let has_file = |cluster: &Simulation, suffix| {
+        cluster.list_files(0, Directory::Log).iter().any(|name| name.ends_with(suffix))
+    };
+    assert!(cluster.run_until(5 * SECOND, |cluster| has_file(cluster, ".clock")));
+    assert!(!has_file(&cluster, "ages"));
+    for day in 1..=8 {
+        restart_with_purge(&mut cluster, day);
+        assert!(day > 3 || cluster.is_stored(0, SECRET), "purged after {day} starts");
+    }
+    assert!(!cluster.is_stored(0, SECRET));
 }
 
 /// The retry was acknowledged below the session's own put, which it took for a later write.
