@@ -8,7 +8,7 @@
 
 **Fix.** It gets the timestamp of its base plus 1 ns, as that of a late put does.
 
-**Open.** An update of one import's embedding protects that text, while the metadata can come from another import. The reports are right. Choosing one import for all fields would select entries that 0.3.0 has compacted.
+**Open.** An update of one import's embedding protects that text, while the metadata can come from another import. The reports [follow that](protected-import-text-misreported.md). Choosing one import for all fields would select entries that 0.3.0 has compacted.
 An update of an added memory's embedding does not protect its text from an import with `replaces`. That protection would misorder the embedding updates of all added memories during the upgrade. Neither change was built.
 
 **Cost.** The timestamp of a merging update no longer shows when the purge ran.

@@ -41,8 +41,7 @@ async def test_late_put_is_not_reported_as_winner(module_cluster):
         assert get_entry_id(late_put) not in winners
 
 
-@mark_known_issue("a late delete counts as superseded by a put that is erased")
-async def test_late_delete_of_erased_put_is_superseded_only_with_a_report(module_cluster):
+async def test_late_delete_of_erased_put_loses_nothing(module_cluster):
     client, replica = ApiClient(module_cluster, "late-delete"), module_cluster.replicas[0]
     delete_key, put_key = [await client.create_timestamped_key(replica) for _ in range(2)]
     await client.erase_assistant(replica)
@@ -50,7 +49,8 @@ async def test_late_delete_of_erased_put_is_superseded_only_with_a_report(module
     delete = await client.delete_memory(replica, "drink", idempotency_key=delete_key)
     losers = [get_entry_id(each["lost"]) for each in await list_conflicts(client, replica)]
     with check_promise():
-        assert delete.get("superseded", False) == (get_entry_id(delete) in losers)
+        assert not delete.get("superseded")
+        assert get_entry_id(delete) not in losers
 
 
 async def test_report_of_erased_write_outlasts_later_put(module_cluster):

@@ -94,12 +94,16 @@ class ConflictModel:
         )
 
     def _list_met_deletes(self, entry: Entry) -> list[Entry]:
-        """Returns the later deletes that a retried delete can have met, and so changed nothing."""
+        """Returns the later deletes and erased puts at which a retried delete changes nothing."""
         if entry.op != "delete" or not entry.attempt or not entry.attempt.is_retry:
             return []
-        versions = self._history.list_versions(entry.assistant, entry.id)
-        overriders = list_held_overriders(self._causality, entry, versions)
-        return [each for each in overriders if each.op == "delete"]
+        versions, erases = (
+            list_held_overriders(
+                self._causality, entry, self._history.list_versions(entry.assistant, memory_id)
+            )
+            for memory_id in (entry.id, "")
+        )
+        return [each for each in versions if each.op == "delete" or is_erased(each, erases)]
 
     def _iterate_late_reports(self, loser: Entry, entries: list[Entry]) -> Iterator[RequiredReport]:
         causality = self._causality
@@ -324,10 +328,17 @@ def verify_superseded_flag(
 
 
 def select_undeleted(entries: list[Entry], later_entries: list[Entry]) -> list[Entry]:
-    """Returns the puts and updates of `entries` that no delete of `later_entries` replaces."""
+    """Returns the puts and updates of `entries` that no tombstone of `later_entries` removes."""
     deletes = [each for each in later_entries if each.op == "delete"]
     return [
         entry
         for entry in entries
-        if entry.op not in TOMBSTONES and all(each.version < entry.version for each in deletes)
+        if entry.op not in TOMBSTONES
+        and all(each.version < entry.version for each in deletes)
+        and not is_erased(entry, later_entries)
     ]
+
+
+def is_erased(entry: Entry, others: list[Entry]) -> bool:
+    """Whether an erase among `others` follows the put that `entry` descends from."""
+    return any(each.op == "erase" and entry.version[0] < each.timestamp for each in others)

@@ -50,6 +50,7 @@ def test_valid_history_has_no_violations(tmp_path):
         merge_faults.add_put_above_an_update,
         merge_faults.add_retried_put_after_its_update,
         merge_faults.add_late_delete,
+        merge_faults.add_late_delete_of_an_erased_put,
         merge_faults.add_repeated_add_after_a_delete,
         merge_faults.add_merging_update,
         merge_faults.add_erase_between_attempts,

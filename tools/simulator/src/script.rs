@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, Token};
 use recallstore_replica::{
-    Directory, Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction,
+    Conflict, Directory, Durability, MemoryInput, Operation, ReadMode, RequestError, WriteAction,
     WriteResponse,
 };
 
-use crate::checkers::check_session_writes;
-use crate::clients::{Condition, RetryStyle, WriteInput};
+use crate::checkers::{Read, check_session_writes, observe_read};
+use crate::clients::{Condition, Query, RetryStyle, Session, WriteInput};
 use crate::{AttemptIndex, Parameters, Simulation, WriteIndex};
 
 const ASSISTANT: &str = "user";
@@ -144,6 +144,18 @@ impl Simulation {
     /// Returns the file names in ascending order.
     pub fn list_files(&self, node: usize, directory: Directory) -> Vec<String> {
         self.nodes[node].disk.lock().image.get_names(directory).keys().cloned().collect()
+    }
+
+    /// Lists all conflicts on `node`, and checks them.
+    pub fn list_conflicts(&mut self, node: usize) -> Vec<Conflict> {
+        let query = Query::Conflicts { assistant: None, page_size: 100 };
+        let read = Read::new(self, node, Session::default(), query.clone());
+        let result = self.call_replica(node, |replica| {
+            query.execute_on(replica, &Token::default(), ReadMode::Blocking)
+        });
+        let response = result.expect("the replica is ready");
+        observe_read(self, &read, &response);
+        response.value.conflicts
     }
 
     pub fn get_token(&self, session: usize) -> &Token {

@@ -212,8 +212,11 @@ impl<'a> FieldHistory<'a> {
                 && !other.writes_field(self.field)
                 && other.find_replaced_position(self.field) == Some(position)
         };
-        let next = (self.overriders.range(position..))
-            .find(|(other, winners)| **other > position && !winners.iter().all(keeps_value));
+        let protection = (write.find_protected_position().filter(|_| self.field == FieldId::TEXT))
+            .and_then(|protected| self.overriders.get_key_value(&protected));
+        let start = protection.map_or(position, |(protected, _)| *protected);
+        let next = (self.overriders.range(start..))
+            .find(|(other, winners)| **other > start && !winners.iter().all(keeps_value));
         // A write that follows an erase did not override what the erase had already hidden.
         let erases = self.history.find_hiding_erases(write);
         let next = next.filter(|(_, winners)| {
@@ -226,7 +229,14 @@ impl<'a> FieldHistory<'a> {
                 && (winner.replaced.is_some() || winner.operation == OperationKind::Add)
         };
         if !write.version.is_update() {
-            let next = next.and_then(|(_, winners)| winners.last().copied());
+            let mut next = next.and_then(|(_, winners)| winners.last().copied());
+            // A protected text wins over other imports, unless the next write met one of those.
+            if let Some((_, updates)) = protection {
+                let replaced = next.and_then(|next| next.find_replaced_position(self.field));
+                if replaced.is_none_or(|replaced| replaced >= start) {
+                    next = updates.last().copied();
+                }
+            }
             let root = self.history.find_surviving_root(write.version.generation, next);
             if root.is_some_and(|root| root.id != write.id) {
                 let roots =
@@ -295,14 +305,19 @@ impl<'a> FieldHistory<'a> {
             let writers =
                 self.overriders.get(&held).into_iter().flatten().copied().filter(is_other);
             // Another attempt can have been made after `late`, and does not show that it held it.
-            let writer = writers.max_by_key(|write| late.has_seen_entry(write.version));
-            let writer = writer.filter(|write| {
-                late.has_seen_entry(write.version) || late.is_past_held(self.history.watermark)
+            let writers = writers.filter(|write| {
+                late.has_seen_entry(write.version)
+                    || write.find_replaced_position(self.field)
+                        < Some(late.get_position(self.field))
+                    || late.is_past_held(self.history.watermark)
             });
+            let writer = writers.max_by_key(|write| late.has_seen_entry(write.version));
             // If compaction has removed the writer, an update that kept its value can remain.
             let seen = self.history.iter_seen_entries(late).filter(is_other);
-            // A write that arrived hidden by an erase was never readable, so it beat nothing.
-            let mut seen = seen.filter(|write| erases.is_empty() || !write.is_late(FieldId::ROOT));
+            // The erase wins instead of a write that arrived hidden by it, but never over a delete.
+            let mut seen = seen.filter(|write| {
+                erases.is_empty() || !late.operation.has_content() || !write.is_late(FieldId::ROOT)
+            });
             writer.or_else(|| seen.find(|write| write.get_position(self.field) == held))
         });
         let mut erases = erases.iter().filter(|_| late.operation.has_content());

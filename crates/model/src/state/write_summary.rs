@@ -145,6 +145,17 @@ impl WriteSummary {
         Position::new(self.version.generation, &self.revisions, field)
     }
 
+    /// Returns the position to which an update of the embedding raises the text of this import.
+    pub(super) fn find_protected_position(&self) -> Option<Position> {
+        if self.operation != OperationKind::Add {
+            return None;
+        }
+        let mut revisions = self.revisions.clone();
+        revisions.protect_imported_text();
+        let position = Position::new(self.version.generation, &revisions, FieldId::TEXT);
+        (position > self.get_position(FieldId::TEXT)).then_some(position)
+    }
+
     pub(super) fn find_replaced_position(&self, field: FieldId) -> Option<Position> {
         self.replaced.as_ref()?.find_position(field)
     }

@@ -104,6 +104,14 @@ def add_late_delete(history):
     history.include_in_final_state(row_count=4)
 
 
+def add_late_delete_of_an_erased_put(history):
+    """The key of the delete precedes the put of "old", which the erase has hidden."""
+    timestamp = history.commits["erased"][0]["timestamp"] - 1
+    operations = [{"op": "delete", "id": "old"}]
+    history.add_write("late delete", "delete", operations, timestamp=timestamp, session="other")
+    history.include_in_final_state(row_count=4)
+
+
 def add_repeated_add_after_a_delete(history):
     """An add with an opaque key is repeated on a replica that has only the delete of its id."""
     operations = [create_operation("add", "y", 40)]
@@ -300,6 +308,12 @@ def mark_effective_retry_as_superseded(history):
 @detected_by(conflicts.check_superseded_receipts)
 def mark_delete_of_a_deleted_memory_as_superseded(history):
     add_late_delete(history)
+    history.get_response("late delete")["receipts"][0]["superseded"] = True
+
+
+@detected_by(conflicts.check_superseded_receipts)
+def mark_delete_of_an_erased_memory_as_superseded(history):
+    add_late_delete_of_an_erased_put(history)
     history.get_response("late delete")["receipts"][0]["superseded"] = True
 
 

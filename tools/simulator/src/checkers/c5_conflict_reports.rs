@@ -128,10 +128,25 @@ impl<'a> History<'a> {
             .filter(move |each| each.provenance.written_fields.contains(&field))
     }
 
+    /// Returns the last update of the embedding that has raised the text of the import `root`.
+    fn find_protection(&self, root: &Record, field: usize) -> Option<Attempt<'a>> {
+        let is_import = field == TEXT_ALONE && root.get_operation() == OperationKind::Add;
+        let provenance = self.simulation.observations.provenances.find_provenance(root);
+        let (write, position) = (provenance.filter(|_| is_import)?.write, root.get_position(field));
+        let is_protection = |each: &Attempt<'a>| {
+            each.provenance.root == Some(write)
+                && !each.provenance.written_fields.contains(&field)
+                && each.provenance.held_positions.get(&field) == Some(&position)
+                && each.record.get_position(field) > position
+        };
+        self.iter_writers(TEXT).filter(is_protection).last()
+    }
+
     /// Returns the attempts of the next write of `field` or of the first hiding erase, whichever
     /// is earlier.
     fn list_next_writes(&self, lost: &Record, field: usize) -> Vec<Attempt<'a>> {
         // An update of the embedding can raise the position of an imported text.
+        let start = self.find_protection(lost, field).map_or(lost, |each| each.record);
         let later =
             self.iter_writers(if field == TEXT_ALONE { TEXT } else { field }).filter(|each| {
                 let position = each.record.get_position(field);
@@ -139,7 +154,7 @@ impl<'a> History<'a> {
                     && !each.provenance.written_fields.contains(&field)
                     && each.provenance.held_positions.get(&field)
                         == Some(&lost.get_position(field));
-                position > lost.get_position(field)
+                position > start.get_position(field)
                     && !keeps_value
                     && !each.provenance.late_fields.contains(&field)
                     && each.provenance.held_positions.get(&field) < Some(&position)
@@ -175,7 +190,7 @@ impl<'a> History<'a> {
         let siblings = self.writes.iter().filter(|each| {
             each.record.generation == root.record.generation && !each.is_late_replacement()
         });
-        let next_writes = self.list_next_writes(root.record, field);
+        let next_writes = self.list_next_writes(lost.record, field);
         let is_replaced = |sibling: &&Attempt<'_>| {
             next_writes.iter().any(|next| next.may_have_seen(sibling.record))
         };
@@ -207,7 +222,7 @@ impl<'a> History<'a> {
             (true, _) => {
                 let erases = self.list_hiding_erases(lost.record);
                 let is_hidden = erases.iter().any(|erase| !self.is_removed(erase.record))
-                    && winner.get_operation().has_content()
+                    && [lost.record, winner].iter().all(|each| each.get_operation().has_content())
                     && self.writes.iter().any(|each| is_same(each) && each.is_late_replacement());
                 return lost.provenance.held_positions.get(&field) == Some(&position) && !is_hidden;
             }
@@ -230,24 +245,40 @@ impl<'a> History<'a> {
     /// a report prefers the one that `late` has seen. It returns `None` if all are removed.
     fn find_superseders(&self, late: Attempt<'a>, field: usize) -> Option<Vec<&'a Record>> {
         let held = late.provenance.held_positions.get(&field);
+        let entry = late.record.entry.as_entry();
+        let versions = self.simulation.model.iter_written_versions(entry.assistant(), entry.id());
+        let met = Vec::from_iter(versions.filter(|record| late.may_have_seen(record)));
+        // An entry lists the greatest version that it met, and only the last one of each origin.
+        let is_listed = |writer: &Attempt<'a>| {
+            let (origin, sequence) = writer.record.get_id();
+            late.provenance.past.certain.contains(origin, sequence)
+                && met.iter().all(|other| {
+                    other.get_rank() <= writer.record.get_rank()
+                        && (other.get_id().0 != origin || other.get_id().1 <= sequence)
+                })
+        };
         let writers = self.iter_writers(field).filter(|each| {
+            let has_applied = each.provenance.held_positions.get(&field) < held
+                && !each.provenance.late_fields.contains(&field);
             Some(&each.record.get_position(field)) == held
-                && each.provenance.held_positions.get(&field) < held
-                && !each.provenance.late_fields.contains(&field)
+                && (has_applied || !late.record.get_operation().has_content() && is_listed(each))
                 && !each.may_have_seen(late.record)
                 && (!late.is_late_replacement() || each.record.get_rank() > late.record.get_rank())
         });
-        // The report may wait for the attempt that `late` met.
-        let is_awaited = |record: &Record| {
-            let ((origin, sequence), provenances) =
-                (record.get_id(), &self.simulation.observations.provenances);
-            !self.watermark.contains(origin, sequence)
-                && late.may_have_seen(record)
-                && provenances.find_provenance(record).is_some_and(|provenance| {
-                    writers.clone().any(|each| each.provenance.write == provenance.write)
-                })
+        // A missing parent can be the attempt that `late` met. The report may wait for it, unless
+        // the headers show that a held attempt of the winner had not seen `late`.
+        let mut parents =
+            met.iter().map(|record| record.get_id()).chain(late.provenance.past.session.iter());
+        let lacks_parent =
+            parents.any(|(origin, sequence)| !self.watermark.contains(origin, sequence));
+        let is_decided = |writer: Attempt<'a>| {
+            is_listed(&writer)
+                || writer.record.get_id().0 == late.record.get_id().0
+                || writer.provenance.held_positions.get(&field)
+                    < Some(&late.record.get_position(field))
         };
-        if self.simulation.model.iter_records().any(is_awaited) {
+        let mut stored = writers.clone().filter(|each| !self.is_removed(each.record)).peekable();
+        if lacks_parent && stored.peek().is_some() && !stored.any(is_decided) {
             return None;
         }
         let erases = self.list_hiding_erases(late.record);
@@ -293,6 +324,11 @@ impl<'a> History<'a> {
             // The memory continued from the root of the state that the next write replaced.
             let next =
                 winners.last().filter(|next| next.record.get_operation() != OperationKind::Erase);
+            let protection = self.find_protection(lost.record, field).filter(|protection| {
+                let held = next.and_then(|next| next.provenance.held_positions.get(&field));
+                held.is_none_or(|held| *held >= protection.record.get_position(field))
+            });
+            let next = protection.as_ref().or(next);
             let mut siblings = self.writes.iter().filter(is_sibling);
             let replaced = next
                 .and_then(|next| siblings.clone().rfind(|each| next.may_have_seen(each.record)));

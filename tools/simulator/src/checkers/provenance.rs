@@ -54,6 +54,8 @@ pub struct Past {
     pub certain: Dependencies,
     /// What the replica held at the commit, and what the token of any attempt names.
     pub possible: Dependencies,
+    /// What the token of any attempt names.
+    pub session: Dependencies,
 }
 
 impl Past {
@@ -66,12 +68,14 @@ impl Past {
         let mut certain = convert_vector(&commit.attempts[0].watermark_at_arrival);
         let mut possible = convert_vector(commit.held);
         let tokens = commit.attempts.iter().map(|attempt| &attempt.request.options.token);
+        let mut session = Dependencies::default();
         for id in tokens.clone().flat_map(|token| token.iter_entry_ids()) {
+            session.extend([id]);
             possible.extend([id]);
             let is_in_all = tokens.clone().all(|token| token.iter_entry_ids().any(|own| own == id));
             certain.extend(is_in_all.then_some(id));
         }
-        Self { certain, possible }
+        Self { certain, possible, session }
     }
 }
 
@@ -196,9 +200,10 @@ impl Provenances {
 fn is_late_replacement(commit: &Commit<'_>, record: &Record, held: Option<&Record>) -> bool {
     let (assistant, operation) = (record.entry.as_entry().assistant(), record.get_operation());
     let erase = commit.simulation.model.iter_versions(assistant, "", commit.held).next();
+    let live =
+        commit.simulation.model.find_live(assistant, record.entry.as_entry().id(), commit.held);
     let is_below = |held: &Record| {
-        held.get_rank() > record.get_rank()
-            && (operation.has_content() || held.get_operation().has_content())
+        held.get_rank() > record.get_rank() && (operation.has_content() || live.is_some())
     };
     held.is_some_and(is_below)
         || operation.has_content() && erase.is_some_and(|erase| record.creation < erase.revision)

@@ -4,6 +4,7 @@ mod backpressure;
 mod clocks;
 mod compaction;
 mod concurrent_updates;
+mod conflict_reports;
 mod conflicts;
 mod damage;
 mod digests;

@@ -102,11 +102,14 @@ impl Planner<'_> {
             }
             _ => {
                 winner.version > version
-                    && (has_content || winner.has_content())
+                    && (has_content || stored.is_some_and(StoredMemory::is_live))
                     && (!is_own_generation || self.context.snapshot.is_repair_generation(winner))
             }
         };
         let is_below_winner = stored.and_then(|memory| memory.heads.winner()).is_some_and(is_below);
+        if is_below_winner && !has_content {
+            self.draft.read_keys.push(self.erase_key);
+        }
         let is_hidden = has_content
             && self.erase.is_some_and(|erase| is_erased(revision.timestamp, erase.timestamp()));
         let mut lost_fields =

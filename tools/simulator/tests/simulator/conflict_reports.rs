@@ -1,0 +1,135 @@
+//! C5: which writes are reported as lost, and when.
+
+use recallstore_model::{FieldId, Token};
+use recallstore_replica::{Conflict, EmbeddingInput, MemoryChanges, Operation, ReadMode, Worker};
+use recallstore_simulator::{AttemptIndex, Parameters, Simulation, WriteIndex};
+
+use crate::{SECOND, UNTIL_HEALED, build_patch, build_update, execute_operation, send_attempt};
+
+/// Omits the conflicts of the writes with which `check_recovery` probes the cluster.
+fn list_conflicts(cluster: &mut Simulation, node: usize) -> Vec<Conflict> {
+    let mut conflicts = cluster.list_conflicts(node);
+    conflicts.retain(|conflict| conflict.lost.as_entry().id() == "drink");
+    conflicts
+}
+
+/// Returns a second attempt of `write`. The first one fixes the time of the key, and never arrives.
+fn create_late_attempt(cluster: &mut Simulation, write: WriteIndex, node: usize) -> AttemptIndex {
+    cluster.create_attempt(write, node);
+    cluster.run_for(SECOND / 20);
+    cluster.create_attempt(write, node)
+}
+
+/// The report waited for the update that the late put had met, even if the winner had replaced
+/// only earlier versions. The checker allowed no such wait.
+#[test]
+fn the_report_of_a_late_put_waits_only_if_the_winner_can_have_held_it() {
+    for has_intermediate_put in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[4]);
+        let write = cluster.begin_put("drink", "tea");
+        let late = create_late_attempt(&mut cluster, write, 1);
+        if has_intermediate_put {
+            cluster.put_memory(0, "drink", "milk").unwrap();
+        }
+        cluster.put_memory(0, "drink", "coffee").unwrap();
+        cluster.run_for(SECOND / 20);
+        cluster.block_traffic(2, 3, SECOND);
+        execute_operation(&mut cluster, 2, build_patch("drink", r#"{"level":1}"#));
+        cluster.run_for(SECOND / 20);
+        assert!(cluster.execute_attempt(late, 1).unwrap().receipts[0].is_superseded);
+        cluster.run_for(SECOND / 20);
+        assert_eq!(cluster.get_metadata(3, "drink").unwrap(), "{}");
+        assert_eq!(list_conflicts(&mut cluster, 3).is_empty(), has_intermediate_put);
+        cluster.check_recovery();
+        assert!(!list_conflicts(&mut cluster, 3).is_empty());
+    }
+}
+
+/// The receipt had `superseded`, and no conflict was reported.
+#[test]
+fn a_late_delete_loses_to_an_erased_put_only_on_a_replica_that_lacks_the_erase() {
+    for lacks_erase in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[3]);
+        let delete = cluster.begin_batch(vec![Operation::Delete { id: "drink".to_owned() }]);
+        let delete = create_late_attempt(&mut cluster, delete, 2);
+        let put = cluster.begin_put("drink", "tea");
+        let put = create_late_attempt(&mut cluster, put, 1);
+        if lacks_erase {
+            cluster.block_traffic(0, 2, SECOND);
+        }
+        let erase = cluster.begin_erase();
+        cluster.complete_write(erase, 0).unwrap();
+        cluster.run_for(SECOND / 20);
+        assert!(cluster.execute_attempt(put, 1).unwrap().receipts[0].is_superseded);
+        cluster.run_for(SECOND / 20);
+        let response = cluster.execute_attempt(delete, 2).unwrap();
+        assert_eq!(response.receipts[0].is_superseded, lacks_erase);
+        cluster.check_recovery();
+        assert_eq!(list_conflicts(&mut cluster, 2).len(), 1 + usize::from(lacks_erase));
+    }
+}
+
+#[test]
+fn a_late_delete_loses_nothing_if_an_erase_commits_after_its_plan() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let delete = cluster.begin_batch(vec![Operation::Delete { id: "drink".to_owned() }]);
+    let delete = create_late_attempt(&mut cluster, delete, 0);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let erase = cluster.begin_erase();
+    let erase = cluster.create_attempt(erase, 0);
+    cluster.starve_worker(0, Worker::Commit, SECOND / 10);
+    cluster.deliver_attempt(erase, 0);
+    cluster.run_for(SECOND / 100);
+    assert!(!cluster.execute_attempt(delete, 0).unwrap().receipts[0].is_superseded);
+}
+
+/// The update of the embedding counted as the next write of the text, and had seen it.
+#[test]
+fn an_imported_text_is_reported_as_lost_after_an_update_of_its_embedding() {
+    for has_second_import in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        let mut import_text = |node, text| {
+            let import = cluster.begin_import("drink", text);
+            let origin = send_attempt(&mut cluster, import, node).unwrap().receipts[0].origin;
+            let changes =
+                MemoryChanges { embedding: Some(EmbeddingInput::None), ..MemoryChanges::default() };
+            execute_operation(&mut cluster, node, build_update("drink", changes));
+            (origin, cluster.get_text(node, "drink"))
+        };
+        let mut imports = vec![import_text(0, "tea")];
+        if has_second_import {
+            imports.push(import_text(2, "milk"));
+        } else {
+            cluster.put_memory(2, "drink", "coffee").unwrap();
+        }
+        cluster.check_recovery();
+        let live_text = cluster.get_text(0, "drink");
+        imports.retain(|(_, text)| *text != live_text);
+        let mut conflicts = list_conflicts(&mut cluster, 0);
+        conflicts.retain(|conflict| conflict.fields.contains(&FieldId::TEXT));
+        let losers = Vec::from_iter(conflicts.iter().map(|each| each.lost.as_entry().origin()));
+        assert_eq!(losers, [imports[0].0]);
+    }
+}
+
+#[test]
+fn a_new_update_does_not_renew_the_report_of_aged_writes() {
+    let mut parameters = Parameters::for_script(&[2, 2]);
+    parameters.settings.history_retention = 10 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    for (node, text) in [(0, "tea"), (2, "coffee")] {
+        cluster.put_memory(node, "drink", text).unwrap();
+    }
+    cluster.check_recovery();
+    for expected_count in [1, 0] {
+        execute_operation(&mut cluster, 0, build_patch("drink", r#"{"level":1}"#));
+        let replica = cluster.get_replica(0);
+        let trace = replica.trace_memory("user", "drink", &Token::default(), ReadMode::Blocking);
+        let conflicts = trace.unwrap().value.unwrap().conflicts;
+        assert!(conflicts.len() == expected_count, "violation C5: the trace has {conflicts:?}");
+        cluster.run_for(12 * SECOND);
+    }
+}
