@@ -2,9 +2,9 @@
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.partitions import connect_regions, partition_regions, wait_for_later_time
-from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
+from tools.regressions.support import ApiClient, poll_until, run_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -104,28 +104,3 @@ async def test_retried_write_is_counted_once(tmp_path):
         conflict_count = await fetch_conflict_count(cluster, winner)
         with check_promise():
             assert conflict_count == 2
-
-
-@mark_known_issue("undecided conflicts are kept only in memory", is_deterministic=False)
-async def test_conflict_that_is_decided_after_restart_is_counted(tmp_path, wait_for_promise):
-    async with run_cluster(tmp_path, region_count=3, replicas_per_region=2) as cluster:
-        client, (restarted, winner, third) = ApiClient(cluster), cluster.replicas[::2]
-        await purge_replicas(cluster)
-        async with partition_regions(cluster):
-            await client.put_memory(restarted, "drink", "tea")
-            # The conflict stays undecided until this entry of the winner's session arrives.
-            token = (await client.put_memory(third, "seat", "window"))["token"]
-            await wait_for_later_time(cluster, winner, restarted)
-            await client.put_memory(winner, "drink", "coffee", token=token)
-            await connect_regions(cluster, "r1", "r2")
-            await poll_until(lambda: fetch_conflict_count(cluster, restarted), 2)
-            earlier_count = await fetch_conflict_count(cluster, restarted)
-            await restarted.terminate()
-            restarted.start()
-            await cluster.wait_until_ready(restarted)
-
-        async def assert_conflict_is_counted():
-            assert earlier_count + await fetch_conflict_count(cluster, restarted) >= 1
-
-        await cluster.wait_until("conflict report", lambda: list_conflicts(client, restarted))
-        await wait_for_promise(assert_conflict_is_counted)

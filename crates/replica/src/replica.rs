@@ -162,7 +162,7 @@ impl Replica {
         writer.record_recovered_entries(&unflushed);
         let replica = Self {
             cache: snapshot.cache.clone(),
-            conflicts: ConflictTracker::new(&snapshot, settings.conflict_index_capacity),
+            conflicts: ConflictTracker::new(&snapshot, &volume, settings.conflict_index_capacity),
             stalls: StallDetector::new(now),
             version_clock,
             time_recorder: Mutex::new(time_recorder),
@@ -272,7 +272,7 @@ impl Replica {
     fn track_conflicts(&self) -> StorageResult<bool> {
         let reports = self.update_core(|core, _| core.replicator.list_reported_vectors());
         let is_catching_up = self.is_replaying() || self.check_ready().is_err();
-        self.conflicts.run_step(&self.snapshot.load_full(), &reports, is_catching_up)
+        self.conflicts.run_step(&self.snapshot.load_full(), &self.volume, &reports, is_catching_up)
     }
 
     /// Returns how many writes this process has seen lose to a concurrent one.

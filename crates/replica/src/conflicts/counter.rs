@@ -1,11 +1,15 @@
 //! Counts the lost writes among the memories in which the index finds concurrent ones.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 
+use bytemuck::{Pod, Zeroable};
 use itertools::Itertools;
-use recallstore_model::Version;
-use recallstore_storage::{LogRange, ReadMode, Row, RowKey, StorageResult};
+use recallstore_model::{LogPosition, Version};
+use recallstore_storage::{
+    Directory, LogRange, ReadMode, Row, RowKey, StateFile, StorageResult, Volume,
+};
 
+use super::history::is_aged;
 use super::index::NewCandidates;
 use super::{HistoryReader, MemoryHistory};
 use crate::snapshot::Snapshot;
@@ -14,33 +18,89 @@ use crate::snapshot::Snapshot;
 const MAX_WAITING_COUNT: usize = 1024;
 /// Bounds the reads of a step while an entry stays missing, as during a partition.
 const RETRIES_PER_STEP: usize = 16;
+/// Has the waiting memories, and is absent if there are none.
+const WAITING_FILE: StateFile = StateFile { name: "conflicts" };
+/// An unchanged file is written again after this many steps, in case of corruption or a failure.
+const STEPS_PER_REWRITE: usize = 8;
 
-#[derive(Default)]
 pub(super) struct ConflictCounter {
-    /// The memories whose writers had seen entries that have not arrived.
-    waiting: VecDeque<Candidate>,
+    /// The memories that have entries which are not examined yet, or whose writers had seen
+    /// entries that have not arrived.
+    waiting: BTreeMap<RowKey, Candidate>,
+    /// The next retries start here.
+    retry_start: RowKey,
+    /// The candidates of the last attempt to save them. `None` before the first.
+    saved: Option<Vec<Candidate>>,
+    step_count: usize,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
 struct Candidate {
     key: RowKey,
     least_version: Version,
-    /// A conflict counts if the later of its two entries is in this range, so each counts once.
-    range: LogRange,
+    /// The conflicts among the entries before this position are counted.
+    start: LogPosition,
 }
 
 impl ConflictCounter {
-    /// Returns the number of writes that have newly lost.
+    pub fn open(volume: &Volume) -> Self {
+        let bytes: Vec<u8> = WAITING_FILE.read_value(volume).unwrap_or_default();
+        let candidates = bytes
+            .chunks_exact(size_of::<Candidate>())
+            .map(bytemuck::pod_read_unaligned::<Candidate>);
+        Self {
+            waiting: candidates.map(|candidate| (candidate.key, candidate)).collect(),
+            retry_start: RowKey::zeroed(),
+            saved: None,
+            step_count: 0,
+        }
+    }
+
+    /// Call after each step and before its count is published, so that no restart repeats that.
+    pub fn save_waiting(&mut self, volume: &Volume) -> StorageResult<()> {
+        let waiting = Vec::from_iter(self.waiting.values().copied());
+        self.step_count += 1;
+        let is_due = !waiting.is_empty() && self.step_count.is_multiple_of(STEPS_PER_REWRITE);
+        if self.saved.as_ref() == Some(&waiting) && !is_due {
+            return Ok(());
+        }
+        let bytes: &[u8] = bytemuck::cast_slice(&waiting);
+        let written = (!bytes.is_empty()).then(|| WAITING_FILE.write_value(volume, &bytes));
+        self.saved = Some(waiting);
+        // An outdated file is removed too, which works on a full disk.
+        if !matches!(written, Some(Ok(())))
+            && volume.disk.remove_file(Directory::Log, WAITING_FILE.name).is_ok()
+        {
+            volume.disk.sync_directory(Directory::Log)?;
+        }
+        written.unwrap_or(Ok(()))
+    }
+
+    /// Returns the number of writes that have newly lost. `may_retry` requires that the index has
+    /// examined all memories up to the end of `range`.
     pub fn count_lost_writes(
         &mut self,
         snapshot: &Snapshot,
-        NewCandidates { least_versions, range }: NewCandidates,
+        NewCandidates { mut least_versions, range }: NewCandidates,
+        may_retry: bool,
     ) -> StorageResult<usize> {
-        let retry_count = self.waiting.len().min(RETRIES_PER_STEP);
-        let retries = Vec::from_iter(self.waiting.drain(..retry_count));
-        let new = least_versions.into_iter();
-        let new = new.map(|(key, least_version)| Candidate { key, least_version, range });
+        let start = self.retry_start;
+        let retries = self.waiting.range(start..).chain(self.waiting.range(..start));
+        // The last one is repeated in the next step.
+        for (key, candidate) in retries.take(if may_retry { RETRIES_PER_STEP } else { 0 }) {
+            least_versions.entry(*key).or_insert(candidate.least_version);
+            self.retry_start = *key;
+        }
         let (mut reader, mut lost_count) = (HistoryReader::new(snapshot), 0);
-        for candidate @ Candidate { key, least_version, range } in retries.into_iter().chain(new) {
+        for (key, least_version) in least_versions {
+            let (least_version, range) = match self.waiting.remove(&key) {
+                Some(earlier) => (
+                    least_version.min(earlier.least_version),
+                    LogRange { start: earlier.start.min(range.start), ..range },
+                ),
+                None => (least_version, range),
+            };
             let mut rows = snapshot.rows().list_rows(key, ReadMode::Blocking)?;
             // One more row has the state that a late update found.
             let is_older = |row: &Row| {
@@ -50,8 +110,12 @@ impl ConflictCounter {
             rows.truncate(rows.iter().take_while(|row| !is_older(row)).count() + 1);
             let history = MemoryHistory { erases: reader.find_erases(&rows)?, rows };
             let findings = reader.find_conflicts(&history)?;
-            if findings.is_incomplete && self.waiting.len() < MAX_WAITING_COUNT {
-                self.waiting.push_back(candidate);
+            // The wait ends with the retention, because what a writer had seen can be lost.
+            let is_undecided = (history.iter_rows()).any(|row| {
+                row.position >= range.end || findings.is_incomplete && !is_aged(snapshot, row)
+            });
+            if is_undecided && self.waiting.len() < MAX_WAITING_COUNT {
+                self.waiting.insert(key, Candidate { key, least_version, start: range.start });
                 continue;
             }
             let rows = history.map_rows_by_version();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use recallstore_model::{Origin, VersionVector};
-use recallstore_storage::StorageResult;
+use recallstore_storage::{StorageResult, Volume};
 
 use super::counter::ConflictCounter;
 use super::index::ConflictIndex;
@@ -21,10 +21,10 @@ pub(crate) struct ConflictTracker {
 }
 
 impl ConflictTracker {
-    pub fn new(snapshot: &Snapshot, capacity: usize) -> Self {
+    pub fn new(snapshot: &Snapshot, volume: &Volume, capacity: usize) -> Self {
         Self {
             index: ArcSwap::from_pointee(ConflictIndex::new(snapshot, capacity)),
-            counter: Mutex::default(),
+            counter: Mutex::new(ConflictCounter::open(volume)),
             conflict_count: 0.into(),
         }
     }
@@ -43,6 +43,7 @@ impl ConflictTracker {
     pub fn run_step(
         &self,
         snapshot: &Snapshot,
+        volume: &Volume,
         reports: &[(Origin, VersionVector)],
         is_catching_up: bool,
     ) -> StorageResult<bool> {
@@ -59,8 +60,10 @@ impl ConflictTracker {
         reports.iter().for_each(|(origin, held)| index.record_report(*origin, held));
         self.index.store(Arc::new(index));
         if let Some(candidates) = result {
-            let lost_count = counter.count_lost_writes(snapshot, candidates?)?;
+            let lost_count = counter.count_lost_writes(snapshot, candidates?, !has_backlog)?;
+            let saved = counter.save_waiting(volume);
             self.conflict_count.fetch_add(lost_count as u64, Ordering::Relaxed);
+            saved?;
         }
         Ok(has_backlog)
     }
