@@ -342,9 +342,9 @@ unacknowledged write takes the same path.
 | A skip lost a frame boundary (1115904, 1156958). | A peer shortened a salvaged skip to the requested sequence. | It sends the whole skip. |
 | An entry was declared lost that a member held (13110466, and a scenario). | The replica had lost that member's addition, or had not yet committed it again. | Intact salvaged entries are applied first. With a sign of an unknown member, the decision waits until 30 s after the start. |
 | A removal was in force on one replica only (13106305). | Its entry was replaced by a delete, although that replica had the change in memory. | Keys and member changes are written again from memory. A start reads all their versions, so such a delete hides no repeat. |
-| The cluster never became ready (14006382). | The decision on a lost entry waited for removed members, whose removals were in the salvage file behind that entry. | It does not wait for a member whose synced removal is in a salvage file. This has only its seed. |
-| A repair and a salvage waited for each other (14105832). | A header-only copy needed a superseder in some peer's log, and the only peer could not refill its log before that repair. | While a peer salvages, a superseder in the replica's own log suffices. This has only its seed. |
-| Acknowledged writes were declared lost although a new member held them (14213946). | Its addition was corrupt too. That sign of an unknown member had been left out as too rare. | It counts now, and a peer's copy of a change is applied before its segment is rewritten. This has only its seed. |
+| The cluster never became ready (14006382). | The decision on a lost entry waited for removed members, whose removals were in the salvage file behind that entry. | It does not wait for a member whose synced removal is in a salvage file. |
+| A repair and a salvage waited for each other (14105832). | A header-only copy needed a superseder in some peer's log, and the only peer could not refill its log before that repair. | While a peer salvages, a superseder in the replica's own log suffices. |
+| Acknowledged writes were declared lost although a new member held them (14213946). | Its addition was corrupt too. That sign of an unknown member had been left out as too rare. | It counts now, and a peer's copy of a change is applied before its segment is rewritten. |
 
 | Option for the waiting repairs, on paper unless chosen | Result |
 |---|---|
@@ -361,7 +361,7 @@ Five causes were in the checkers:
 - M1 required a member change to be in force after it was declared lost.
 
 A changed product changes a seed's schedule, so a passing seed shows little. The first four faults and the rewriting of a key have tests that build the state directly.
-The torn frame and the shortened skip have only their seeds.
+So have the torn frame and the last three faults, in `repairs.rs`, each with a planted bug. The shortened skip has only its seeds.
 
 ## The long runs of format 2
 
@@ -418,3 +418,16 @@ A review found four of these checker changes too wide, and one report that could
 | 15,001,982 | A token had merged its session's writes into the range 21 to 135. That covered entry 123, an unacknowledged write of another session whose only copy was then corrupted. |
 | 15,004,750 | The last entry of a batch was lost, and its repair restored the batch's put in the next generation. A repeat of the batch took that generation for its own, so it had no effect and was [not marked as superseded](bugs/repeat-below-own-repair.md). |
 | 8,609,663 | No hang. The seed limits a compaction's plan to 64 bytes, where the product's minimum is 1 MiB, so the purge scanned all rows again for each of over 89 rewrites. With a longer timeout in a copy of the checker, it ended 5 s after the limit of 60 s. That limit is unchanged, and `a_purge_of_more_garbage_than_a_plan_holds_stays_within_the_limit` covers the rescans. |
+
+## The long run of format 4
+
+13 of 40,000 new seeds failed, and two of a shorter run.
+
+| Seed | Wrong part | Cause |
+|---|---|---|
+| 5,015,939 (E1) | Product | A crash [before the first `ages` file](bugs/first-clock-file-aged-entries.md) made all entries as old as the disk. |
+| 8,002,214 (W3) | Product | A parent was [given up on old reports](bugs/parent-of-unannounced-origin.md). |
+| 18,006,066 (C5) | Product | A report [waited for an update](bugs/late-report-waited-for-any-parent.md) that could not change it. |
+| 5,016,818 and 5,018,029 (C5) | Checker | The same wait, where no replica can avoid it. |
+| 5,009,289 (S7) | Checker | An entry that was [stored again](bugs/checker-kept-stored-entry-as-lost.md) counted as lost. |
+| 18,005,793 (E1) | Checker | It [forgot](bugs/checker-forgot-ages-of-old-disk.md) which members an old disk had waited for. |

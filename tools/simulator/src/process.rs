@@ -54,6 +54,8 @@ pub struct Node {
     pub held_at_addition: BTreeMap<usize, VersionVector>,
     /// Whether a fault has replaced the log, so that a copy of the runs can be ahead of it.
     pub has_older_log: bool,
+    /// Whether it has received a skip, or may have derived its rows again from a compacted log.
+    pub may_have_rows_from_skips: bool,
     pub arrivals: Arrivals,
     /// The sum of the uptimes of the processes that have ended.
     earlier_running_time: Duration,
@@ -80,6 +82,7 @@ impl Node {
             held_since_wipe: VersionVector::default(),
             held_at_addition: BTreeMap::new(),
             has_older_log: false,
+            may_have_rows_from_skips: false,
             arrivals: Arrivals::default(),
             earlier_running_time: Duration::ZERO,
         }
@@ -198,6 +201,7 @@ impl Simulation {
     pub fn crash_process(&mut self, node: usize, crash: Crash) {
         tracing::debug!(node, "process: ended by {crash:?}");
         self.nodes[node].earlier_running_time = self.get_running_time(node);
+        self.nodes[node].may_have_rows_from_skips = true;
         if let Some(process) = self.nodes[node].process.take() {
             self.nodes[node].logged_at_exit = process.logged.clone();
             self.nodes[node]

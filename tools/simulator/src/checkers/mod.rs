@@ -163,6 +163,7 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
         tracing::trace!(timestamp = %entry.timestamp(), "appended {entry:?}");
         s7_losses::observe_stored_entry(simulation, entry);
         r1_sequences::check_append(simulation, node, entry);
+        simulation.nodes[node].may_have_rows_from_skips |= entry.is_skip();
         if simulation.model.find_entry(get_entry_id(entry)).is_none() {
             frame_bytes.extend_from_slice(entry.as_bytes());
             if entry.ends_frame() {
@@ -263,6 +264,7 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
     simulation.nodes[node].held_since_wipe.extend(status.watermark.iter());
     ages::record_arrivals(simulation, node);
+    simulation.record_new_copies(node, &status.watermark);
     let previous = simulation.get_process(node).watermark.clone();
     c6_clocks::record_held_timestamps(simulation, node, &previous, &status.watermark);
     let now = simulation.now;

@@ -30,6 +30,8 @@ pub struct Losses {
     dependencies: Dependencies,
     /// The abandoned entries that a repair has written again.
     recovered: BTreeSet<EntryId>,
+    /// The abandoned entries that a replica with rows from skips has declared lost.
+    declared_without_history: BTreeSet<EntryId>,
     /// The updates that repairs wrote.
     repair_updates: BTreeSet<EntryId>,
 }
@@ -186,6 +188,9 @@ fn check_declared_loss(simulation: &mut Simulation, node: usize, loss: &Loss) {
             "{id:?} has a copy, but node {node} reports: {loss}"
         );
         abandon_entry(simulation, id);
+        if simulation.nodes[node].may_have_rows_from_skips {
+            simulation.observations.losses.declared_without_history.insert(id);
+        }
         if !loss.operation.as_ref().is_some_and(|operation| operation.is_verified) {
             simulation.model.dropped.insert(id);
         }
@@ -256,7 +261,8 @@ fn check_previous_state(simulation: &Simulation, node: usize, (assistant, id): &
         || versions.iter().any(|record| {
             losses.abandoned.contains(&record.get_id())
                 && (observations.compacted.bare.contains(&record.get_id())
-                    || observations.compacted.is_dependency(record.get_id()))
+                    || losses.declared_without_history.contains(&record.get_id())
+                        && observations.compacted.is_dependency(record.get_id()))
         });
     let is_expected = match (expected.as_ref().filter(|memory| memory.is_live()), &response.value) {
         (None, actual) => actual.is_none(),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use fastrand::Rng;
-use recallstore_model::Entry;
+use recallstore_model::{Entry, VersionVector};
 use recallstore_replica::Directory;
 
 use super::inode::Inode;
@@ -46,6 +46,8 @@ pub struct Image {
     directories: [DirectoryState; 3],
     /// For the R4 checker: whether a process found this log empty, and none has been ready on it since.
     pub(crate) is_filling: bool,
+    /// For the E1 checker: `Node::held_at_addition` at the time of this copy, if it is one.
+    pub(crate) held_at_addition: BTreeMap<usize, VersionVector>,
 }
 
 impl Image {

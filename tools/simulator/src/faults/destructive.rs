@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use recallstore_model::{Entry, Sequence};
+use recallstore_model::{Entry, Sequence, VersionVector};
 use recallstore_replica::Directory;
 
 use crate::Simulation;
@@ -36,6 +36,7 @@ impl Simulation {
         let mut copy = Image::default();
         copy.replace_directories(&self.nodes[node].disk.lock().image, &Directory::ALL);
         copy.lose_power(&mut self.rng);
+        copy.held_at_addition.clone_from(&self.nodes[node].held_at_addition);
         copy
     }
 
@@ -57,6 +58,9 @@ impl Simulation {
                 && has_torn_tail(&machine.disk.lock().image);
             if backup.iter_files().next().is_some() {
                 machine.held_since_wipe = machine.ever_held.clone();
+                if directories.contains(&Directory::Log) {
+                    machine.held_at_addition.clone_from(&backup.held_at_addition);
+                }
             } else if directories.len() == Directory::ALL.len() {
                 machine.held_since_wipe = Default::default();
             }
@@ -102,6 +106,7 @@ impl Simulation {
             };
             tracing::debug!(node, "disk: {action} in {directory:?}");
             self.nodes[node].has_had_bit_flip = true;
+            self.nodes[node].may_have_rows_from_skips |= directory == Directory::Rows;
         }
     }
 
@@ -189,6 +194,22 @@ impl Simulation {
             }
         }
         self.observations.losses.unrecoverable.extend(entries);
+    }
+
+    /// Call when `node` has committed up to `watermark`. An entry can arrive from the memory of a
+    /// replica whose disk has lost it, or wait in the commit queue while that happens.
+    pub(crate) fn record_new_copies(&mut self, node: usize, watermark: &VersionVector) {
+        let (previous, losses) = (&self.get_process(node).watermark, &self.observations.losses);
+        let committed = Vec::from_iter(losses.unrecoverable.iter().copied().filter(|id| {
+            watermark.contains(id.0, id.1)
+                && !previous.contains(id.0, id.1)
+                && !losses.abandoned.contains(id)
+        }));
+        if !committed.is_empty() && !self.nodes[node].is_departing {
+            for id in self.list_intact_entries(node).intersection(&BTreeSet::from_iter(committed)) {
+                self.observations.losses.unrecoverable.remove(id);
+            }
+        }
     }
 
     /// The model cannot take back an entry that it has dropped, so no old disk may bring one.

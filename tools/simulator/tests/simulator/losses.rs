@@ -8,11 +8,11 @@ use crate::{
     SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt,
 };
 
-const WIPE_AND_RESTART: LastCopyFault =
+pub const WIPE_AND_RESTART: LastCopyFault =
     LastCopyFault { corruption: Corruption::BitFlip, wipes_others: true, restarts: true };
 
 /// Returns the latest entry that the process on node 0 wrote.
-fn get_latest_entry(cluster: &Simulation) -> (Incarnation, Sequence) {
+pub fn get_latest_entry(cluster: &Simulation) -> (Incarnation, Sequence) {
     let replica = cluster.get_replica(0);
     let incarnation = replica.config().origin.incarnation;
     (incarnation, replica.get_status().watermark.get(incarnation))

@@ -16,6 +16,7 @@ mod membership;
 mod merges;
 mod missing_parents;
 mod readiness;
+mod repairs;
 mod retries;
 mod seeds;
 mod slow_links;

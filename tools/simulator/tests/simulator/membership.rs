@@ -6,7 +6,7 @@ use recallstore_model::ErrorCode::{
 };
 use recallstore_replica::{Directory, Worker};
 use recallstore_simulator::MemberRequest::{self, Add, Drain, Force, RemoveUnreachable};
-use recallstore_simulator::{Crash, Simulation, get_count};
+use recallstore_simulator::{Crash, Parameters, Simulation, get_count};
 
 use crate::compaction::start_without_history;
 use crate::{SECOND, UNTIL_HEALED, put_memories};
@@ -55,6 +55,38 @@ fn changes_on_both_sides_of_a_partition_converge() {
     cluster.put_memory(second, "drink", "tea").unwrap();
     cluster.check_recovery();
     assert_eq!(cluster.get_text(first, "drink").unwrap(), "tea");
+}
+
+/// The checker judged the old disk by what its replacement had held when it learned of the member.
+#[test]
+fn an_old_disk_removes_what_all_members_held_before_an_addition() {
+    let mut parameters = Parameters::for_script(&[1, 1]);
+    parameters.settings.history_retention = 2 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    put_memories(&mut cluster, 1, 200);
+    for text in ["tea", "coffee"] {
+        cluster.put_memory(1, "drink", text).unwrap();
+    }
+    cluster.run_for(5 * SECOND);
+    let added = cluster.create_node(0, "a");
+    execute_request(&mut cluster, Add, added, 0).unwrap();
+    cluster.run_for(SECOND);
+    let backup = cluster.copy_disk(0);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.wipe_disk(0);
+    cluster.start_process(0);
+    // The addition has the shorter backlog, so it arrives before the puts.
+    assert!(cluster.run_until(5 * SECOND, |this| this.get_replica(0).list_members().len() == 3));
+    let [partial, complete] = [0, 1].map(|node| cluster.get_replica(node).get_status().watermark);
+    assert_ne!(partial, complete);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.restore_directories(0, &backup, &Directory::ALL);
+    cluster.start_process(0);
+    cluster.run_for(15 * SECOND);
+    cluster.compact_nodes([0]);
+    assert!(get_count("compaction: removed an entry") > 0);
+    cluster.check_recovery();
 }
 
 #[test]

@@ -1,0 +1,7 @@
+# The S7 checker took an entry for lost that was stored again
+
+- **Found by:** The simulator, with seed 5,009,289.
+- **Symptom:** S7 failed, because a repair restored a version with an update that the checker counted as lost.
+- **Cause:** The checker was wrong. A fault had destroyed the only synced copy of that update while a peer was about to commit it. It stayed in the set of unrecoverable entries, so its later compaction counted as giving it up.
+- **Fix:** An entry leaves that set when a member commits an intact copy. This is stricter, because a replica may no longer declare it lost.
+- **Test:** `a_repair_restores_an_update_that_was_committed_after_its_only_disk_was_lost` in the simulator's `repairs.rs`.

@@ -1,0 +1,141 @@
+//! S6 and S7: repairs and salvage in states that random seeds rarely reach.
+
+use recallstore_replica::{Directory, MemoryInput, Operation, Worker};
+use recallstore_simulator::MemberRequest::RemoveUnreachable;
+use recallstore_simulator::{Crash, DiskFaults, LastCopyFault, Parameters, Simulation, get_count};
+
+use crate::losses::{WIPE_AND_RESTART, get_latest_entry};
+use crate::membership::{add_node, execute_request};
+use crate::{
+    SECOND, UNTIL_HEALED, build_patch, build_text_update, execute_operation, put_memories,
+};
+
+/// Returns an offset within the next entry in the first segment of node 0.
+fn get_next_entry_offset(cluster: &Simulation) -> isize {
+    cluster.get_replica(0).get_status().counters.log_bytes as isize + 100
+}
+
+/// The decision on the loss waited for the member whose removal was behind the lost entry.
+#[test]
+fn a_loss_does_not_wait_for_a_member_whose_removal_is_salvaged() {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    cluster.retire_node(2);
+    cluster.run_for(3 * SECOND);
+    cluster.put_memory(0, "seat", "window").unwrap();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let id = get_latest_entry(&cluster);
+    execute_request(&mut cluster, RemoveUnreachable, 2, 0).unwrap();
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.destroy_entry(0, id, WIPE_AND_RESTART), 1);
+}
+
+/// The entry was declared lost, because the addition of its only intact holder was corrupt too.
+#[test]
+fn a_loss_waits_for_a_member_whose_addition_is_corrupt() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "seat", "window").unwrap();
+    let addition_offset = get_next_entry_offset(&cluster) + 100;
+    let added = add_node(&mut cluster, 0, "b");
+    let put_offset = get_next_entry_offset(&cluster);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    put_memories(&mut cluster, 0, 30);
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[added], UNTIL_HEALED);
+    for offset in [addition_offset, put_offset] {
+        cluster.flip_bit(0, Directory::Log, 0, offset);
+    }
+    (0..2).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.wipe_disk(1);
+    (0..2).for_each(|node| cluster.start_process(node));
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.get_replica(0).list_members().len(), 2);
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+}
+
+/// The repair needed the superseder in the peer's log, and the peer needed the repair to fetch it.
+#[test]
+fn a_repair_accepts_a_header_from_a_peer_that_salvages_its_superseder() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    let empty_disk = cluster.copy_disk(1);
+    cluster.put_memory(0, "seat", "window").unwrap();
+    let dead_offset = get_next_entry_offset(&cluster);
+    for text in ["tea", "coffee"] {
+        cluster.put_memory(0, "drink", text).unwrap();
+    }
+    cluster.wait_for_convergence();
+    cluster.compact_nodes([1]);
+    cluster.flip_bit(1, Directory::Log, 0, dead_offset + 200);
+    cluster.crash_process(1, Crash::PowerLoss);
+    cluster.restore_directories(1, &empty_disk, &[Directory::Rows, Directory::Index]);
+    cluster.flip_bit(0, Directory::Log, 0, dead_offset);
+    cluster.run_for(SECOND);
+    cluster.check_recovery();
+    assert_eq!(get_count("truncating the log at an unreadable frame"), 1);
+    assert!(get_count("replacing a damaged whole entry by a bare one") > 0);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "coffee");
+}
+
+/// Cuts the power during the sync of a batch and a peer's frame, and recovers. Returns whether the
+/// start of a torn frame was discarded. `seed` decides which sectors survive.
+fn recover_from_torn_commit(seed: u64) -> bool {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.seed = seed;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "seat", "window").unwrap();
+    cluster.starve_worker(0, Worker::Checkpoint, SECOND);
+    cluster.run_for(SECOND / 10);
+    cluster.starve_worker(0, Worker::Commit, SECOND / 10);
+    let puts = [("first", 1), ("second", 1000)].map(|(id, length)| Operation::Put {
+        id: id.to_owned(),
+        memory: MemoryInput { text: "x".repeat(length), ..MemoryInput::default() },
+    });
+    let writes = [cluster.begin_batch(puts.into()), cluster.begin_put("drink", "tea")];
+    for (node, write) in writes.into_iter().enumerate() {
+        let attempt = cluster.create_attempt(write, node);
+        cluster.deliver_attempt(attempt, node);
+    }
+    cluster.set_disk_faults(0, DiskFaults { next_sync_delay: SECOND, ..DiskFaults::default() });
+    cluster.run_for(SECOND / 5);
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    get_count("discarding the entries after a torn write") > 0
+}
+
+/// The start of the torn frame was neither committed nor discarded, so its salvage file stayed.
+#[test]
+fn a_torn_frame_before_an_intact_one_of_another_origin_is_discarded() {
+    assert_eq!((0..1000).filter(|seed| recover_from_torn_commit(*seed)).take(3).count(), 3);
+}
+
+/// The checker took the patch for lost as well, once compaction had removed it.
+#[test]
+fn a_repair_restores_an_update_that_was_committed_after_its_only_disk_was_lost() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = SECOND / 4;
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.starve_worker(1, Worker::Commit, SECOND / 2);
+    let patch = cluster.begin_batch(vec![build_patch("drink", r#"{"level":1}"#)]);
+    let attempt = cluster.create_attempt(patch, 0);
+    cluster.deliver_attempt(attempt, 0);
+    cluster.run_for(SECOND / 10);
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.wipe_disk(0);
+    assert_eq!(get_count("disk: destroyed the only copy of an unacknowledged write"), 1);
+    cluster.start_process(0);
+    cluster.wait_for_convergence();
+    execute_operation(&mut cluster, 0, build_text_update("drink", "coffee"));
+    let id = get_latest_entry(&cluster);
+    cluster.destroy_entry(0, id, LastCopyFault { restarts: false, ..WIPE_AND_RESTART });
+    assert!(get_count("compaction: removed an entry") > 0);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
+    assert_eq!(cluster.get_metadata(1, "drink").unwrap(), r#"{"level":1}"#);
+}
