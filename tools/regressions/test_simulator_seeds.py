@@ -13,14 +13,7 @@ from tools.regressions.known_issues import check_promise, mark_known_issue
 VIOLATIONS = {
     18_008_426: "S7: a memory changes without a report after a loss",
     18_013_919: "S7: a memory changes without a report after a loss",
-    5_009_289: "S7: a repair does not restore the previous version",
-    5_015_939: "E1: compaction removes content that the checker requires",
-    18_005_793: "E1: a skip removes an entry that the checker requires",
-    18_006_066: "C5: a lost put is not reported",
-    5_016_818: "C5: a lost put is not reported",
-    5_018_029: "C5: a lost put is not reported",
     5_015_710: "S6: a corrupt log/parents file is not repaired",
-    8_002_214: "W3: an update is served before a parent that no heartbeat has announced",
 }
 
 
