@@ -69,15 +69,24 @@ async def test_langgraph_search_keeps_vector_that_is_imported_first(module_clust
         assert scores == pytest.approx([1, 1], abs=1e-3)
 
 
-@mark_known_issue("an export reads the locators from an earlier snapshot", is_deterministic=False)
-async def test_mem0_memory_that_is_added_during_export_is_addressable(module_cluster, client):
+EARLIER_LOCATORS = mark_known_issue(
+    "an export reads the locators from an earlier snapshot", is_deterministic=False
+)
+
+
+@pytest.mark.parametrize("appends_locators", [pytest.param(False, marks=EARLIER_LOCATORS), True])
+async def test_mem0_memory_that_is_added_during_export_is_addressable(
+    module_cluster, client, appends_locators
+):
+    source_name, target_name = f"source-{appends_locators}", f"target-{appends_locators}"
+    prefix = f"mem0/{source_name}/"
     endpoints, vector = module_cluster.transport.endpoints, [1.0] * DIMENSION
-    source = RecallMem0Store(client, "source")
+    source = RecallMem0Store(client, source_name)
     # Each of these assistants fills a page of the export.
     for user_id in ("ada", "bob"):
         source.insert([vector] * 75, [{"data": "x" * 60_000, "user_id": user_id}] * 75)
     process = await asyncio.create_subprocess_exec(
-        *(module_cluster.binary, "export", "--prefix=mem0/source/", "--timeout=120"),
+        *(module_cluster.binary, "export", f"--prefix={prefix}", "--timeout=120"),
         env={"RECALLSTORE_URL": endpoints.urls["r1-1"], "RECALLSTORE_API_KEY": endpoints.api_key},
         stdout=asyncio.subprocess.PIPE,
     )
@@ -85,8 +94,12 @@ async def test_mem0_memory_that_is_added_during_export_is_addressable(module_clu
     output = await process.stdout.read(1)
     source.insert([vector], [{"data": "tea", "user_id": "zoe"}], ["late"])
     output += (await process.communicate())[0]
+    if appends_locators:
+        await module_cluster.wait_until_replicated()
+        arguments = module_cluster.replicas[0], "export", f"--assistant={prefix}locators"
+        output += (await module_cluster.run_until_success(*arguments)).encode()
     lines = [line for line in output.decode().splitlines(keepends=True) if '"late"' in line]
-    await import_text(module_cluster, "".join(lines).replace("mem0/source/", "mem0/target/"))
-    [records] = RecallMem0Store(client, "target").list({"user_id": "zoe"})
+    await import_text(module_cluster, "".join(lines).replace(source_name, target_name))
+    [records] = RecallMem0Store(client, target_name).list({"user_id": "zoe"})
     with check_promise():
-        assert not records or RecallMem0Store(client, "target").get("late")
+        assert not records or RecallMem0Store(client, target_name).get("late")
