@@ -1,6 +1,7 @@
 """The repair and the recovery of a lost entry must keep all other writes."""
 
 import asyncio
+import contextlib
 
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.tests.scenario import KIB, isolate_region
@@ -14,7 +15,13 @@ from tools.regressions.entry_loss import (
     wait_for_loss,
 )
 from tools.regressions.known_issues import check_promise
-from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cluster
+from tools.regressions.support import (
+    ASSISTANT,
+    ApiClient,
+    kill_replicas,
+    purge_replicas,
+    run_cluster,
+)
 
 PREVIOUS_TEXT = "previous version"
 LOST_TEXT = "lost version"
@@ -194,6 +201,59 @@ async def test_recovered_put_stays_below_delete_of_same_batch(tmp_path):
         memory_ids = await client.list_ids(writer)
         with check_promise():
             assert memory_ids == []
+
+
+async def test_recovered_add_is_not_hidden_by_earlier_erase(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        writer, restored = cluster.replicas
+        client = ApiClient(cluster)
+        token = (await client.erase_assistant(writer))["token"]
+        await client.commit_batch(writer, [{"op": "add", "text": LOST_TEXT}], token=token)
+        expected_ids = await client.list_ids(writer)
+        await purge_replicas(cluster)
+        backup_path = await create_backup(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        await recover_lost_entries(cluster, restored, backup_path)
+        await cluster.wait_until_replicated()
+        assert len(expected_ids) == 1
+        for replica in cluster.replicas:
+            assert await client.list_ids(replica) == expected_ids
+
+
+async def lose_successor_deletes(cluster):
+    """Corrupts each delete of "drink" on all replicas, and waits until one is repeated."""
+    client, writer = ApiClient(cluster), cluster.replicas[0]
+
+    async def get_current_entry_id():
+        current = (await client.send_until_ok(writer, "GET", "memories/drink/trace"))["current"]
+        return current["origin"], current["sequence"]
+
+    async def is_repeated():
+        for replica in cluster.replicas:
+            await client.send_once(replica, "POST", "/v1/audit")
+        return await get_current_entry_id() != lost_id
+
+    await purge_replicas(cluster)
+    lost_id = await get_current_entry_id()
+    with contextlib.ExitStack() as stack:
+        for replica in cluster.replicas:
+            stack.enter_context(replica.pause_process())
+            while replica.find_in_log(f"{ASSISTANT}drink".encode()):
+                corrupt_entries([replica], f"{ASSISTANT}drink")
+    await cluster.wait_until("repeat of the delete", is_repeated)
+    await wait_for_loss(cluster)
+
+
+async def test_put_is_recovered_after_loss_of_its_successor(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        writer, restored = cluster.replicas
+        await ApiClient(cluster).put_memory(writer, "drink", LOST_TEXT)
+        await purge_replicas(cluster)
+        backup_path = await create_backup(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        await lose_successor_deletes(cluster)
+        await recover_lost_entries(cluster, restored, backup_path)
+        await assert_text_is_recovered(cluster)
 
 
 async def test_exported_deletions_include_delete_before_lost_put(tmp_path):

@@ -11,8 +11,6 @@ from tools.blackbox.tests.scenario import get_binary
 from tools.regressions.known_issues import check_promise, mark_known_issue
 
 VIOLATIONS = {
-    18_008_426: "S7: a memory changes without a report after a loss",
-    18_013_919: "S7: a memory changes without a report after a loss",
     5_015_710: "S6: a corrupt log/parents file is not repaired",
 }
 

@@ -161,8 +161,8 @@ impl LossState {
 #[derive(Clone, Default)]
 pub struct LossTable {
     states: imbl::OrdMap<LossId, LossState>,
-    /// The entries that follow a declaration in its frame.
-    successors: imbl::OrdSet<(Incarnation, Sequence)>,
+    /// The entries that follow a declaration in its frame, with the declared loss.
+    successors: imbl::OrdMap<(Incarnation, Sequence), LossId>,
     /// The unaccepted losses that may have undone a removal.
     removals: imbl::OrdMap<LossId, LostOperation>,
 }
@@ -172,8 +172,10 @@ impl LossTable {
     #[inline]
     pub fn apply_entry(&mut self, entry: Entry<'_>) {
         let Some(record) = LossRecord::from_entry(entry) else { return };
-        if matches!(record, LossRecord::Declared(_)) && !entry.ends_frame() {
-            self.successors.insert((entry.incarnation(), entry.sequence().next()));
+        if let LossRecord::Declared(loss) = &record
+            && !entry.ends_frame()
+        {
+            self.successors.insert((entry.incarnation(), entry.sequence().next()), loss.id);
         }
         let empty = LossState::default();
         let (id, state) = match record {
@@ -205,7 +207,23 @@ impl LossTable {
 
     /// Whether a repair wrote the entry to supersede a lost one.
     pub fn is_successor(&self, entry: (Incarnation, Sequence)) -> bool {
-        self.successors.contains(&entry)
+        self.successors.contains_key(&entry)
+    }
+
+    /// Yields the loss for which a repair wrote `successor`. If that lost entry was a successor too,
+    /// its loss follows, and so on.
+    pub fn iter_superseded_losses(
+        &self,
+        successor: (Incarnation, Sequence),
+    ) -> impl Iterator<Item = &Loss> {
+        let find_loss = move |entry: (Incarnation, Sequence)| {
+            self.states.get(self.successors.get(&entry)?)?.loss.as_ref()
+        };
+        std::iter::successors(find_loss(successor), move |loss| {
+            find_loss((loss.id.origin.incarnation, loss.id.first))
+        })
+        // Records from a peer could form a cycle.
+        .take(self.successors.len())
     }
 
     /// Returns the loss that includes the entry, unless the entry was recovered.

@@ -153,8 +153,7 @@ fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<boo
     for key in [RowKey::for_memory(&lost.assistant, &lost.id), RowKey::for_erase(&lost.assistant)] {
         let winner = snapshot.rows().find_winner(key, ReadMode::Blocking)?;
         if winner.is_some_and(|row| {
-            row.version.generation > successor_generation
-                && !snapshot.keys.losses.is_successor(row.version.entry_id())
+            row.version.generation > successor_generation && !snapshot.is_repair_generation(&row)
         }) {
             return Ok(true);
         }

@@ -146,7 +146,10 @@ impl LostEntry<'_> {
         };
         if !kind.has_content() || assistant == KEY_ASSISTANT && id.ends_with(REVOCATION_SUFFIX) {
             tracing::warn!("writing a deletion again that has no intact copy");
-            return commit_frame(None, build_successor(kind));
+            // Without its loss record, the repeat of a successor would count as a client's delete.
+            let losses = &self.snapshot.keys.losses;
+            let loss = losses.iter_superseded_losses(self.row.version.entry_id()).next();
+            return commit_frame(loss.cloned(), build_successor(kind));
         }
         if assistant == KEY_ASSISTANT
             && let Some(text) = self.snapshot.keys.find_entry_text(id)

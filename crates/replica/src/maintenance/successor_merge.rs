@@ -1,7 +1,7 @@
 //! Merges intact writes into the successor that hides them: the lost entry if it is found after
 //! all, and updates that the successor's writer lacked.
 //!
-//! The result stays in the successor's generation, so it also merges with the clients' updates.
+//! The result stays in the generation of a live successor, so it also merges with the clients' updates.
 
 use std::cmp::Reverse;
 
@@ -44,19 +44,29 @@ pub(super) fn replace_successor(
     }
     let current = is_live.then(|| Fields::from_entries(sources.iter().map(OwnedEntry::as_entry)));
     let current_root = current.as_ref().map(get_put_revision).unwrap_or_default();
+    // The repair of a lost successor can start one more generation.
+    let follows_loss = memory.heads.iter().any(|head| {
+        snapshot
+            .keys
+            .losses
+            .iter_superseded_losses(head.version.entry_id())
+            .any(|loss| loss.id == loss_id)
+    });
     let is_hidden_by_repair = |entry: &OwnedEntry| {
         let entry = entry.as_entry();
         !entry.is_bare()
             && memory.erase.is_none_or(|erase| entry.creation() >= erase.timestamp())
             && (entry.version().generation.0 + 1 == generation.0
+                || follows_loss && loss_id.contains(entry.version().entry_id())
                 || is_live && entry.creation() >= source.creation)
     };
     let found = found.filter(is_hidden_by_repair);
     let rows = snapshot.rows().list_rows(memory.key, ReadMode::Blocking)?;
-    let hidden = Heads::from_iter(
-        rows.into_iter()
-            .filter(|row| row.version.generation < generation && snapshot.has_entry(row)),
-    );
+    let hidden = Heads::from_iter(rows.into_iter().filter(|row| {
+        row.version.generation < generation
+            && snapshot.has_entry(row)
+            && (row.has_content() || snapshot.is_exported_delete(row))
+    }));
     // The repair has decided whether to restore the predecessors of the lost entry.
     let is_concurrent_update = |row: &&Row| {
         row.version.is_update()
@@ -84,6 +94,9 @@ pub(super) fn replace_successor(
     }
     tracing::warn!(id = %loss_id, "recovering a write that was declared lost");
     let creation = if is_live { source.creation } else { first.creation() };
+    // The earliest creation in a generation counts. That of the delete which replaced an add is
+    // below every erase.
+    let generation = Timestamp(generation.0 + u64::from(source.creation < creation));
     let latest = (entries.iter().map(|entry| entry.timestamp()))
         .fold(memory.get_timestamp().max(generation), Ord::max);
     let parents = Vec::from_iter(memory.heads.iter().map(|head| head.version.entry_id()));
