@@ -1,10 +1,11 @@
 """An update that arrives before the batch that it read does not expose a part of that batch."""
 
+import contextlib
 import os
 
 import pytest
 
-from tools.blackbox.tests.scenario import KIB
+from tools.blackbox.tests.scenario import KIB, MIB
 from tools.regressions.partitions import connect_regions, cut_off_regions, wait_for_later_time
 from tools.regressions.support import ApiClient, run_cluster
 
@@ -74,9 +75,36 @@ async def test_later_update_does_not_expose_half_of_batch(tmp_path, state):
             await cluster.restart_replica(reader)
             await cluster.wait_until_ready(reader)
         await assert_texts_are_equal(client, reader)
+        if state == "flushed":
+            await reader.kill()
+            reader.flip_bit_at(reader.data_directory / "log" / "parents", 0)
+            reader.start()
+            await cluster.wait_until_ready(reader)
+            await assert_texts_are_equal(client, reader)
         await client.delete_memory(reader, "unrelated")
         cluster.network.heal_links()
         assert (await client.get_memory(reader, "b"))["text"] == "new"
+
+
+@pytest.mark.parametrize("file_name", ["parents", "synced", "synced-2"])
+async def test_scrub_repairs_state_file(tmp_path, file_name):
+    tuning = {"scrub_bytes_per_second": 256 * MIB}
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+        replica = cluster.replicas[0]
+        for text in ("old", "new"):
+            await put_pair(ApiClient(cluster), replica, text)
+        path = replica.data_directory / "log" / file_name
+        content = path.with_name("synced").read_bytes()
+        with replica.pause_process():
+            path.write_bytes(b"corrupt" + content[len(b"corrupt") :])
+
+        async def is_repaired():
+            with contextlib.suppress(FileNotFoundError):
+                return not path.read_bytes().startswith(b"corrupt")
+            # Without a missing parent, that file is removed.
+            return file_name == "parents"
+
+        await cluster.wait_until(f"repair of {file_name}", is_repaired)
 
 
 async def test_update_of_merged_memory_does_not_expose_half_of_batch(tmp_path):

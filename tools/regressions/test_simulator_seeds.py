@@ -10,9 +10,7 @@ import pytest
 from tools.blackbox.tests.scenario import get_binary
 from tools.regressions.known_issues import check_promise, mark_known_issue
 
-VIOLATIONS = {
-    5_015_710: "S6: a corrupt log/parents file is not repaired",
-}
+VIOLATIONS = {}
 
 
 @pytest.mark.parametrize(

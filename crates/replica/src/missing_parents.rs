@@ -18,7 +18,7 @@ use crate::snapshot::Snapshot;
 /// Among the parents of an update, follows those that it read. It names no entry.
 pub(crate) const READ_PARENTS_END: (Incarnation, Sequence) = (Incarnation(0), Sequence(0));
 /// Covers at least the flushed updates. It is absent if they lack no parent.
-const PARENTS_FILE: StateFile = StateFile { name: "parents" };
+pub(crate) const PARENTS_FILE: StateFile = StateFile { name: "parents" };
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct ParentKey {
@@ -70,24 +70,27 @@ impl Replica {
 
 impl Snapshot {
     /// Loads the saved parents, and adds those of the entries from `unflushed_start` on.
+    /// If the file is corrupt, it reads the whole log.
     pub fn recover_missing_parents(
         &self,
         volume: &Volume,
         unflushed_start: LogPosition,
     ) -> MissingParents {
         let (mut parents, Snapshot { log, watermark, .. }) = (MissingParents::default(), self);
-        let saved: Vec<(ParentKey, Sequence)> = PARENTS_FILE.read_value(volume).unwrap_or_default();
-        for (key, sequence) in saved {
+        let saved: Option<Vec<(ParentKey, Sequence)>> = PARENTS_FILE.read_value(volume);
+        let is_corrupt = saved.is_none() && PARENTS_FILE.is_corrupt(volume);
+        for (key, sequence) in saved.unwrap_or_default() {
             if !watermark.contains(key.origin, sequence) {
                 parents.insert_parent(key, sequence);
             }
         }
-        let range = LogRange { start: unflushed_start, end: log.end() };
-        // The recovery of the layout has just verified these frames.
-        for (_, frames) in log.scan_frames(range).map_while(Result::ok) {
+        let start = if is_corrupt { LogPosition(0) } else { unflushed_start };
+        // The recovery of the layout has just verified the unflushed frames.
+        let segments = log.split_by_segment(LogRange { start, end: log.end() });
+        for (_, frames) in segments.flat_map(|range| log.scan_frames(range).map_while(Result::ok)) {
             frames.iter().for_each(|entry| parents.record_entry(entry, watermark));
         }
-        if unflushed_start < self.layout.flushed_range().end
+        if start < self.layout.flushed_range().end
             && let Err(error) = parents.save_to_file(volume)
         {
             tracing::warn!(%error, "the missing parents stay unsaved until the next flush");

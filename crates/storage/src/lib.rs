@@ -19,7 +19,7 @@ pub use error::{Damage, StorageError, StorageResult};
 pub use log::{
     FillingMarker, LogReader, LogSummary, LogWriter, Marker, QuarantinedFile, RewrittenSegment,
     SalvageContents, SalvageExtent, SalvageFile, SegmentRewriter, StateFile, StoredForm,
-    StoredPage, open_log, read_synced_sequences, truncate_log,
+    StoredPage, has_corrupt_synced_file, open_log, read_synced_sequences, truncate_log,
 };
 pub use memory_meter::{
     MemoryAllowance, MemoryUsage, charge_memory, meter_memory, reduce_memory_charge,

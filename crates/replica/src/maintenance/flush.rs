@@ -8,6 +8,7 @@ use crate::Replica;
 
 impl Replica {
     pub(crate) fn flush_tail(&self) -> StorageResult<bool> {
+        self.repair_parents_file();
         let snapshot = self.snapshot.load_full();
         let ([rows, next, ..], [index, ..]) =
             (&snapshot.layout.row_tails[..], &snapshot.layout.index_tails[..])

@@ -19,6 +19,7 @@ mod rewrite;
 mod salvage;
 mod salvage_catalog;
 mod scrub;
+mod state_files;
 mod successor_merge;
 mod update_fence;
 
@@ -67,6 +68,7 @@ pub(crate) struct Maintenance {
     /// A log that was pinned at an earlier generation may have erased content.
     pub min_pinned_generation: AtomicU64,
     scrub: Mutex<scrub::ScrubState>,
+    corrupt_state_files: state_files::CorruptStateFiles,
     salvage: Mutex<salvage::SalvageState>,
     salvage_catalog: salvage_catalog::SalvageCatalog,
     quarantine: quarantine::Quarantine,
@@ -99,6 +101,7 @@ impl Maintenance {
             has_failed_flush: AtomicBool::default(),
             damage: Mutex::new(damage::DamageRegistry::new(pending_count)),
             scrub: Mutex::new(scrub::ScrubState::open(volume, snapshot)?),
+            corrupt_state_files: state_files::CorruptStateFiles::default(),
             salvage: Mutex::new(salvage),
             salvage_catalog,
             quarantine: quarantine::Quarantine::open(volume)?,

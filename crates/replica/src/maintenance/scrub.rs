@@ -107,6 +107,7 @@ impl Replica {
             (Ok(None), Cursor::Index(_)) => {
                 state.cursor = Cursor::Log(snapshot.log.range());
                 state.unsaved_time = Duration::ZERO;
+                self.scrub_state_files();
                 if std::mem::take(&mut state.is_resumed) {
                     return true;
                 }

@@ -93,6 +93,7 @@ impl Replica {
     /// Commits the waiting local writes and some foreign frames with one write and one sync.
     pub(crate) fn commit_group(&self) -> StorageResult<bool> {
         let writer = &mut *self.log_writer.lock();
+        self.repair_synced_files(writer);
         self.seal_log_on_request(writer);
         let snapshot = self.snapshot.load_full();
         writer.record_flush(snapshot.layout.flushed_range().end);

@@ -29,5 +29,5 @@ pub use rewrite::{RewrittenSegment, SegmentRewriter};
 pub use salvage::{SalvageContents, SalvageExtent, SalvageFile};
 pub use state_file::StateFile;
 pub use summary::LogSummary;
-pub use synced::read_synced_sequences;
+pub use synced::{has_corrupt_synced_file, read_synced_sequences};
 pub use writer::LogWriter;

@@ -1,5 +1,8 @@
 //! Stores one small value beside the log.
 
+use std::io::ErrorKind;
+
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -16,23 +19,44 @@ impl StateFile {
     /// Returns `None` if the file is missing, unreadable or corrupt.
     pub fn read_value<T: DeserializeOwned>(&self, volume: &Volume) -> Option<T> {
         let file = volume.disk.open_file(Directory::Log, self.name).ok()?;
-        volume.read_format_version(&*file, Directory::Log, self.name).ok()??;
-        let byte_count = (file.get_length().ok()? - FILE_HEADER_BYTES) as usize;
-        let bytes = file.read_bytes_at(FILE_HEADER_BYTES, byte_count, ReadMode::Blocking).ok()?;
+        let bytes = self.read_content(volume, &*file)?;
         let (value, remainder) = postcard::take_from_bytes(&bytes).ok()?;
         let checksum = crc32fast::hash(&bytes[..bytes.len() - remainder.len()]);
         remainder.starts_with(&checksum.to_le_bytes()).then_some(value)
+    }
+
+    /// Whether the file exists, and the device has anything but a header, a value and its checksum.
+    pub fn is_corrupt(&self, volume: &Volume) -> bool {
+        let file = match volume.disk.open_file(Directory::Log, self.name) {
+            Ok(file) => file,
+            Err(error) => return error.kind() != ErrorKind::NotFound,
+        };
+        file.evict_range(0, file.get_length().unwrap_or_default());
+        !self.read_content(volume, &*file).is_some_and(|bytes| {
+            (bytes.split_last_chunk())
+                .is_some_and(|(value, checksum)| crc32fast::hash(value).to_le_bytes() == *checksum)
+        })
     }
 
     /// Replaces the file atomically and durably.
     pub fn write_value(&self, volume: &Volume, value: &impl Serialize) -> StorageResult<()> {
         let temporary_name = format!("{}{TEMPORARY_SUFFIX}", self.name);
         let file = volume.disk.create_file(Directory::Log, &temporary_name)?;
-        volume.write_header(&*file)?;
-        overwrite_value(&*file, value)?;
-        file.sync_data()?;
-        volume.disk.rename_file(Directory::Log, &temporary_name, self.name)?;
+        let publish_file = || -> StorageResult<()> {
+            volume.write_header(&*file)?;
+            overwrite_value(&*file, value)?;
+            file.sync_data()?;
+            Ok(volume.disk.rename_file(Directory::Log, &temporary_name, self.name)?)
+        };
+        publish_file()
+            .inspect_err(|_| _ = volume.disk.remove_file(Directory::Log, &temporary_name))?;
         Ok(volume.disk.sync_directory(Directory::Log)?)
+    }
+
+    fn read_content(&self, volume: &Volume, file: &dyn File) -> Option<Bytes> {
+        volume.read_format_version(file, Directory::Log, self.name).ok()??;
+        let byte_count = file.get_length().ok()?.checked_sub(FILE_HEADER_BYTES)? as usize;
+        file.read_bytes_at(FILE_HEADER_BYTES, byte_count, ReadMode::Blocking).ok()
     }
 }
 

@@ -43,7 +43,7 @@ impl SyncedSequences {
 
     /// A failure only weakens the detection of a loss, so it is no error.
     pub fn write_file(&mut self, volume: &Volume) {
-        let sequences: Sequences = self.origins.iter().map(|known| (known.0, known.1)).collect();
+        let sequences = self.list_sequences();
         let index = *self.next_index.get_or_insert_with(|| find_older_file(volume));
         let file = self.files[index].take().map_or_else(|| open_file(volume, &FILES[index]), Ok);
         let result = file.and_then(|file| {
@@ -56,6 +56,27 @@ impl SyncedSequences {
             Err(error) => tracing::debug!(%error, "cannot record the synced sequences"),
         }
     }
+
+    /// Replaces each corrupt file. `write_file` renews neither a header nor an unreadable sector.
+    pub fn repair_files(&mut self, volume: &Volume) -> StorageResult<()> {
+        let sequences = self.list_sequences();
+        for (state_file, open_file) in FILES.iter().zip(&mut self.files) {
+            if state_file.is_corrupt(volume) {
+                *open_file = None;
+                state_file.write_value(volume, &sequences)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn list_sequences(&self) -> Sequences {
+        self.origins.iter().map(|known| (known.0, known.1)).collect()
+    }
+}
+
+/// It can also be true during a commit, which overwrites one of the files.
+pub fn has_corrupt_synced_file(volume: &Volume) -> bool {
+    FILES.iter().any(|file| file.is_corrupt(volume))
 }
 
 /// Returns a lower bound of the sequences that this log has synced at some time. An origin can

@@ -109,6 +109,11 @@ impl LogWriter {
         }
     }
 
+    /// Replaces the corrupt records of the synced sequences. The log stays usable after an error.
+    pub fn repair_synced_files(&mut self) -> StorageResult<()> {
+        self.synced.repair_files(&self.volume)
+    }
+
     /// Reports that the entries before `flushed_end` have rows on disk, which would reveal their loss.
     pub fn record_flush(&mut self, flushed_end: LogPosition) {
         self.synced.remove_flushed_origins(flushed_end);

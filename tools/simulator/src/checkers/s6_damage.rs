@@ -61,8 +61,7 @@ pub fn find_remaining_damage(
         return Some(format!("has {} pending repairs", status.counters.damage_pending_count));
     }
     simulation.nodes[node].disk.lock().image.iter_files().find_map(|(directory, name, inode)| {
-        // Those files only help to detect a loss, and are replaced when they are next found corrupt.
-        let offset = inode.find_flipped_byte().filter(|_| !name.starts_with("synced"))?;
+        let offset = inode.find_flipped_byte()?;
         if name.ends_with(".quarantine") && status.lost_entry_count > 0 {
             return None;
         }
