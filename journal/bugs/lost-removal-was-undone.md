@@ -10,8 +10,6 @@
 
 **Rejected.** Repeating an unverified delete could erase another memory or a whole assistant. Refusing all reads after a loss without a name would let one sector stop every tenant.
 
-**Still open.** Exported deletions omit a lost removal. Another tester, a model, found that after the fix. `tools/regressions/test_loss_handling.py` has the expected failure.
-
 **Cost.** An assistant's reads stop until an operator acts. If only a peer can read the name, a replica serves until that peer's record arrives.
 
 **Test.** `test_memory_stays_unreadable_after_its_removal_is_lost` and `test_key_stays_invalid_after_its_revocation_is_lost` in `tools/regressions/test_last_copy.py`.

@@ -2,10 +2,15 @@
 
 import asyncio
 import json
+import shutil
 
-from tools.regressions.entry_loss import corrupt_entries, create_backup
+from tools.regressions.entry_loss import (
+    accept_losses,
+    corrupt_entries,
+    create_backup,
+    lose_unflushed_entry,
+)
 from tools.regressions.failing_reads import build_read_fault_prefix
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cli, run_cluster
 
 
@@ -25,7 +30,6 @@ async def test_stale_backup_uses_intact_replica(tmp_path):
         assert json.loads(result.stdout)["memory_count"] == 1, result.stderr
 
 
-@mark_known_issue("exported deletions have no record of a corrupt delete", is_deterministic=False)
 async def test_exported_deletions_cover_corrupt_delete(tmp_path):
     deletions_path = tmp_path / "deletions"
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
@@ -39,13 +43,60 @@ async def test_exported_deletions_cover_corrupt_delete(tmp_path):
         survivor.start()
         arguments = ("export-deletions", deletions_path, f"--since={backup_path}", "--allow-stale")
         await cluster.run_until_success(survivor, "backup", *arguments, "--timeout=2")
-    (tmp_path / "restored").mkdir()
-    options = {"replicas_per_region": 2, "backup": backup_path, "deletions": deletions_path}
-    async with run_cluster(tmp_path / "restored", **options) as cluster:
-        response = await ApiClient(cluster).send_once(cluster.replicas[0], "GET", "memories/card")
-        status = await cluster.fetch_status(cluster.replicas[0])
-        with check_promise():
-            assert response.code != "ok", f"lost_entry_count={status['lost_entry_count']}"
+    await assert_restored_card_is_refused(tmp_path, backup_path, deletions_path)
+
+
+def run_restored_cluster(directory, backup_path, deletions_path):
+    directory.mkdir()
+    return run_cluster(
+        directory, replicas_per_region=2, backup=backup_path, deletions=deletions_path
+    )
+
+
+async def assert_restored_card_is_refused(tmp_path, backup_path, deletions_path):
+    """Also follows the runbook for lost entries, which must end the refusal."""
+    async with run_restored_cluster(tmp_path / "refusing", backup_path, deletions_path) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        assert (await client.send_once(replica, "GET", "memories/card")).code == "repairing"
+        await client.delete_memory(replica, "card")
+        await accept_losses(cluster, replica)
+        assert await client.get_memory(replica, "card") is None
+
+
+async def lose_delete_of_card(cluster):
+    """Returns the receipt of the put, and a backup from before the delete."""
+    client, writer = ApiClient(cluster), cluster.replicas[0]
+    receipt = await client.put_memory(cluster.replicas[1], "card", "card number")
+    backup_path = await create_backup(cluster)
+    await client.delete_memory(writer, "card")
+    await lose_unflushed_entry(cluster, f"{writer.name}adacard")
+    return receipt, backup_path
+
+
+async def test_exported_deletions_cover_lost_delete_until_its_acceptance(tmp_path):
+    first_path, second_path = tmp_path / "first.deletions", tmp_path / "second.deletions"
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica = cluster.replicas[0]
+        _, backup_path = await lose_delete_of_card(cluster)
+        arguments = ("backup", "export-deletions", f"--since={backup_path}")
+        await cluster.run_until_success(replica, *arguments, first_path)
+        await ApiClient(cluster).delete_memory(replica, "card")
+        await accept_losses(cluster, replica)
+        shutil.copy(first_path, second_path)
+        await cluster.run_until_success(replica, *arguments, second_path)
+    await assert_restored_card_is_refused(tmp_path, backup_path, first_path)
+    async with run_restored_cluster(tmp_path / "serving", backup_path, second_path) as cluster:
+        assert await ApiClient(cluster).get_memory(cluster.replicas[0], "card") is None
+
+
+async def test_log_does_not_serve_memory_whose_delete_is_lost(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        receipt, _ = await lose_delete_of_card(cluster)
+        request = ("GET", f"/v1/log/{receipt['origin']}")
+        assert (await client.send_once(replica, *request)).code == "repairing"
+        await accept_losses(cluster, replica)
+        assert (await client.send_until_ok(replica, *request))["entries"]
 
 
 async def test_memory_returns_after_read_errors_in_all_segments(tmp_path, wait_for_promise):

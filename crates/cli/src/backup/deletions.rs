@@ -1,6 +1,6 @@
 //! Exports the deletes, erases and key revocations that a backup lacks.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -8,7 +8,8 @@ use recallstore_client::ReplicaClient;
 use recallstore_client::api::BackupSource;
 use recallstore_model::{
     ClusterId, Content, Entries, Entry, EntryDraft, FrameBuilder, Incarnation, KEY_ASSISTANT,
-    LossRecord, OperationKind, Origin, Sequence, Stamp, Timestamp, VersionVector,
+    LossId, LossRecord, LostOperation, OperationKind, Origin, Sequence, Stamp, Timestamp,
+    VersionVector,
 };
 use recallstore_replica::REVOCATION_SUFFIX;
 use recallstore_server::generate_random_bytes;
@@ -36,15 +37,24 @@ type Deletion<'a> = (Entry<'a>, Timestamp, Incarnation);
 pub struct DeletionEncoder {
     last_sequences: VersionVector,
     format_version: u32,
+    /// The losses whose declaration it has encoded.
+    loss_ids: BTreeSet<LossId>,
+    loss_record_count: u64,
 }
 
 impl DeletionEncoder {
     pub fn new(format_version: u32) -> Self {
-        Self { last_sequences: VersionVector::default(), format_version }
+        Self {
+            last_sequences: VersionVector::default(),
+            format_version,
+            loss_ids: BTreeSet::new(),
+            loss_record_count: 0,
+        }
     }
 
-    pub fn entry_count(&self) -> u64 {
-        self.last_sequences.iter().map(|(_, sequence)| sequence.0).sum()
+    pub fn count_deletions(&self) -> u64 {
+        let entry_count: u64 = self.last_sequences.iter().map(|(_, sequence)| sequence.0).sum();
+        entry_count - self.loss_record_count
     }
 
     pub fn add_to_watermark(&self, watermark: &mut VersionVector) {
@@ -58,10 +68,22 @@ impl DeletionEncoder {
 
     fn encode_deletions<'a>(&mut self, deletions: impl Iterator<Item = Deletion<'a>>) -> Entries {
         let copy_entry = |(entry, timestamp, incarnation): Deletion<'_>| {
-            let draft = build_draft(entry.operation(), entry.assistant(), entry.id());
-            self.encode_frame(draft, entry.cluster_id(), timestamp, incarnation)
+            let mut draft = build_draft(entry.operation(), entry.assistant(), entry.id());
+            if let Some(record) = LossRecord::from_entry(entry) {
+                match record {
+                    LossRecord::Declared(loss) => _ = self.loss_ids.insert(loss.id),
+                    // It could end the report of a lost write that the restored cluster lacks.
+                    LossRecord::Accepted(id) | LossRecord::Recovered(id, _) => {
+                        self.loss_ids.get(&id)?;
+                    }
+                }
+                self.loss_record_count += 1;
+                draft = build_draft(OperationKind::Put, KEY_ASSISTANT, entry.id());
+                draft.content.text = entry.text();
+            }
+            Some(self.encode_frame(draft, entry.cluster_id(), timestamp, incarnation))
         };
-        Entries::concat(&deletions.map(copy_entry).collect::<Vec<_>>())
+        Entries::concat(&deletions.filter_map(copy_entry).collect::<Vec<_>>())
     }
 
     pub fn revoke_keys(
@@ -110,6 +132,18 @@ fn is_deletion(entry: &Entry<'_>) -> bool {
         || entry.assistant() == KEY_ASSISTANT && entry.id().ends_with(REVOCATION_SUFFIX)
 }
 
+/// Whether `entry` reports or ends a loss that may include a removal which `backup` lacks.
+fn is_exported_loss_record(entry: Entry<'_>, backup: &VersionVector) -> bool {
+    match LossRecord::from_entry(entry) {
+        Some(LossRecord::Declared(loss)) => {
+            let is_after_backup = !backup.contains(loss.id.origin.incarnation, loss.id.last);
+            loss.is_superseder_lost
+                || loss.operation.as_ref().map_or(is_after_backup, LostOperation::is_removal)
+        }
+        record => record.is_some(),
+    }
+}
+
 /// Omits the delete that follows a loss record in its frame. That delete stands for a lost write,
 /// of which the backup may have the last copy.
 fn iter_deletions(frames: &Entries) -> impl Iterator<Item = Entry<'_>> {
@@ -149,8 +183,12 @@ fn iter_timed_deletions(frames: &Entries) -> impl Iterator<Item = Deletion<'_>> 
     iter_deletions(frames).map(move |entry| {
         let is_replaced = replaced.contains(&entry.version().entry_id());
         let timestamp = Timestamp(entry.timestamp().0.saturating_sub(is_replaced.into()));
-        (entry, timestamp, Incarnation(entry.incarnation().0.wrapping_add(1)))
+        (entry, timestamp, derive_copy_incarnation(entry))
     })
+}
+
+fn derive_copy_incarnation(entry: Entry<'_>) -> Incarnation {
+    Incarnation(entry.incarnation().0.wrapping_add(1))
 }
 
 fn is_same_cluster(left: &BackupSource, right: &BackupSource) -> bool {
@@ -178,6 +216,7 @@ pub async fn export_deletions(
     let previous = arguments.file.exists().then(|| open_deletions(&arguments.file, &backup));
     let previous = previous.transpose()?;
     let mut writer = ArchiveWriter::create(&arguments.file, previous.is_some())?;
+    let backup_watermark = VersionVector::from(&backup.header.source.watermark);
     let exported =
         VersionVector::from(&previous.as_ref().unwrap_or(&backup).header.source.watermark);
 
@@ -211,13 +250,18 @@ pub async fn export_deletions(
     let is_new = |entry: &Entry<'_>| !exported.contains(entry.incarnation(), entry.sequence());
     download
         .read_frames(|frames| {
-            let deletions = iter_timed_deletions(frames).filter(|(entry, ..)| is_new(entry));
+            let loss_records = (frames.iter())
+                .filter(|entry| is_exported_loss_record(*entry, &backup_watermark))
+                .map(|entry| (entry, entry.timestamp(), derive_copy_incarnation(entry)));
+            let deletions = iter_timed_deletions(frames)
+                .chain(loss_records)
+                .filter(|(entry, ..)| is_new(entry));
             writer.write_frames(&encoder.encode_deletions(deletions))
         })
         .await?;
     writer.publish_file()?;
     download.losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {loss}")));
-    let deletion_count = encoder.entry_count();
+    let deletion_count = encoder.count_deletions();
     if arguments.source.transfer.client.json {
         return print_json(
             &json!({"deletion_count": deletion_count, "created_at": end.to_string()}),

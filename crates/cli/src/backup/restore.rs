@@ -145,7 +145,7 @@ async fn restore_cluster(arguments: ClusterRestoreArguments) -> Result<()> {
             .read_frames(|frames| log.append_frames(&encoder.copy_entries(frames.iter())))
             .await?;
     }
-    let deletion_count = encoder.entry_count();
+    let deletion_count = encoder.count_deletions();
     if arguments.keys == Some(KeyPolicy::Revoke) {
         log.append_frames(&encoder.revoke_keys(&source.active_key_ids, cluster_id, now))?;
     }

@@ -177,10 +177,15 @@ impl Replica {
 
     /// Whether this process has looked in its log for the entries of every known loss.
     fn has_checked_all_losses(&self) -> bool {
+        // Exported deletions bring losses of entries that a restored cluster never holds.
+        let snapshot = self.snapshot.load_full();
+        let Snapshot { keys, watermark, .. } = &*snapshot;
+        let loss_count = (keys.losses.iter_losses())
+            .filter(|(loss, _)| watermark.contains(loss.id.origin.incarnation, loss.id.last))
+            .count();
         // The scrub worker holds the lock during I/O.
         let found_entries = self.maintenance.found_entries.try_lock();
-        found_entries.map_or(0, |found| found.count_checked_losses())
-            >= self.snapshot.load().keys.losses.iter_losses().count()
+        found_entries.map_or(0, |found| found.count_checked_losses()) >= loss_count
     }
 
     /// Lets `plan` choose a job from the current snapshot and the busy ranges, and claims the

@@ -123,7 +123,10 @@ impl Replica {
                     for entry in span.frames().iter().take(limit - entries.len()) {
                         after = entry.sequence();
                         let is_hidden = entry.is_skip() || entry.assistant() == KEY_ASSISTANT;
-                        entries.extend((!is_hidden).then(|| entry.to_owned_entry()));
+                        if !is_hidden {
+                            snapshot.check_lost_removals(entry.assistant())?;
+                            entries.push(entry.to_owned_entry());
+                        }
                     }
                     byte_count += span.byte_count();
                 }
