@@ -2,8 +2,9 @@
 
 import json
 
+import pytest
+
 from tools.regressions.entry_loss import create_backup
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions
 from tools.regressions.support import (
     ASSISTANT,
@@ -46,8 +47,8 @@ async def test_restored_replica_removes_erased_text(tmp_path, wait_for_promise):
         await wait_for_promise(assert_text_is_gone)
 
 
-@mark_known_issue("an exported erase does not name the ids that were created after the backup")
-async def test_repeated_import_after_restore_returns_no_erased_memory(tmp_path):
+@pytest.mark.parametrize("is_incremental", [False, True])
+async def test_repeated_import_after_restore_returns_no_erased_memory(tmp_path, is_incremental):
     lines_path, deletions_path = tmp_path / "memories.jsonl", tmp_path / "deletions"
     lines_path.write_text(json.dumps({"assistant": ASSISTANT, "id": "card", "text": "number"}))
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
@@ -55,18 +56,19 @@ async def test_repeated_import_after_restore_returns_no_erased_memory(tmp_path):
         await client.put_memory(replica, "drink", "tea")
         backup_path = await create_backup(cluster)
         await cluster.run_until_success(replica, "import", lines_path)
+        arguments = ("backup", "export-deletions", deletions_path, f"--since={backup_path}")
+        if is_incremental:
+            await cluster.run_until_success(replica, *arguments)
         await client.erase_assistant(replica)
-        await cluster.run_until_success(
-            replica, "backup", "export-deletions", deletions_path, f"--since={backup_path}"
-        )
+        if is_incremental:
+            await purge_replicas(cluster)
+        await cluster.run_until_success(replica, *arguments)
     async with run_restored_cluster(tmp_path, backup_path, deletions=deletions_path) as cluster:
         replica = cluster.replicas[0]
         result = await run_cli(cluster, replica, "import", lines_path)
         assert result.returncode == 0 or "erased" in result.stderr, result.stderr
         await cluster.wait_until_replicated()
-        memory_ids = await ApiClient(cluster).list_ids(replica)
-        with check_promise():
-            assert memory_ids == []
+        assert await ApiClient(cluster).list_ids(replica) == []
 
 
 async def test_restore_keeps_origin_of_merged_memory(tmp_path):

@@ -17,6 +17,7 @@ use serde_json::json;
 
 use super::archive::{ArchiveKind, ArchiveReader, ArchiveWriter, Header};
 use super::download::{Download, SourceArguments};
+use super::erases::LatestErases;
 use crate::output::{print_diagnostic, print_json, print_line};
 
 #[derive(clap::Args)]
@@ -84,6 +85,20 @@ impl DeletionEncoder {
             Some(self.encode_frame(draft, entry.cluster_id(), timestamp, incarnation))
         };
         Entries::concat(&deletions.filter_map(copy_entry).collect::<Vec<_>>())
+    }
+
+    /// Encodes a delete for each of the erased `entries`. It is dated at the memory's creation, so
+    /// it hides nothing that the erase leaves.
+    fn delete_erased_memories<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> Entries {
+        let delete_memory = |entry: Entry<'_>| {
+            self.encode_frame(
+                build_draft(OperationKind::Delete, entry.assistant(), entry.id()),
+                entry.cluster_id(),
+                entry.creation(),
+                derive_copy_incarnation(entry),
+            )
+        };
+        Entries::concat(&entries.map(delete_memory).collect::<Vec<_>>())
     }
 
     pub fn revoke_keys(
@@ -242,9 +257,13 @@ pub async fn export_deletions(
     let since = Some(backup.header.source.watermark);
     writer.write_header(ArchiveKind::Deletions, &Header { source, since })?;
 
+    let (mut old_erases, mut new_erases) = (LatestErases::default(), LatestErases::default());
     if let Some(mut previous) = previous {
         previous
-            .read_frames(|frames| writer.write_frames(&encoder.copy_entries(frames.iter())))
+            .read_frames(|frames| {
+                frames.iter().for_each(|entry| old_erases.record_entry(entry));
+                writer.write_frames(&encoder.copy_entries(frames.iter()))
+            })
             .await?;
     }
     let is_new = |entry: &Entry<'_>| !exported.contains(entry.incarnation(), entry.sequence());
@@ -256,9 +275,28 @@ pub async fn export_deletions(
             let deletions = iter_timed_deletions(frames)
                 .chain(loss_records)
                 .filter(|(entry, ..)| is_new(entry));
-            writer.write_frames(&encoder.encode_deletions(deletions))
+            writer.write_frames(&encoder.encode_deletions(deletions))?;
+            frames.iter().filter(is_new).for_each(|entry| new_erases.record_entry(entry));
+            let erased =
+                frames.iter().filter(|entry| is_new(entry) && old_erases.hides_entry(*entry));
+            writer.write_frames(&encoder.delete_erased_memories(erased))
         })
         .await?;
+    if !new_erases.is_empty() {
+        let is_newly_erased = |entry: &Entry<'_>| {
+            !backup_watermark.contains(entry.incarnation(), entry.sequence())
+                && new_erases.hides_entry(*entry)
+                && !old_erases.hides_entry(*entry)
+        };
+        let whole =
+            download.reopen_since(&arguments.source, backup_watermark.iter().collect()).await?;
+        whole
+            .read_frames(|frames| {
+                let erased = frames.iter().filter(is_newly_erased);
+                writer.write_frames(&encoder.delete_erased_memories(erased))
+            })
+            .await?;
+    }
     writer.publish_file()?;
     download.losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {loss}")));
     let deletion_count = encoder.count_deletions();

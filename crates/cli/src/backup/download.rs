@@ -183,6 +183,22 @@ impl Download {
         }
     }
 
+    /// Opens another backup on the same replica, which has at least the entries of this one.
+    pub async fn reopen_since(
+        &self,
+        arguments: &SourceArguments,
+        since: Watermark,
+    ) -> Result<Self> {
+        let replica = self.replica.clone();
+        if self.salvager.is_some() {
+            return Self::open_corrupt_log(replica).await;
+        }
+        let request =
+            OpenBackupRequest { since, allow_stale: arguments.allow_stale, allow_corrupt: false };
+        let backup = timeout(CONTROL_TIMEOUT, replica.open_backup(&request)).await??;
+        Ok(Self { backup, losses: Vec::new(), replica, salvager: None })
+    }
+
     /// Reads all pages once, because the header of a file needs the resulting watermark and keys.
     async fn open_corrupt_log(replica: ReplicaClient) -> Result<Self> {
         let request = OpenBackupRequest { allow_corrupt: true, ..OpenBackupRequest::default() };

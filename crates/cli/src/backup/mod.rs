@@ -4,6 +4,7 @@ mod archive;
 mod catch_up;
 mod deletions;
 mod download;
+mod erases;
 mod restore;
 mod salvage;
 mod verifier;
