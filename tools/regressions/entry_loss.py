@@ -1,6 +1,7 @@
 """Corrupts every copy of log entries, and follows the runbook for lost entries."""
 
 import contextlib
+import os
 
 from tools.blackbox.recording import is_covered
 from tools.regressions.support import ApiClient, kill_replicas, poll_until, run_cli
@@ -17,6 +18,14 @@ def corrupt_entries(replicas, *texts):
         for text in texts:
             for path, offset in replica.find_in_log(text.encode()):
                 replica.flip_bit_at(path, offset)
+
+
+def corrupt_headers(replicas, text):
+    """Overwrites the 64 bytes before `text`, which makes the names of its entry illegible."""
+    for replica in replicas:
+        for path, offset in replica.find_in_log(text.encode()):
+            with path.open("r+b") as file:
+                os.pwrite(file.fileno(), b"\xff" * 64, offset - 64)
 
 
 async def wait_for_loss(cluster):

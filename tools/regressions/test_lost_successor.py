@@ -2,8 +2,15 @@
 
 import asyncio
 
+import pytest
+
 from tools.blackbox.tests.scenario import isolate_region
-from tools.regressions.entry_loss import accept_losses, corrupt_entries, wait_for_loss
+from tools.regressions.entry_loss import (
+    accept_losses,
+    corrupt_entries,
+    corrupt_headers,
+    wait_for_loss,
+)
 from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cli, run_cluster
 
@@ -50,9 +57,9 @@ async def test_assistant_is_served_after_region_is_lost_during_heal(tmp_path, wa
         await wait_for_promise(lambda: assert_intact_memory_is_served(cluster))
 
 
-async def lose_entry_and_rows(cluster):
+async def lose_entry_and_rows(cluster, corrupt_log=corrupt_entries):
     await kill_replicas(cluster.replicas)
-    corrupt_entries(cluster.replicas, "lost version")
+    corrupt_log(cluster.replicas, "lost version")
     for replica in cluster.replicas:
         for path, size in replica.get_file_sizes("rows").items():
             replica.flip_bit_at(path, size - 1)
@@ -74,8 +81,13 @@ async def test_replicas_agree_after_entry_and_its_row_are_lost(tmp_path, wait_fo
         await wait_for_promise(lambda: assert_intact_memory_is_served(cluster))
 
 
-@mark_known_issue("nothing shows which versions a peer has removed", is_deterministic=False)
-async def test_replicas_agree_after_loss_behind_removed_version(tmp_path, wait_for_promise):
+ILLEGIBLE_NAME = mark_known_issue("a loss without a name has no row key", is_deterministic=False)
+
+
+@pytest.mark.parametrize("is_legible", [True, pytest.param(False, marks=ILLEGIBLE_NAME)])
+async def test_replicas_agree_after_loss_behind_removed_version(
+    tmp_path, wait_for_promise, is_legible
+):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, compacted = ApiClient(cluster), cluster.replicas[0]
         compacted.set_tuning({"history_retention_seconds": 1})
@@ -90,10 +102,10 @@ async def test_replicas_agree_after_loss_behind_removed_version(tmp_path, wait_f
             ]
 
         await cluster.wait_until("removal of the previous version", is_previous_version_removed)
-        await lose_entry_and_rows(cluster)
+        await lose_entry_and_rows(cluster, corrupt_entries if is_legible else corrupt_headers)
 
         async def assert_replicas_agree():
             first, second = [await client.list_ids(replica) for replica in cluster.replicas]
-            assert first == second
+            assert first == second == ["drink"]
 
         await wait_for_promise(assert_replicas_agree)

@@ -139,9 +139,8 @@ fn copy_entries(
 ) -> StorageResult<()> {
     let (first, last) = sequences.into_inner();
     let (config, original) = (&replica.config, id.origin.incarnation);
-    // With a greater incarnation, the copy wins here too, where its original is also stored.
-    let hash = xxh3_64_with_seed(format!("{id}/{first}").as_bytes(), config.origin.incarnation.0);
-    let incarnation = Incarnation(u64::MAX - hash % (u64::MAX - original.0).max(1));
+    let incarnation =
+        derive_copy_incarnation(original, &format!("{id}/{first}"), config.origin.incarnation.0);
     let mut frames = Vec::new();
     for entry in stored {
         if !entry.is_bare() && !is_obsolete(snapshot, *entry)? {
@@ -162,9 +161,15 @@ fn copy_entries(
     Ok(())
 }
 
+/// Hashes `name` to an incarnation above `original`, so that a copy wins where both are stored.
+pub(super) fn derive_copy_incarnation(original: Incarnation, name: &str, seed: u64) -> Incarnation {
+    let hash = xxh3_64_with_seed(name.as_bytes(), seed);
+    Incarnation(u64::MAX - hash % (u64::MAX - original.0).max(1))
+}
+
 /// Whether a copy of `entry` would spread dead content, or its greater incarnation would beat a
 /// superseder with the same timestamp, such as a later entry of its batch.
-fn is_obsolete(snapshot: &Snapshot, entry: Entry<'_>) -> StorageResult<bool> {
+pub(super) fn is_obsolete(snapshot: &Snapshot, entry: Entry<'_>) -> StorageResult<bool> {
     let memory = snapshot.find_memory(entry.assistant(), entry.id(), ReadMode::Blocking)?;
     let has_content = entry.operation().has_content();
     let mut superseders =

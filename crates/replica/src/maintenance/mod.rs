@@ -11,6 +11,7 @@ mod lost_entry;
 mod merge;
 mod quarantine;
 mod rebuild;
+mod removed_versions;
 mod repair;
 mod repair_origin;
 mod repair_request;
@@ -77,6 +78,7 @@ pub(crate) struct Maintenance {
     repair_origin: repair_origin::RepairOrigin,
     pub bare_winners: bare_winners::BareWinners,
     found_entries: Mutex<found_entries::FoundEntries>,
+    removed_versions: Mutex<removed_versions::RemovedVersions>,
     /// Freeing a tail or closing a removed file takes long, so no request may be the last owner.
     retired_layouts: Mutex<Vec<Arc<Layout>>>,
     retired_logs: Mutex<Vec<LogReader>>,
@@ -110,6 +112,7 @@ impl Maintenance {
             repair_origin: repair_origin::RepairOrigin::default(),
             bare_winners: bare_winners::BareWinners::default(),
             found_entries: Mutex::default(),
+            removed_versions: Mutex::default(),
             retired_layouts: Mutex::default(),
             retired_logs: Mutex::default(),
             repairs: Mutex::default(),
@@ -169,7 +172,9 @@ impl Replica {
         let scanned = self.maintenance.found_entries.lock().scan_quarantine(self);
         self.tolerate_failure(Worker::Scrub, scanned.map(|()| false));
         let checked = self.maintenance.found_entries.lock().check_next_loss(self);
+        let fetched = self.maintenance.removed_versions.lock().check_next_loss(self);
         self.tolerate_failure(Worker::Scrub, salvaged)
+            | self.tolerate_failure(Worker::Scrub, fetched)
             | self.tolerate_failure(Worker::Scrub, checked)
             | self.tolerate_failure(Worker::Scrub, self.maintenance.bare_winners.run_step(self))
             | self.scrub_step()
