@@ -1,6 +1,9 @@
 """Recovery from full disks without added space."""
 
+import asyncio
 import os
+
+import pytest
 
 from tools.blackbox.tests.scenario import KIB, MIB, isolate_region, require_loop_mounts
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
@@ -127,6 +130,33 @@ async def test_all_memories_can_be_deleted_on_full_disks(tmp_path, wait_for_prom
             assert len(memory_ids) == 0
 
         await wait_for_promise(assert_deletes_and_compaction_finish)
+
+
+@pytest.mark.parametrize("writer_count", [1, 2])
+async def test_batches_that_no_peer_has_space_for_block_no_removal(tmp_path, writer_count):
+    async with run_cluster_on_small_disks(tmp_path) as cluster:
+        client, writers = ApiClient(cluster), cluster.replicas[:writer_count]
+        key = await client.create_api_key(writers[0], "write")
+        await client.put_memory(writers[0], "drink", "tea")
+        await purge_replicas(cluster)
+        # Each batch fits above the reserve of its origin, but not on its peer in addition.
+        if writer_count == 1:
+            limit_free_space(cluster.replicas[1:], RESERVED_BYTES + MIB)
+        else:
+            limit_free_space(cluster.replicas, RESERVED_BYTES + 3 * MIB)
+        # The heartbeat that reports an entry also has the free space that its commit measured.
+        await client.put_memory(cluster.replicas[1], "food", "rice")
+
+        async def has_peer_reported():
+            trace = await client.send_until_ok(writers[0], "GET", "memories/food/trace")
+            return len(trace["held_by"]) == 2
+
+        await cluster.wait_until("heartbeat of the peer", has_peer_reported)
+        batch = {"operations": [{"op": "add", "text": "x" * 50_000}] * 50}
+        attempts = [client.send_once(writer, "POST", "batch", batch) for writer in writers]
+        assert {response.code for response in await asyncio.gather(*attempts)} == {"disk_full"}
+        await client.revoke_api_key(writers[0], key["id"])
+        await client.erase_assistant(writers[0])
 
 
 async def test_deletes_of_absent_ids_leave_space_for_removals(tmp_path, wait_for_promise):

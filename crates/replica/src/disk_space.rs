@@ -152,6 +152,11 @@ pub(crate) struct SpaceBudget<'a> {
 }
 
 impl SpaceBudget<'_> {
+    /// Returns how many more bytes of any entries from peers may be committed.
+    pub fn count_admissible_bytes(&self) -> u64 {
+        self.free_bytes.saturating_sub(self.disk.reserved_bytes / 2)
+    }
+
     /// Returns whether a local write of `byte_count` bytes may be committed, and deducts it if so.
     pub fn try_admit_write(&mut self, class: WriteClass, byte_count: usize) -> bool {
         let byte_count = byte_count as u64;

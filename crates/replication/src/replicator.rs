@@ -20,6 +20,9 @@ use crate::{
     ProtocolSettings, ReplicaState, Reversion, VersionReport,
 };
 
+/// A change of the free space by this fraction is announced at once.
+const SPACE_STEP_DIVISOR: u64 = 8;
+
 #[derive(Debug)]
 pub enum Action {
     Send {
@@ -76,6 +79,8 @@ pub struct Replicator {
     /// For each origin, the sequence after which the latest failed read of the log started.
     pub(crate) failed_reads: BTreeMap<Incarnation, Sequence>,
     pub(crate) is_disk_full: bool,
+    /// See `Self::set_admissible_bytes`.
+    admissible_bytes: u64,
     pub(crate) index_backlog: BacklogMeasurement,
     pub(crate) staleness: Staleness,
     pub(crate) durable: VersionVector,
@@ -135,6 +140,7 @@ impl Replicator {
             is_resuming_catch_up: false,
             failed_reads: BTreeMap::new(),
             is_disk_full: false,
+            admissible_bytes: u64::MAX,
             index_backlog: BacklogMeasurement::default(),
             staleness: Staleness::default(),
             active_origins: durable.iter().map(|(origin, _)| origin).chain([origin]).collect(),
@@ -165,6 +171,14 @@ impl Replicator {
     pub fn set_disk_full(&mut self, is_disk_full: bool) {
         self.is_view_stale |= self.is_disk_full != is_disk_full;
         self.is_disk_full = is_disk_full;
+    }
+
+    /// Says how many more bytes of any entries from peers the disk takes.
+    pub fn set_admissible_bytes(&mut self, byte_count: u64) {
+        if byte_count.abs_diff(self.admissible_bytes) > self.admissible_bytes / SPACE_STEP_DIVISOR {
+            self.admissible_bytes = byte_count;
+            self.is_view_stale = true;
+        }
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
@@ -364,6 +378,9 @@ impl Replicator {
             is_salvaging: self.pruning.is_salvaging,
             is_disk_full: self.is_disk_full,
             is_stale_second_copy,
+            admissible_bytes: Some(
+                self.admissible_bytes - self.admissible_bytes / SPACE_STEP_DIVISOR,
+            ),
             has_postponed_target: !self.postponed_target.is_empty(),
             index_backlog_percent,
             blocked_duration,
@@ -421,6 +438,7 @@ impl Replicator {
             is_disk_full: heartbeat.is_disk_full,
             is_stale_second_copy: heartbeat.is_stale_second_copy,
             has_postponed_target: heartbeat.has_postponed_target,
+            admissible_bytes: heartbeat.admissible_bytes,
             index_backlog_percent: heartbeat.index_backlog_percent,
             blocked_duration: heartbeat.blocked_duration,
             membership_digest: heartbeat.membership_digest,

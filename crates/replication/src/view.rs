@@ -205,6 +205,16 @@ impl Replicator {
         copies.filter_map(Peer::report).any(|report| !report.is_disk_full)
     }
 
+    /// Returns how many bytes of this replica's content may be unconfirmed at once, given that its
+    /// own disk takes `admissible_bytes`. Every member may send as much, and a frame that no peer
+    /// had space for would block all later removals.
+    pub fn compute_content_window(&self, admissible_bytes: u64) -> u64 {
+        let copies = self.peers.iter().filter(|peer| peer.is_second_copy(Durability::Replica));
+        let reports = copies.filter_map(Peer::report);
+        let peer_bytes = reports.map(|report| report.admissible_bytes.unwrap_or(u64::MAX)).max();
+        admissible_bytes.min(peer_bytes.unwrap_or(u64::MAX)) / (self.peers.len() as u64 + 1)
+    }
+
     /// Whether the entries that this replica lacks may use over half the reserve. If they are few
     /// and every peer's disk is full, no more can follow, and they would block all later removals.
     pub fn may_catch_up_in_reserve(&self) -> bool {

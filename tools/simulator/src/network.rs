@@ -141,7 +141,7 @@ impl Simulation {
         self.network.limited_node = Some(node);
     }
 
-    /// Whether a peer of `node` last reported a full disk, although its disk has no limit.
+    /// Whether a peer of `node` last reported a full or limited disk, although its disk has no limit.
     pub(crate) fn has_outdated_disk_report(&self, node: usize) -> bool {
         self.get_process(node).links.iter().any(|link| {
             let (own, peer) = self.network.get_endpoints(node, *link);
@@ -363,7 +363,8 @@ impl Simulation {
                         }
                         end.peer_blocked_duration = heartbeat.blocked_duration;
                         end.peer_backlog_percent = heartbeat.index_backlog_percent;
-                        end.is_peer_disk_full = heartbeat.is_disk_full;
+                        end.is_peer_disk_full = heartbeat.is_disk_full
+                            || heartbeat.admissible_bytes < Some(u32::MAX.into());
                         end.peer_unreadable_origins.clone_from(&heartbeat.unreadable_origins);
                         process.has_had_corrupt_source |=
                             is_peer_corrupt && !heartbeat.unreadable_origins.is_empty();

@@ -18,6 +18,7 @@ use super::plan::{PlanOutcome, iter_stored_reads};
 use super::prepare::Plan;
 use super::queue::{DerivedSpan, ForeignSpans, LocalWrite};
 use super::{IndexBacklog, PreparedWrite};
+use crate::disk_space::WriteClass;
 use crate::keys::{ApiKey, KeyTable};
 use crate::membership::is_member_change;
 use crate::missing_parents::MissingParents;
@@ -106,7 +107,7 @@ impl Replica {
             IndexBacklog::measure(&snapshot, &self.config.settings)
         };
         let mut space = self.disk_space.measure_budget(&*self.volume.disk, &snapshot)?;
-        let (mut local, foreign, markers) = self.update_core(|core, now| {
+        let (mut local, foreign, markers, window_bytes) = self.update_core(|core, now| {
             let has_failed_flush = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
             core.replicator.set_index_backlog(backlog.0, has_failed_flush || is_exhausted, now);
             let foreign = core.queue.take_foreign_spans(
@@ -119,17 +120,23 @@ impl Replica {
             // Between regions, unconfirmed bytes are on the link and not in a peer's queue.
             let is_limited =
                 core.queue.has_large_writes() && core.replicator.has_ready_peer_in_region();
-            let unconfirmed_bytes = if is_limited { core.pending.count_bytes() } else { 0 };
+            let pending_bytes = core.pending.count_bytes();
+            let unconfirmed_bytes = if is_limited { pending_bytes } else { 0 };
+            core.replicator.set_admissible_bytes(space.count_admissible_bytes());
+            let window_bytes =
+                core.replicator.compute_content_window(space.count_admissible_bytes());
             (
                 core.queue.take_local_writes(unconfirmed_bytes, now),
                 foreign,
                 core.list_filling_markers(),
+                window_bytes.saturating_sub(pending_bytes as u64),
             )
         });
         let ForeignSpans { spans: foreign, is_progress } = foreign;
         self.refuse_for_full_disk(local.extract_if(.., |local| {
             !space.try_admit_write(local.write.get_class(&snapshot.keys), local.write.byte_count())
         }));
+        refuse_beyond_window(&mut local, window_bytes, &snapshot.keys);
         if markers.contains(&(FillingMarker::Filling, false)) {
             match self.update_filling_markers(markers) {
                 Err(StorageError::DiskFull) => {}
@@ -415,6 +422,23 @@ fn apply_group(
     }
     missing.remove_satisfied(&watermark);
     AppliedGroup { end: position, watermark, max_timestamp, missing, missing_parents, new_keys }
+}
+
+/// Refuses the content among `writes` that exceeds `window_bytes`.
+fn refuse_beyond_window(writes: &mut Vec<LocalWrite>, mut window_bytes: u64, keys: &KeyTable) {
+    let is_refused = |local: &mut LocalWrite| {
+        let remaining_bytes = window_bytes.checked_sub(local.write.byte_count() as u64);
+        window_bytes = remaining_bytes.unwrap_or(window_bytes);
+        remaining_bytes.is_none() && local.write.get_class(keys) == WriteClass::Content
+    };
+    for local in writes.extract_if(.., is_refused) {
+        let message = format!(
+            "the disk of this replica, or of every peer that could hold the second copy, is too \
+             full for a write of {} bytes",
+            local.write.byte_count()
+        );
+        (local.callback)(Err(StoreError::new(ErrorCode::DiskFull, message)));
+    }
 }
 
 pub(crate) fn check_second_copy(core: &Core, durability: Durability) -> Result<(), StoreError> {
