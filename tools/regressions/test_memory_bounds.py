@@ -79,6 +79,23 @@ async def test_delete_by_filter_and_erase_read_large_assistant_in_parts(tmp_path
             await client.erase_assistant(replica)
 
 
+async def test_audit_holds_no_rows_of_memories_that_many_origins_updated(tmp_path):
+    memory_count, read_buffer_bytes = 8000, 8 * MIB
+    tuning = {"memory_budget_mb": BUDGET_MIB}
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning, dimension=16) as cluster:
+        client, (audited, writer) = ApiClient(cluster), cluster.replicas
+        for index, operation in enumerate(["put"] + ["update"] * 10):
+            for start in range(0, memory_count, 1000):
+                memory_ids = map(str, range(start, start + 1000))
+                batch = [{"op": operation, "id": each, "text": str(index)} for each in memory_ids]
+                await client.commit_batch(writer, batch)
+            await cluster.restart_replica(writer)
+        await reset_peak_memory(cluster, audited)
+        with check_peak_growth(audited, read_buffer_bytes + 320 * memory_count):
+            report = await client.send_until_ok(audited, "POST", "/v1/audit")
+        assert (report["row_count"], report["violations"]) == (memory_count, [])
+
+
 async def test_trace_of_large_versions_stays_within_request_pool(tmp_path):
     async with run_cluster(
         tmp_path, replicas_per_region=2, tuning=TUNING | {"tail_bytes": 256 * MIB}

@@ -77,8 +77,8 @@ struct Audit<'a> {
     rows: SetHash,
     /// The whole entries that a greater version replaced, in ascending order.
     superseded_positions: Vec<LogPosition>,
-    /// By the position of a winner, the lower versions that may be concurrent with it.
-    siblings: BTreeMap<LogPosition, Vec<Row>>,
+    /// The winners that may be concurrent with lower versions, in ascending order.
+    contested_positions: Vec<LogPosition>,
     /// The `assistant_hash` of each erase.
     erased_assistants: BTreeSet<u64>,
     live_entries: SetHash,
@@ -104,7 +104,7 @@ impl Replica {
             live_entries: SetHash::default(),
             expected_records: BTreeMap::new(),
             memory_count: 0,
-            siblings: BTreeMap::new(),
+            contested_positions: Vec::new(),
             visited_count: 0,
             violations: Vec::new(),
             bare_winner: None,
@@ -163,7 +163,13 @@ impl Audit<'_> {
                 self.superseded_positions.push(row.position);
             }
             match winner.filter(|winner| winner.key == row.key) {
-                Some(winner) => self.record_sibling(&winner, row),
+                Some(winner)
+                    if self.contested_positions.last() != Some(&winner.position)
+                        && self.is_sibling(&winner, &[], &row) =>
+                {
+                    self.contested_positions.push(winner.position);
+                }
+                Some(_) => {}
                 None => winner = Some(row),
             }
             if row.operation() == Some(OperationKind::Erase) {
@@ -171,22 +177,34 @@ impl Audit<'_> {
             }
         }
         self.superseded_positions.sort_unstable();
+        self.contested_positions.sort_unstable();
         Ok(())
     }
 
-    /// Keeps each origin's latest update, and every earlier creation. It ignores the parents and the
+    /// Selects each origin's latest update, and every earlier creation. It ignores the parents and the
     /// stored heads that lookups rely on, so that it can detect a mistake in them.
-    fn record_sibling(&mut self, winner: &Row, row: Row) {
-        let siblings = self.siblings.get(&winner.position).into_iter().flatten();
-        let is_new_origin = siblings
-            .chain([winner])
+    fn is_sibling(&self, winner: &Row, greater_siblings: &[Row], row: &Row) -> bool {
+        let is_new_origin = (greater_siblings.iter().chain([winner]))
             .all(|other| other.version.incarnation != row.version.incarnation);
-        if row.version.generation == winner.version.generation
+        row.version.generation == winner.version.generation
             && (row.version.is_update() && is_new_origin || row.creation < winner.creation)
-            && self.snapshot.has_entry(&row)
+            && self.snapshot.has_entry(row)
+    }
+
+    /// Reads the rows again, because those of all memories would take more RAM than the replica has.
+    fn list_siblings(&self, key: RowKey, position: LogPosition) -> StorageResult<Vec<Row>> {
+        let mut siblings = Vec::new();
+        if self.contested_positions.binary_search(&position).is_ok()
+            && let [winner, lower @ ..] =
+                &self.snapshot.rows().list_rows(key, ReadMode::Blocking)?[..]
         {
-            self.siblings.entry(winner.position).or_default().push(row);
+            for row in lower {
+                if self.is_sibling(winner, &siblings, row) {
+                    siblings.push(*row);
+                }
+            }
         }
+        Ok(siblings)
     }
 
     fn check_log(&mut self) -> StorageResult<()> {
@@ -234,7 +252,7 @@ impl Audit<'_> {
         if !is_winner {
             return Ok(());
         }
-        let rows = self.siblings.remove(&position).unwrap_or_default();
+        let rows = self.list_siblings(key, position)?;
         let stored =
             snapshot.read_row_entries(&rows).into_iter().collect::<StorageResult<Vec<_>>>()?;
         let siblings =
