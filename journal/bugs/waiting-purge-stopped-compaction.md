@@ -9,8 +9,6 @@
 **Fix.** A purge has stages of its own (`compaction/purge.rs`). After an obstacle of 1 s it runs a partial pass, which skips failed jobs, and lets normal passes run. A request or the purge interval starts it again.
 Only a complete pass on a replica that has caught up and has no salvage file confirms it.
 
-**Still open.** A salvage file keeps its own content until all members have answered or are removed. Only they can tell whether its entries follow a torn write or were acknowledged, so an earlier removal could lose a write. Rewriting the file without its dead entries was not attempted.
-
 **Cost.** A delayed purge can rewrite the index more than once.
 
 **Test.** `test_waiting_purge_does_not_stop_compaction` and `test_torn_write_does_not_stop_purges` in `tools/regressions`.

@@ -5,7 +5,8 @@ import os
 import pytest
 
 from tools.blackbox.harness.disk import BLOCK_BYTES
-from tools.regressions.entry_loss import corrupt_entries
+from tools.regressions.entry_loss import corrupt_entries, list_losses, wait_for_loss
+from tools.regressions.failing_reads import build_read_fault_prefix
 from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import (
     ApiClient,
@@ -16,15 +17,16 @@ from tools.regressions.support import (
     run_cluster,
 )
 
+UNREADABLE_FILE = mark_known_issue("a salvage file with read errors is never rewritten")
+
 
 @pytest.mark.parametrize(
-    "deleted_id",
-    ["card", pytest.param("intact", marks=mark_known_issue("a salvage file is never rewritten"))],
+    "is_readable", [True, pytest.param(False, marks=UNREADABLE_FILE)], ids=["readable", "failing"]
 )
-async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise, deleted_id):
+async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise, is_readable):
     async with run_cluster(tmp_path) as cluster:
         torn, peer, absent = cluster.replicas
-        client, secret = ApiClient(cluster), f"secret of {deleted_id}"
+        client, fault_path = ApiClient(cluster), tmp_path / "fault"
         await purge_replicas(cluster)
         await client.put_memory(torn, "card", "secret of card")
         await cluster.wait_until_replicated()
@@ -44,16 +46,49 @@ async def test_torn_write_does_not_stop_purges(tmp_path, wait_for_promise, delet
         with path.open("r+b") as file:
             os.pwrite(file.fileno(), bytes(BLOCK_BYTES), offset + -offset % BLOCK_BYTES)
 
+        if not is_readable:
+            torn.command_prefix = build_read_fault_prefix(fault_path, "EIO", path_part=".salvage")
+            fault_path.touch()
         torn.start()
         peer.start()
-        await client.delete_memory(torn, deleted_id)
+        for memory_id in ("card", "torn", "intact"):
+            await client.delete_memory(torn, memory_id)
         await cluster.wait_until_replicated([torn, peer])
         await cluster.start_compaction(torn)
 
         async def assert_text_is_purged():
-            assert torn.find_files(secret.encode()) == []
+            assert torn.find_files(b"secret of") == []
 
         await wait_for_promise(assert_text_is_purged)
+
+
+async def test_purged_salvage_file_keeps_live_entries_and_names(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path) as cluster:
+        holder, peer, absent = cluster.replicas
+        client = ApiClient(cluster)
+        await client.put_memory(holder, "seat", "window")
+        await purge_replicas(cluster)
+        await peer.kill()
+        await client.put_memory(holder, "corrupt", "corrupt secret")
+        puts = [{"op": "put", "id": "dead", "text": "dead secret"}]
+        await client.commit_batch(holder, [*puts, {"op": "put", "id": "live", "text": "tea"}])
+        await kill_replicas([holder, absent])
+        corrupt_entries([holder], "corrupt secret")
+        holder.start()
+        peer.start()
+        await client.delete_memory(holder, "dead")
+        await cluster.wait_until_replicated([holder, peer])
+        await cluster.start_compaction(holder)
+
+        async def assert_text_is_purged():
+            assert holder.find_files(b" secret") == []
+
+        await wait_for_promise(assert_text_is_purged)
+        await absent.delete_data()
+        absent.start()
+        await wait_for_loss(cluster)
+        assert await client.list_ids(peer) == ["live", "seat"]
+        assert [loss["memory_id"] for loss in await list_losses(cluster, peer)] == ["corrupt"]
 
 
 @pytest.mark.parametrize("is_flushed", [False, True], ids=["unflushed", "flushed"])

@@ -36,7 +36,14 @@ pub(crate) struct StagedFile {
 
 impl StagedFile {
     pub fn create(volume: &Volume, directory: Directory, range: LogRange) -> StorageResult<Self> {
-        let temporary_name = format!("{range}{TEMPORARY_SUFFIX}");
+        Self::create_with_name(volume, directory, format!("{range}{TEMPORARY_SUFFIX}"))
+    }
+
+    pub fn create_with_name(
+        volume: &Volume,
+        directory: Directory,
+        temporary_name: String,
+    ) -> StorageResult<Self> {
         let staged = Self {
             cache_policy: CachePolicy::Cached,
             volume: volume.clone(),

@@ -66,15 +66,37 @@ impl<'a> FromIterator<Entry<'a>> for Entries {
 impl LostOperation {
     /// Yields what is legible of each entry in `bytes`, which lie between two intact entries.
     pub fn scan_corrupt_entries(
-        mut bytes: &[u8],
+        bytes: &[u8],
         cluster_id: ClusterId,
     ) -> impl Iterator<Item = ((Incarnation, Sequence), Self)> {
-        let take_entry = move || {
-            let next_start = Entry::find_start(bytes.get(1..)?, cluster_id);
-            let byte_count = next_start.map_or(bytes.len(), |start| start + 1);
-            bytes.split_off(..byte_count)
-        };
-        std::iter::from_fn(take_entry).filter_map(Self::from_corrupt_entry)
+        split_corrupt_entries(bytes, cluster_id).filter_map(Self::from_corrupt_entry)
+    }
+
+    /// Copies from `bytes` to `output`, of equal length, only what `scan_corrupt_entries` reads.
+    pub fn copy_corrupt_headers(bytes: &[u8], cluster_id: ClusterId, mut output: &mut [u8]) {
+        for entry in split_corrupt_entries(bytes, cluster_id) {
+            let copy = output.split_off_mut(..entry.len()).expect("output is as long as bytes");
+            let corrected = Self::from_corrupt_entry(entry).and_then(|_| correct_byte(entry));
+            let Some(corrected) = corrected else {
+                // Its cluster id marks the end of the previous entry.
+                if Entry::find_start(entry, cluster_id) == Some(0) {
+                    let marker = ..CHECKSUM_BYTES + size_of::<ClusterId>();
+                    copy[marker].copy_from_slice(&entry[marker]);
+                }
+                continue;
+            };
+            let header = Header {
+                cluster_id,
+                ..*bytemuck::from_bytes::<Header>(&corrected[..HEADER_BYTES])
+            };
+            let names =
+                header.locate_field(Field::Replica).start..header.locate_field(Field::Id).end;
+            copy[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
+            copy[names.clone()].copy_from_slice(&corrected[names]);
+            write_checksum(copy);
+            // The entry must stay corrupt. `correct_byte` undoes this, and so changes no other byte.
+            copy[HEADER_BYTES - 1] ^= 1;
+        }
     }
 
     /// Reads the identity and the names from `bytes`, which start with an entry with a wrong checksum.
@@ -108,6 +130,14 @@ impl LostOperation {
         };
         Some(((header.incarnation, header.sequence), operation))
     }
+}
+
+fn split_corrupt_entries(mut bytes: &[u8], cluster_id: ClusterId) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let next_start = Entry::find_start(bytes.get(1..)?, cluster_id);
+        let byte_count = next_start.map_or(bytes.len(), |start| start + 1);
+        bytes.split_off(..byte_count)
+    })
 }
 
 /// Returns `entry`, with one byte changed if that restores its checksum. One wrong byte could

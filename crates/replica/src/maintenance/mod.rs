@@ -19,6 +19,7 @@ mod replacement;
 mod rewrite;
 mod salvage;
 mod salvage_catalog;
+mod salvage_purge;
 mod scrub;
 mod state_files;
 mod successor_merge;
@@ -72,6 +73,7 @@ pub(crate) struct Maintenance {
     corrupt_state_files: state_files::CorruptStateFiles,
     salvage: Mutex<salvage::SalvageState>,
     salvage_catalog: salvage_catalog::SalvageCatalog,
+    salvage_purge: salvage_purge::SalvagePurge,
     quarantine: quarantine::Quarantine,
     pub copy_searches: copy_search::CopySearches,
     pub update_fences: update_fence::UpdateFences,
@@ -106,6 +108,7 @@ impl Maintenance {
             corrupt_state_files: state_files::CorruptStateFiles::default(),
             salvage: Mutex::new(salvage),
             salvage_catalog,
+            salvage_purge: salvage_purge::SalvagePurge::default(),
             quarantine: quarantine::Quarantine::open(volume)?,
             copy_searches: copy_search::CopySearches::new(now),
             update_fences: update_fence::UpdateFences::default(),
@@ -168,6 +171,8 @@ impl Replica {
         self.tolerate_failure(Worker::Scrub, self.load_keys());
         self.maintenance.copy_searches.remove_expired_searches(self.host.get_monotonic_time());
         self.maintenance.update_fences.remove_finished_fences(self);
+        let purged = self.maintenance.salvage_purge.run_requested_purge(self);
+        self.tolerate_failure(Worker::Scrub, purged.map(|()| false));
         let salvaged = self.maintenance.salvage.lock().run_step(self);
         let scanned = self.maintenance.found_entries.lock().scan_quarantine(self);
         self.tolerate_failure(Worker::Scrub, scanned.map(|()| false));

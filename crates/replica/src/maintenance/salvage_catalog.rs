@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use recallstore_model::{
-    Entries, Incarnation, LostOperation, MemberChange, Origin, ReplicaName, Sequence, VersionVector,
+    Entries, Entry, Incarnation, LostOperation, MemberChange, Origin, ReplicaName, Sequence,
+    VersionVector,
 };
 use recallstore_storage::{SalvageContents, SalvageExtent, SalvageFile, StorageResult, Volume};
 
@@ -154,6 +155,20 @@ impl SalvageCatalog {
             result?;
         }
         Ok(())
+    }
+
+    /// Rewrites the files without the content for which `is_dead` holds. They are then scanned again.
+    pub fn remove_dead_content(
+        &self,
+        volume: &Volume,
+        is_dead: impl Fn(Entry<'_>) -> StorageResult<bool>,
+    ) -> StorageResult<()> {
+        let files = Vec::from_iter(self.files.lock().keys().cloned());
+        files.iter().try_for_each(|file| {
+            file.remove_dead_content(volume, &is_dead, || {
+                self.files.lock().insert(file.clone(), None);
+            })
+        })
     }
 
     /// Returns the extent that holds the entry, or else the one with the next entry of `origin`.

@@ -5,11 +5,12 @@ use std::ops::{Range, RangeInclusive};
 
 use recallstore_model::{
     Entries, Entry, EntryError, Incarnation, LogPosition, LostOperation, MemberRecord, Origin,
-    Sequence, Timestamp, VersionVector,
+    OwnedEntry, Sequence, Timestamp, VersionVector,
 };
 
 use super::segment::{SEGMENT_SUFFIX, Segment};
 use super::synced::read_synced_sequences;
+use crate::staged_file::{StagedFile, TEMPORARY_SUFFIX};
 use crate::volume::FILE_HEADER_BYTES;
 use crate::{
     Directory, File, QuarantinedFile, ReadMode, StorageError, StorageResult, StoredPage, Volume,
@@ -151,6 +152,46 @@ impl SalvageFile {
         }
         extent_pages.sort_by_key(|(first, _)| *first);
         Ok(extent_pages.into_iter().map(|(_, page)| page).chain(file_pages).collect())
+    }
+
+    /// Removes the content of the corrupt entries, and of those for which `is_dead` holds. Each frame
+    /// keeps its offset. `before_replacement` is called unless the file stays as it is.
+    pub fn remove_dead_content(
+        &self,
+        volume: &Volume,
+        is_dead: impl Fn(Entry<'_>) -> StorageResult<bool>,
+        before_replacement: impl FnOnce(),
+    ) -> StorageResult<()> {
+        let (bytes, has_read_errors) = read_content(volume, &self.0)?;
+        // An unreadable sector may hold the last copy of an entry.
+        if has_read_errors {
+            return Ok(());
+        }
+        let mut output = vec![UNREADABLE_BYTE; bytes.len()];
+        let copy_headers = |range: Range<usize>, output: &mut [u8]| {
+            let (corrupt, copy) = (&bytes[range.clone()], &mut output[range]);
+            LostOperation::copy_corrupt_headers(corrupt, volume.cluster_id, copy);
+        };
+        let (mut intact_end, mut output_end) = (0, 0);
+        for (offset, entry) in Entry::scan_intact(&bytes, volume.cluster_id) {
+            copy_headers(intact_end..offset, &mut output);
+            let start = if offset == intact_end { output_end } else { offset };
+            let bare = is_dead(entry)?.then(|| entry.to_bare_entry());
+            let copy = bare.as_ref().map_or(entry, OwnedEntry::as_entry).as_bytes();
+            output[start..start + copy.len()].copy_from_slice(copy);
+            intact_end = offset + entry.byte_count();
+            output_end = if entry.ends_frame() { intact_end } else { start + copy.len() };
+        }
+        copy_headers(intact_end..bytes.len(), &mut output);
+        if output == bytes {
+            return Ok(());
+        }
+        tracing::info!(name = self.0, "removing dead content from a salvage file");
+        let temporary_name = format!("{}{TEMPORARY_SUFFIX}", self.0);
+        let mut staged = StagedFile::create_with_name(volume, Directory::Log, temporary_name)?;
+        staged.append_parts(&[&output])?;
+        before_replacement();
+        staged.publish_file(&self.0).map(drop)
     }
 
     pub fn remove_file(&self, volume: &Volume) -> StorageResult<()> {

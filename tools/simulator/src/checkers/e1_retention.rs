@@ -191,7 +191,9 @@ fn may_remove_content(simulation: &Simulation, node: usize, id: EntryId) -> bool
             && is_due(other)
             && count_holders(simulation, other) >= 2
     };
-    is_due(record) && !simulation.model.resolve_with(record, may_supersede).needs_content(record)
+    // An entry that is only in a salvage file has no age.
+    (is_due(record) || !holds_entry(&process.watermark, record.entry.as_entry()))
+        && !simulation.model.resolve_with(record, may_supersede).needs_content(record)
 }
 
 fn get_record(simulation: &Simulation, id: EntryId) -> &Record {

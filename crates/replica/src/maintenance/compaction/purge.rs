@@ -241,6 +241,8 @@ impl Replica {
         {
             tracing::info!("an erasure is delayed, and removes what it can meanwhile");
             let purge = self.define_purge(&snapshot, pending.cause);
+            let policy = self.build_garbage_policy(Some(&purge));
+            self.maintenance.salvage_purge.request_purge(self, policy);
             self.start_purge_pass(compactor, pending, purge);
             compactor.mark_pass_partial();
         }
