@@ -201,10 +201,6 @@ impl LossTable {
         candidates.find(|declared| (declared.origin, declared.last) == (id.origin, id.last))
     }
 
-    pub fn is_accepted(&self, id: LossId) -> bool {
-        self.states.get(&id).is_some_and(|state| state.is_accepted)
-    }
-
     /// Whether a repair wrote the entry to supersede a lost one.
     pub fn is_successor(&self, entry: (Incarnation, Sequence)) -> bool {
         self.successors.contains_key(&entry)

@@ -122,10 +122,7 @@ impl FoundEntries {
         let key = RowKey::for_memory(&lost.assistant, &lost.id);
         is_current
             && !self.pending_updates.contains_key(&key)
-            && checked_at.is_none_or(|position| {
-                !snapshot.keys.losses.is_accepted(loss.id)
-                    && snapshot.rows().may_have_changed(key, *position)
-            })
+            && checked_at.is_none_or(|position| snapshot.rows().may_have_changed(key, *position))
     }
 }
 

@@ -121,7 +121,11 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
         ids.contains(&record.get_id()) && !is_stored_whole(simulation, record.entry.as_entry())
     };
     for watermark in window.watermarks.iter().rev() {
-        let versions = model.iter_versions(successor.assistant(), successor.id(), watermark);
+        // An update that waited behind a lost entry returns above the delete of its repair.
+        let versions = (model.iter_versions(successor.assistant(), successor.id(), watermark))
+            .filter(|record| {
+                record.get_operation().has_content() || !model.successors.contains(&record.get_id())
+            });
         let versions = Vec::from_iter(
             (versions.take_while(|record| record.get_operation().has_content()))
                 .filter(|record| !is_gone(record, &observations.losses.abandoned)),

@@ -1,7 +1,7 @@
 //! S7: corruption of the last copy loses only that entry, and never silently.
 
 use recallstore_model::{ErrorCode, Incarnation, Sequence};
-use recallstore_replica::{Directory, MemoryInput, Operation, Worker};
+use recallstore_replica::{Directory, MemoryInput, Operation, ReadMode, Worker};
 use recallstore_simulator::{Corruption, Crash, DiskFaults, LastCopyFault, Simulation, get_count};
 
 use crate::{
@@ -129,6 +129,40 @@ fn updates_during_a_repair_and_a_partition_are_refused_or_survive() {
         assert!(refusal_count > 0 || partition_step == 0);
         assert_eq!(cluster.get_text(0, "drink").unwrap(), expected.unwrap());
     }
+}
+
+/// An acceptance ended the checks for updates that the successor hides.
+#[test]
+fn an_update_behind_a_lost_entry_survives_an_early_acceptance() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    // With an empty log, the first region would not become ready before its salvage has ended.
+    cluster.put_memory(0, "seat", "window").unwrap();
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    let id = get_latest_entry(&cluster);
+    cluster.wait_for_convergence();
+    // Only the second region has the entry's row after the restart, and only the first the update.
+    cluster.compact_nodes([2, 3]);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    execute_operation(&mut cluster, 0, build_text_update("drink", "milk"));
+    cluster.corrupt_all_copies(2, id, LastCopyFault { wipes_others: false, ..WIPE_AND_RESTART });
+    cluster.run_for(12 * SECOND);
+    cluster.heal_faults();
+    [0, 1].into_iter().for_each(|node| cluster.starve_worker(node, Worker::Scrub, UNTIL_HEALED));
+    cluster.run_for(15 * SECOND);
+    cluster.call_replica(2, |replica| {
+        let ids = [replica.list_losses().unwrap()[0].loss.id];
+        let write = replica.prepare_loss_acceptance(&ids, ReadMode::Blocking).unwrap();
+        replica.submit_write(write, Box::new(drop));
+    });
+    cluster.run_for(SECOND);
+    assert_eq!(count_lost_entries(&cluster), 0);
+    assert_eq!(cluster.get_text(2, "drink"), Err(ErrorCode::NotFound));
+    cluster.heal_faults();
+    // Each holder first checks the loss while the update waits for its commit.
+    [0, 1].into_iter().for_each(|node| cluster.starve_worker(node, Worker::Commit, 2 * SECOND));
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "milk");
+    cluster.check_recovery();
 }
 
 /// The purged version stayed current, so its assistant could not be read.
