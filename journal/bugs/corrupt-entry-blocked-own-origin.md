@@ -8,6 +8,9 @@
 
 **Fix.** After 5 s in that state, the writer flushes its rows and restarts itself, which gives it a new origin.
 
-**Cost.** One restart. A segment with a corrupt key or member change causes none, because the new process would lack that change and refuse all writes.
+**Cost.** One restart.
+
+**Still open.** A segment with a corrupt key or member change causes no restart, because the new process would lack that change and refuse all writes. The case `is_key_corrupt` of the test reproduces the outage, and is expected to fail.
+A fix would log the change again from the key table before the restart, and let a start accept a corrupt entry that has an intact repeat. It was not attempted.
 
 **Test.** `test_corrupt_entry_of_running_origin_does_not_stop_created_keys` in `tools/regressions/test_damage_with_member_down.py`.

@@ -9,6 +9,7 @@
 **Fix.** A normal pass keeps the header of the greatest dead version while another segment has a lower one whole, so the rows decide for each memory. Concurrent updates are kept in any case. A lost write gets a record unless an intact write of a client supersedes it.
 
 **Limits.** A replica whose rows were derived from skips, as after a refill, keeps the old test, and can treat a previous version that has passed the retention as removed. During a purge, and before the first one after an upgrade, a repair can restore an older version if the previous one was already removed. The loss is reported in both cases.
+`test_repair_on_refilled_replica_keeps_intact_previous_version` reproduces the first case, and is expected to fail. A skip does not name its memory, so without its rows a replica can only risk an absent memory or an older version.
 
 **Cost.** Up to one header for each overwritten memory stays until a later pass.
 

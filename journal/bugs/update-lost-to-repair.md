@@ -8,6 +8,9 @@
 
 **Fix.** A member refuses updates of the memory from before it reports its versions until it holds a copy or the skip. An update that still arrives after the successor is merged into its generation. Waiting for such an update would deadlock, because it follows the skip in its origin, and the skip depends on the successor.
 
+An acceptance of the loss at first ended the checks for such updates, so one that arrived later stayed hidden. A reviewer, a model, suspected that, and a scenario reproduced it. The checks now go on, at the cost of one lookup for each loss after each flush.
+
 **Cost.** A declaration takes about 0.5 s longer. Reads miss a late update from its arrival until its merge, about 250 ms.
 
-**Test.** `test_update_during_repair_is_refused_or_survives` and `test_update_survives_while_its_holders_await_repairs` in `tools/regressions/test_loss_repair.py`.
+**Test.** `test_update_during_repair_is_refused_or_survives` and `test_update_survives_while_its_holders_await_repairs` in `tools/regressions/test_loss_repair.py`. The latter's case `is_immediate` shows the reads that miss the update, and is expected to fail.
+`an_update_behind_a_lost_entry_survives_an_early_acceptance` in the simulator.

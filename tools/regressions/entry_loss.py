@@ -21,11 +21,15 @@ def corrupt_entries(replicas, *texts):
 
 
 def corrupt_headers(replicas, text):
-    """Overwrites the 64 bytes before `text`, which makes the names of its entry illegible."""
+    """Makes the operation and the lengths illegible in the header before each `text`."""
     for replica in replicas:
         for path, offset in replica.find_in_log(text.encode()):
+            content = path.read_bytes()
+            # The cluster id follows the magic number of a file, and the checksum of an entry.
+            cluster_id = content[8:16]
+            start = content.rindex(cluster_id, 0, offset) + len(cluster_id)
             with path.open("r+b") as file:
-                os.pwrite(file.fileno(), b"\xff" * 64, offset - 64)
+                os.pwrite(file.fileno(), b"\xff" * 20, start)
 
 
 async def wait_for_loss(cluster):

@@ -165,8 +165,12 @@ async def test_corrupt_entry_does_not_keep_restarted_peer_out_of_service(
         assert await client.get_memory(restarted, "corrupt")
 
 
+CORRUPT_KEY = mark_known_issue("a restart would lose the corrupt key", is_deterministic=False)
+
+
+@pytest.mark.parametrize("is_key_corrupt", [False, pytest.param(True, marks=CORRUPT_KEY)])
 async def test_corrupt_entry_of_running_origin_does_not_stop_created_keys(
-    tmp_path, wait_for_promise
+    tmp_path, wait_for_promise, is_key_corrupt
 ):
     async with run_cluster(tmp_path) as cluster:
         holder, restarted, absent = cluster.replicas
@@ -176,11 +180,14 @@ async def test_corrupt_entry_of_running_origin_does_not_stop_created_keys(
         await restarted.kill()
         for text in ("replaced text", "corrupt text"):
             await root.put_memory(holder, "corrupt", text)
+        pattern = "corrupt text"
+        if is_key_corrupt:
+            pattern = (await root.create_api_key(holder, "read"))["id"]
         # After a rewrite of its log, `holder` has the entry only in its files.
         await cluster.compact_log(holder)
         await absent.kill()
         with holder.pause_process():
-            corrupt_entries([holder], "corrupt text")
+            corrupt_entries([holder], pattern)
         restarted.start()
         await cluster.wait_for_peer_state(restarted, holder, "ready")
 

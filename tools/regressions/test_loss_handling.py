@@ -7,10 +7,13 @@ import shutil
 from tools.regressions.entry_loss import (
     accept_losses,
     corrupt_entries,
+    corrupt_headers,
     create_backup,
     lose_unflushed_entry,
+    wait_for_loss,
 )
 from tools.regressions.failing_reads import build_read_fault_prefix
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, purge_replicas, run_cli, run_cluster
 
 
@@ -97,6 +100,23 @@ async def test_log_does_not_serve_memory_whose_delete_is_lost(tmp_path):
         assert (await client.send_once(replica, *request)).code == "repairing"
         await accept_losses(cluster, replica)
         assert (await client.send_until_ok(replica, *request))["entries"]
+
+
+@mark_known_issue("a loss without a name refuses no read", is_deterministic=False)
+async def test_memory_stays_unreadable_after_illegible_loss_of_its_delete(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, (writer, peer) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(peer, "card", "card number")
+        await client.delete_memory(writer, "card")
+        await cluster.wait_until_replicated()
+        await kill_replicas(cluster.replicas)
+        corrupt_headers(cluster.replicas, f"{writer.name}adacard")
+        for replica in cluster.replicas:
+            replica.start()
+        await wait_for_loss(cluster)
+        response = await client.send_once(writer, "GET", "memories/card")
+        with check_promise():
+            assert response.code != "ok"
 
 
 async def test_memory_returns_after_read_errors_in_all_segments(tmp_path, wait_for_promise):

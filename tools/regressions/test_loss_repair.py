@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 
+import pytest
+
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.tests.scenario import KIB, isolate_region
 from tools.regressions.entry_loss import (
@@ -14,7 +16,7 @@ from tools.regressions.entry_loss import (
     recover_lost_entries,
     wait_for_loss,
 )
-from tools.regressions.known_issues import check_promise
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import (
     ASSISTANT,
     ApiClient,
@@ -109,6 +111,25 @@ async def test_repair_keeps_intact_previous_version(tmp_path):
             assert not all(each.find_in_log(PREVIOUS_TEXT.encode()) for each in cluster.replicas)
 
 
+@mark_known_issue("a skip from a peer does not name its memory", is_deterministic=False)
+async def test_repair_on_refilled_replica_keeps_intact_previous_version(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=COMPACTING_TUNING) as cluster:
+        await put_two_versions(cluster)
+        await compact_unrelated_memory(cluster)
+        for replica in cluster.replicas:
+            await replica.kill()
+            await replica.delete_data()
+            replica.set_tuning({"history_retention_seconds": 3600})
+            replica.start()
+            await cluster.wait_until_replicated()
+            await cluster.wait_until_ready(replica)
+        is_stored = all(each.find_in_log(PREVIOUS_TEXT.encode()) for each in cluster.replicas)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        memory = await ApiClient(cluster).get_memory(cluster.replicas[0], "drink")
+        with check_promise():
+            assert memory or not is_stored
+
+
 async def test_repair_keeps_intact_concurrent_update(tmp_path):
     options = {"region_count": 2, "replicas_per_region": 2, "tuning": COMPACTING_TUNING}
     async with run_cluster(tmp_path, **options) as cluster:
@@ -138,7 +159,13 @@ async def test_update_during_repair_is_refused_or_survives(tmp_path):
         await check_patch_is_refused_or_survives(cluster, updater)
 
 
-async def test_update_survives_while_its_holders_await_repairs(tmp_path, wait_for_promise):
+LATE_MERGE = mark_known_issue("an update is merged only after its arrival", is_deterministic=False)
+
+
+@pytest.mark.parametrize("is_immediate", [False, pytest.param(True, marks=LATE_MERGE)])
+async def test_update_survives_while_its_holders_await_repairs(
+    tmp_path, wait_for_promise, is_immediate
+):
     async with run_cluster(tmp_path) as cluster:
         *holders, repairer = cluster.replicas
         client = ApiClient(cluster)
@@ -155,12 +182,18 @@ async def test_update_survives_while_its_holders_await_repairs(tmp_path, wait_fo
             await client.send_once(repairer, "POST", "/v1/audit")
         for replica in holders:
             replica.start()
-        await wait_for_loss(cluster)
+        if not is_immediate:
+            await wait_for_loss(cluster)
         await cluster.wait_for_status(
             repairer,
             "arrival of the update",
             lambda status: status["watermark"].get(receipt["origin"], 0) >= receipt["sequence"],
         )
+        if is_immediate:
+            memory = await client.get_memory(repairer, "drink")
+            with check_promise():
+                assert memory
+                assert memory["metadata"] == PATCH["metadata_patch"]
         await wait_for_promise(lambda: check_patch_survives(cluster))
 
 
