@@ -392,7 +392,9 @@ Each range has 20,000 seeds, and 10,000 with membership changes from 8,000,000 h
 | E1 forgot what a machine had held before its disk was replaced by an old copy. C5 demanded reports that had aged under another winner. S7 had no model of a recovered entry. | Checkers | |
 | An unreadable sector left an entry's only byte in it unchanged. Partial restores in several steps could cover a torn tail. | Simulator | |
 
-The cause of seed 8,503,299 was inferred and not traced: it passed after the change to unreadable sectors, but 8,708,270 has the same symptom.
+Seed 8,503,299 was a fault of the simulator, and is unrelated to 8,708,270, which has the same symptom. It was traced on a001039, where it passes but still has that state.
+An unreadable sector destroys entry 164 of `b1` on both replicas. On `a0`, entry 165 starts at file offset 3,583, so only its first byte is in that sector, and a debugger shows that this byte of its checksum is `0xaa`.
+The simulator used to fill such a sector with `0xaa`, so the checker counted an intact copy that no replica could read. The replicas were right to declare it lost.
 A review found four of these checker changes too wide, and one report that could name a lower write as the winner. All five were narrowed.
 
 **Open**
