@@ -7,6 +7,7 @@
 **Cause.** The scrub read only segments and runs, and a start took a corrupt `parents` file for an absent one.
 
 **Fix.** Each pass of the scrub verifies these files, and the worker that writes one replaces it. A start with a corrupt `parents` file derives it from the whole log. The checker no longer exempts `synced`.
+Two of 5,000 seeds then failed because a commit had overwritten a flipped byte with the same value, so the simulated disk now forgets a flip that is overwritten.
 The other files need nothing: `ages` and `ages-copy` are rewritten periodically, a quarantined file is corrupt by definition, and the markers are empty.
 
 **Cost.** That start reads the whole log.

@@ -18,6 +18,8 @@ pub struct Inode {
     pub failed_sync_count: u64,
     /// The wrong value of each byte in which a bit was flipped.
     flipped_bytes: BTreeMap<usize, u8>,
+    /// The flipped bytes that were written again in the cache. The new value can equal the wrong one.
+    overwritten_flips: BTreeSet<usize>,
     unreadable_sectors: BTreeSet<usize>,
 }
 
@@ -39,6 +41,7 @@ impl Inode {
         let range = offset..offset + bytes.len();
         self.cached.resize(self.cached.len().max(range.end), 0);
         self.cached[range.clone()].copy_from_slice(bytes);
+        self.overwritten_flips.extend(self.flipped_bytes.range(range.clone()).map(|flip| *flip.0));
         self.dirty_sectors.extend(self.list_sectors(range));
     }
 
@@ -127,9 +130,13 @@ impl Inode {
 
     fn write_back(&mut self, length: usize, mut is_written: impl FnMut() -> bool) {
         self.device.resize(length, 0);
+        let overwritten_flips = std::mem::take(&mut self.overwritten_flips);
         for sector in std::mem::take(&mut self.dirty_sectors) {
             if is_written() {
                 let bytes = self.locate_sector(sector, length.min(self.cached.len()));
+                for offset in overwritten_flips.range(bytes.clone()) {
+                    self.flipped_bytes.remove(offset);
+                }
                 self.device[bytes.clone()].copy_from_slice(&self.cached[bytes]);
             }
         }
