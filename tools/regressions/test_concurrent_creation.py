@@ -117,3 +117,45 @@ async def test_update_of_repeated_add_keeps_earliest_created_at(module_cluster):
         assert (await client.send_until_ok(replica, "POST", "/v1/audit"))["ok"]
     await client.patch_memory(second, memory["id"], {"text": "coffee"}, if_match=memory["etag"])
     assert (await client.get_memory(second, memory["id"]))["created_at"] == memory["created_at"]
+
+
+async def repeat_import(client, first, second):
+    """Returns the memory as each replica has it after its own attempt."""
+    memories = []
+    for replica in (first, second):
+        await wait_for_later_time(client.cluster, replica, first)
+        await import_memory(client, replica, text="tea")
+        memories.append(await client.get_memory(replica, "drink"))
+    return memories
+
+
+async def test_etag_of_each_attempt_of_import_covers_its_dates_and_allows_replacement(
+    module_cluster,
+):
+    client, (first, second, _) = ApiClient(module_cluster, "import"), module_cluster.replicas[::2]
+    async with partition_regions(module_cluster):
+        earlier, later = await repeat_import(client, first, second)
+    assert earlier["created_at"] < later["created_at"]
+    assert earlier["etag"] != later["etag"]
+    assert (await client.get_memory(second, "drink"))["etag"] == earlier["etag"]
+
+    # The second replacement names a state that the first one has replaced.
+    for text in ("coffee", "water"):
+        await import_memory(client, second, text=text, replaces=later["etag"])
+        memory = await client.get_memory(second, "drink")
+        assert (memory["text"], memory["created_at"]) == ("coffee", earlier["created_at"])
+
+
+@mark_known_issue("the revision of a replacing import does not cover its default date")
+async def test_attempts_of_replacing_import_with_one_etag_have_equal_dates(module_cluster):
+    client, (first, second, _) = ApiClient(module_cluster, "replace"), module_cluster.replicas[::2]
+    await import_memory(client, first)
+    etag, memories = (await client.get_memory(first, "drink"))["etag"], []
+    async with partition_regions(module_cluster):
+        for replica in (first, second):
+            await wait_for_later_time(module_cluster, replica, first)
+            await import_memory(client, replica, text="tea", replaces=etag)
+            memories.append(await client.get_memory(replica, "drink"))
+    earlier, later = memories
+    with check_promise():
+        assert earlier["etag"] != later["etag"] or earlier["updated_at"] == later["updated_at"]

@@ -118,7 +118,7 @@ impl<'a> Commit<'a> {
             };
             let has_opaque_key = entry.request().is_some() && self.write.key_timestamp.is_none();
             if entry.operation() == OperationKind::Add
-                && has_opaque_key
+                && (has_opaque_key || matches!(self.write.input.action, WriteAction::Import(_)))
                 && changes.created_at.is_none()
             {
                 record.fields.mark_attempt_date();

@@ -48,7 +48,7 @@ pub struct Values {
     metadata: String,
     created_at: DateTime,
     updated_at: DateTime,
-    /// Whether `created_at` is the default date of an add with an opaque key.
+    /// Whether `created_at` is the default date of an import, or of an add with an opaque key.
     has_attempt_date: bool,
 }
 

@@ -13,7 +13,9 @@ use recallstore_model::{
 use recallstore_storage::{Row, charge_memory};
 
 use super::late_put::list_kept_fields;
-use super::operation::{apply_update, build_fields, check_embedding_kind, list_written_fields};
+use super::operation::{
+    apply_update, build_fields, check_embedding_kind, list_written_fields, record_attempt_date,
+};
 use super::provenance::describe_update;
 use super::{PlanContext, Planner};
 use crate::error::Failure;
@@ -294,13 +296,7 @@ impl<'a> Planner<'a> {
             let root = (operation.kind == OperationKind::Put).then_some(revision);
             let mut fields = build_fields(operation, root, dimension);
             if operation.kind == OperationKind::Add && self.has_opaque_key() {
-                let dates = [
-                    (FieldId::CREATED_AT, fields.created_at),
-                    (FieldId::UPDATED_AT, fields.updated_at),
-                ];
-                let field = dates.iter().find_map(|(field, date)| date.is_none().then_some(*field));
-                let revision = Revision::for_attempt_date(FrameBuilder::COMMIT_DATE);
-                fields.revisions.record_write(field, revision);
+                record_attempt_date(&mut fields);
             }
             return Ok(Record {
                 fields,

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use recallstore_model::metadata::is_equal_metadata;
 use recallstore_model::{
     EmbeddingKind, EntityTag, EntryDraft, EntryHistory, FieldId, Fields, ImportOutcome,
-    OperationKind, Revision, Timestamp, WriterId,
+    OperationKind, Revision, Timestamp, WriterId, merge_entries,
 };
-use recallstore_storage::reduce_memory_charge;
+use recallstore_storage::{Row, StorageResult, reduce_memory_charge};
 
-use super::Planner;
 use super::batch::Target;
-use super::operation::build_fields;
+use super::operation::{build_fields, record_attempt_date};
+use super::{PlanContext, Planner};
 use crate::MemoryInput;
 use crate::error::Failure;
 use crate::stored_memory::{StoredMemory, count_work_bytes};
@@ -31,15 +31,16 @@ impl Planner<'_> {
                 continue;
             }
             self.reserve_work(operation.count_content_bytes())?;
-            // Imports of equal content are one version, with one ETag.
+            // Imports of equal content are one version. Only their default dates differ.
             let writer = WriterId::new(&operation.compute_fingerprint(0, true).to_le_bytes(), 0);
             let root = Revision { timestamp: Timestamp(0), writer };
-            let fields = build_fields(operation, Some(root), self.context.config.dimension);
+            let mut fields = build_fields(operation, Some(root), self.context.config.dimension);
             let stored = self.find_memory(id)?;
             self.draft.read_keys.push(stored.key);
             let outcome = if let Some(earlier) = created.get(id) {
                 compare_fields(earlier, &fields)
             } else if stored.heads.is_empty() {
+                record_attempt_date(&mut fields);
                 let (operation, assistant, content) =
                     (OperationKind::Add, self.assistant, fields.as_content());
                 let history =
@@ -83,9 +84,9 @@ impl Planner<'_> {
         let target = Target { memory: stored, sources };
         let mut base = target.to_record().expect("a live memory has a source");
         let outcome = compare_fields(&base.fields, fields);
-        let is_replaceable = replaces == base.entity_tag
-            && is_written_by_imports(&base.fields)
-            && !self.draft.written_keys.contains(&target.memory.key);
+        let is_replaceable = is_written_by_imports(&base.fields)
+            && !self.draft.written_keys.contains(&target.memory.key)
+            && (replaces == base.entity_tag || self.is_tag_of_other_attempt(&target, replaces)?);
         let has_same_dates = [
             (fields.created_at, base.fields.created_at),
             (fields.updated_at, base.fields.updated_at),
@@ -108,6 +109,26 @@ impl Planner<'_> {
         self.draft.timing.record_held_version(target.memory.get_timestamp());
         self.push_record(OperationKind::Update, id, Some(&target.memory), &record);
         Ok(ImportOutcome::Replaced)
+    }
+
+    /// Whether `tag` names the state of `target` with the default date of another import of it.
+    /// Such a tag changes when an earlier attempt arrives, which is no reason to keep that state.
+    fn is_tag_of_other_attempt(
+        &self,
+        target: &Target<'_>,
+        tag: Option<EntityTag>,
+    ) -> StorageResult<bool> {
+        let PlanContext { snapshot, mode, .. } = self.context;
+        let Some(tag) = tag else { return Ok(false) };
+        let is_import = |row: &Row| !row.version.is_update() && snapshot.has_entry(row);
+        for row in snapshot.rows().select_rows(target.memory.key, is_import, usize::MAX, mode)? {
+            let date = snapshot.read_row_entry(&row, mode)?.as_entry().created_at();
+            let sources = target.sources.iter().map(|each| each.clone().with_attempt_date(date));
+            if merge_entries(sources.collect()).as_entry().entity_tag() == tag {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

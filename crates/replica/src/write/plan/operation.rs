@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use recallstore_model::limits::{MAX_MERGED_PATCHED_KEYS, MAX_PATCHED_KEYS, check_range};
 use recallstore_model::metadata::{apply_patch, check_metadata_growth, list_keys};
-use recallstore_model::{EmbeddingKind, ErrorCode, FieldId, Fields, Revision, StoreError};
+use recallstore_model::{
+    EmbeddingKind, ErrorCode, FieldId, Fields, FrameBuilder, Revision, StoreError,
+};
 use recallstore_vector::embed_text;
 
 use crate::EmbeddingInput;
@@ -18,6 +20,14 @@ pub(super) fn build_fields(
 ) -> Fields<'_> {
     let revisions = root.map(|revision| (FieldId::ROOT, revision)).into_iter().collect();
     replace_values(operation, Fields { revisions, ..Fields::default() }, dimension)
+}
+
+/// Makes the ETag cover the default dates of an add whose attempts have different timestamps.
+pub(super) fn record_attempt_date(fields: &mut Fields<'_>) {
+    let dates =
+        [(FieldId::CREATED_AT, fields.created_at), (FieldId::UPDATED_AT, fields.updated_at)];
+    let field = dates.iter().find_map(|(field, date)| date.is_none().then_some(*field));
+    fields.revisions.record_write(field, Revision::for_attempt_date(FrameBuilder::COMMIT_DATE));
 }
 
 /// Returns the fields that an update names, sorted.
