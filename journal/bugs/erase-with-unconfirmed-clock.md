@@ -11,6 +11,8 @@ Refusing only with `clock_behind` was rejected, because a fast or slightly slow 
 
 **Remains.** The region's puts and deletes have its time: it must take them, and cannot tell a wrong clock from a downtime. A client can also date an erase by that time and send it to another region.
 That region refuses a fast time, and a slow one only with `Recall-First-Attempt`.
+A header that marks an unconfirmed `Recall-Time` was examined, and not built. It cannot protect a key from `create_idempotency_key`, which that region must supply for its puts (W4).
+It could protect the hedge of a client's own erase. Both clients would need a second estimate of the time, and an unconfirmed replica would have to stop suggesting its time in `invalid_timestamp`.
 
 **Cost.** A region that restarts as a whole while two other members are unreachable takes no erases, even with correct clocks.
 
