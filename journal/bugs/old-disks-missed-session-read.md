@@ -13,4 +13,4 @@ The first test sometimes passed, because it took its token as soon as a trace li
 
 **Cost.** About 30 characters in the token of a session that has read a memory.
 
-**Test.** `an_update_on_reverted_disks_waits_for_the_newest_version_that_its_session_read` in the simulator. `test_update_on_old_disks_supersedes_version_that_its_session_read` has both cases, and the second is expected to fail.
+**Test.** `an_update_on_reverted_disks_waits_for_the_newest_version_that_its_session_read` in the simulator, and `test_update_on_old_disks_survives_version_that_its_session_has_read`. `test_update_on_old_disks_supersedes_version_that_its_session_read` has both cases, and the second is expected to fail.

@@ -46,7 +46,6 @@ async def test_write_that_was_read_survives_loss_of_one_disk(tmp_path):
             assert memory or not was_read
 
 
-@mark_known_issue("a token omits the reads that all members held", is_deterministic=False)
 async def test_update_on_old_disks_survives_version_that_its_session_has_read(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, region, writer = ApiClient(cluster), cluster.get_region("r1"), cluster.replicas[2]
