@@ -10,7 +10,7 @@
 
 **Undone.** A scan of a prefix first recorded its whole watermark, because it skips an erased assistant after a compaction. Another tenant's unreplicated write then blocked the session's updates. The scan now also visits each empty assistant that has a record which some member may lack. While a member is down, that costs one read for each assistant that was emptied since.
 
-**A put that dropped its session's embedding.** Only a replica that holds a client embedding can refuse a put without one. A token now lists hashes of the last 16 memories to which its session gave one, in up to 90 characters, and such a put of one of them waits for the session's writes.
+**A put that dropped its session's embedding.** Only a replica that holds a client embedding can refuse a put without one. A token now lists hashes of the last 16 memories to which its session gave one, in up to 130 characters, and such a put of one of them waits for the session's writes. A tester found that the erase of another assistant emptied this list, so each item now has a hash of its assistant.
 A flag or a Bloom filter would cover all memories, but a cut-off region would then refuse the valid puts of every session that writes both kinds (W4). The Rust client can drop the list of a concurrent request, and a replica of 0.3.0 drops any.
 
 **Open, and unavoidable in general.** While region B is cut off, let a session put any subset of n ids with embeddings in region A, and the others without.

@@ -98,6 +98,23 @@ async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_
         assert response.code == "embedding_mismatch"
 
 
+async def test_erase_ends_the_wait_for_client_embeddings_of_only_its_assistant(tmp_path):
+    body = {"text": "first", "embedding": [1.0] * DIMENSION}
+    request = "PUT", "memories/m", {"text": "second"}
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        local, _, remote, _ = cluster.replicas
+        clients, token = [ApiClient(cluster, name) for name in ("erased", "kept")], None
+        with isolate_region(cluster, "r2"):
+            for client in clients:
+                receipt = await client.commit_write(local, "PUT", "memories/m", body, token=token)
+                token = receipt["token"]
+            token = (await clients[0].erase_assistant(local, token=token))["token"]
+            codes = [
+                await send_until_ready(each, remote, *request, token=token) for each in clients
+            ]
+        assert codes == ["ok", "behind_token"]
+
+
 async def test_cut_off_region_takes_valid_puts_of_a_session_with_client_embeddings(tmp_path):
     put = {"op": "put", "text": "first", "embedding": [1.0] * DIMENSION}
     memory_ids = ["deleted", "recreated", "replaced"]

@@ -8,10 +8,11 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{EmbeddingKind, Entry, OperationKind};
 
-/// These take about 90 characters of a token.
+/// These take about 130 characters of a token.
 const MAX_MEMORY_COUNT: usize = 16;
 
-type MemoryHash = [u8; 4];
+/// The hashes of the assistant and of the id.
+type MemoryHash = ([u8; 2], [u8; 4]);
 
 /// Oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,7 +30,7 @@ impl RecentEmbeddings {
     pub fn record_entry(&mut self, entry: Entry<'_>) {
         let hash = hash_memory(entry.assistant(), entry.id());
         if entry.operation() == OperationKind::Erase {
-            self.0.clear();
+            self.0.retain(|other| other.0 != hash.0);
         } else if entry.embedding_kind() == EmbeddingKind::Client {
             self.insert_hash(hash);
         } else {
@@ -49,5 +50,7 @@ impl RecentEmbeddings {
 }
 
 fn hash_memory(assistant: &str, id: &str) -> MemoryHash {
-    (xxh3_64_with_seed(id.as_bytes(), xxh3_64(assistant.as_bytes())) as u32).to_le_bytes()
+    let assistant_hash = xxh3_64(assistant.as_bytes());
+    let id_hash = xxh3_64_with_seed(id.as_bytes(), assistant_hash);
+    ((assistant_hash as u16).to_le_bytes(), (id_hash as u32).to_le_bytes())
 }
