@@ -63,3 +63,21 @@ async def test_erase_removes_the_import_of_its_session_or_is_refused(tmp_path):
         ids = await client.list_ids(replica)
         with check_promise():
             assert erase.code == "invalid_timestamp" or ids == []
+
+
+@mark_known_issue("A replica refuses an erased put that would hide an import.")
+async def test_retry_of_stored_put_is_accepted_after_an_erase_and_an_import(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        request = "PUT", "memories/m", {"text": "put"}
+        async with partition_regions(cluster):
+            key = await client.create_timestamped_key(local)
+            await client.commit_write(local, *request, idempotency_key=key)
+            await wait_for_later_time(cluster, remote, local)
+            await client.erase_assistant(remote)
+            body = {"memories": [{"id": "m", "text": "imported"}]}
+            await client.commit_write(remote, "POST", "import", body)
+            retry = await client.send_until_final(remote, *request, idempotency_key=key)
+        assert (await client.commit_write(remote, *request, idempotency_key=key))["replayed"]
+        with check_promise():
+            assert retry.code == "ok"
