@@ -6,7 +6,8 @@ from datetime import datetime
 
 import pytest
 
-from tools.regressions.support import DIMENSION, ApiClient, run_cli
+from tools.regressions.partitions import partition_regions
+from tools.regressions.support import DIMENSION, ApiClient, run_cli, run_cluster
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -58,6 +59,22 @@ async def test_line_keeps_the_id_that_release_0_3_0_derived(module_cluster, impo
     await client.erase_assistant(replica)
     await import_records(*records, must_succeed=False)
     assert await client.list_ids(replica) == []
+
+
+async def test_cut_off_region_does_not_duplicate_a_line_of_release_0_3_0(tmp_path):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        local, _, *remote_replicas = cluster.replicas
+        record = {"assistant": "legacy", "text": "tea", "metadata": {"rank": 1.0}}
+        async with partition_regions(cluster):
+            line = json.dumps(record | {"id": LEGACY_IDS[0]})
+            (
+                await run_cli(cluster, remote_replicas[0], "import", "-", stdin=line)
+            ).check_returncode()
+            for replica in remote_replicas:
+                await cluster.wait_until_unreachable(local, replica)
+            result = await run_cli(cluster, local, "import", "-", stdin=json.dumps(record))
+        assert "unreached members" in result.stderr
+        assert await ApiClient(cluster, "legacy").list_ids(local) == LEGACY_IDS[:1]
 
 
 async def test_last_line_of_an_id_sets_the_dates(import_records):

@@ -5,14 +5,16 @@
 
 use std::io;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use recallstore_client::Session;
+use recallstore_client::api::ListRequest;
 use recallstore_model::hash_parts;
 
 use super::TEMPORARY_FILE_ERROR;
 use super::disk_map::DiskMap;
 use super::parser::{ContentHash, Line};
+use crate::output::join_values;
 
 /// Concurrent lookups of legacy ids. Each needs a socket.
 const MAX_LOOKUP_COUNT: usize = 16;
@@ -41,22 +43,41 @@ impl IdGenerator {
                 candidates.push((line, self.generate_id(hash).context(TEMPORARY_FILE_ERROR)?));
             }
         }
-        let candidates = stream::iter(candidates).map(anyhow::Ok);
-        candidates
+        let lookups = stream::iter(&mut candidates).map(anyhow::Ok);
+        lookups
             .try_for_each_concurrent(MAX_LOOKUP_COUNT, |(line, id)| async move {
                 // Unlike a get, a trace finds deleted and erased ids too.
-                let trace = session.trace_memory(&line.record.assistant, &id).await;
+                let trace = session.trace_memory(&line.record.assistant, id).await;
                 let trace = trace
                     .with_context(|| format!("line {}: cannot look up id {id}", line.number))?;
-                line.record.id = trace.is_some().then_some(id);
+                line.record.id = trace.is_some().then(|| id.clone());
                 anyhow::Ok(())
             })
-            .await
+            .await?;
+        match candidates.iter().find(|(line, _)| line.record.id.is_none()) {
+            Some((line, _)) => check_absence_is_known(session, line).await,
+            None => Ok(()),
+        }
     }
 
     fn increment_count(&mut self, content_hash: ContentHash) -> io::Result<u64> {
         Ok(self.counts.update_value(content_hash, |count| count + 1)? + 1)
     }
+}
+
+/// Fails if both copies of an earlier import of `line` can be on members that are out of contact.
+async fn check_absence_is_known(session: &Session, line: &Line) -> Result<()> {
+    let request = ListRequest { limit: Some(1), ..ListRequest::default() };
+    let response = session.list_memories(&line.record.assistant, &request).await?;
+    let unreached = &response.read.unreached_replicas;
+    ensure!(
+        unreached.len() < 2,
+        "line {} has no id and a number such as 1.0, so only the unreached members {} can tell \
+         whether a release before 0.4.0 has imported it; repeat the import when they are back",
+        line.number,
+        join_values(unreached)
+    );
+    Ok(())
 }
 
 #[cfg(test)]
