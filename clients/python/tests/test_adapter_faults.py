@@ -4,6 +4,7 @@ import asyncio
 import copy
 import dataclasses
 import itertools
+import json
 import threading
 
 import pytest
@@ -17,7 +18,7 @@ from clients.python.tests.interception import build_refusal, intercept_attempts,
 from clients.python.tests.local_cluster import DIMENSION
 from clients.python.tests.test_mem0 import VECTOR, install_scripted_models
 from recallstore import Client, Prefix, RefusedError
-from recallstore._steps import NoResponse
+from recallstore._steps import NoResponse, Response
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, register_provider
@@ -198,6 +199,27 @@ def test_mem0_add_raises_if_it_stores_only_some_memories(client, mem0_config, me
         resolve_result(memory.add("Tea in Oslo", user_id="ada"))
     ((record,),) = memory.vector_store.list()
     assert f"stored the memories {[record.id]}" in str(raised.value)
+
+
+@pytest.mark.parametrize(("method", "arguments"), [("add", ["Tea in Oslo"]), ("delete_all", [])])
+async def test_mem0_passes_on_the_only_report_of_a_lost_write(
+    client, mem0_config, method, arguments
+):
+    def report_loss_once(send_attempt, attempt):
+        if has_reported.is_set() or b"locators" not in attempt.target:
+            return send_attempt(attempt)
+        has_reported.set()
+        error = {"code": "session_write_lost", "message": "injected loss", "outcome": "refused"}
+        body = {"error": error | {"retryable": False}, "token": client.token.split(",")[-1]}
+        return Response(410, [], json.dumps(body).encode())
+
+    memory, has_reported = AsyncMemory.from_config(mem0_config), threading.Event()
+    await memory.add("coffee", user_id="ada", infer=False)
+    with (
+        intercept_attempts(client, report_loss_once),
+        pytest.raises(recallstore.RecallstoreError, match="injected loss"),
+    ):
+        await getattr(memory, method)(*arguments, user_id="ada")
 
 
 @pytest.mark.parametrize("is_response_lost", [False, True])

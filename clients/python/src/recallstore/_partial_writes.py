@@ -1,42 +1,73 @@
-"""Keeps a call with several requests from reporting that it wrote nothing, if it did."""
+"""Keeps a call with several requests from hiding the outcome of one of them."""
 
 import contextlib
 from collections.abc import Iterator
 from contextvars import ContextVar
 from dataclasses import dataclass
+from typing import NoReturn
 
-from recallstore._errors import PartialWriteError, RefusedError
+from recallstore._errors import PartialWriteError, RefusedError, SessionWriteLostError
 
 
 @dataclass
-class WriteCounts:
-    acknowledged: int = 0
-    unknown: int = 0
+class CallOutcomes:
+    acknowledged_count: int = 0
+    unknown_count: int = 0
+    lost_write_error: SessionWriteLostError | None = None
+
+    def raise_refusal(self, error: Exception) -> NoReturn:
+        """Raises `error`, which means that nothing was written, only if that is true."""
+        if not (self.acknowledged_count or self.unknown_count):
+            raise error
+        unknown = f" and {self.unknown_count} had an unknown outcome" if self.unknown_count else ""
+        raise PartialWriteError(
+            f"the call failed after {self.acknowledged_count} of its writes had succeeded"
+            f"{unknown}: {error}"
+        ) from error
 
 
-active_counts: ContextVar[tuple[WriteCounts, ...]] = ContextVar("active_counts", default=())
-"""Those of the enclosing calls. They are mutable, because a thread gets a copy of the context."""
+active_calls: ContextVar[tuple[CallOutcomes, ...]] = ContextVar("active_calls", default=())
+"""The enclosing calls. They are mutable, because a thread gets a copy of the context."""
 
 
 def record_write(*, is_acknowledged: bool) -> None:
-    for counts in active_counts.get():
-        counts.acknowledged += is_acknowledged
-        counts.unknown += not is_acknowledged
+    for outcomes in active_calls.get():
+        outcomes.acknowledged_count += is_acknowledged
+        outcomes.unknown_count += not is_acknowledged
+
+
+def record_lost_write(error: SessionWriteLostError) -> None:
+    for outcomes in active_calls.get():
+        outcomes.lost_write_error = error
+
+
+@contextlib.contextmanager
+def collect_outcomes() -> Iterator[CallOutcomes]:
+    outcomes = CallOutcomes()
+    context_token = active_calls.set((*active_calls.get(), outcomes))
+    try:
+        yield outcomes
+    finally:
+        active_calls.reset(context_token)
 
 
 @contextlib.contextmanager
 def report_partial_writes() -> Iterator[None]:
-    counts = WriteCounts()
-    context_token = active_counts.set((*active_counts.get(), counts))
-    try:
-        yield
-    except (RefusedError, ValueError, TypeError) as error:
-        if counts.acknowledged or counts.unknown:
-            unknown = f" and {counts.unknown} had an unknown outcome" if counts.unknown else ""
-            raise PartialWriteError(
-                f"the call failed after {counts.acknowledged} of its writes had succeeded"
-                f"{unknown}: {error}"
-            ) from error
-        raise
-    finally:
-        active_counts.reset(context_token)
+    with collect_outcomes() as outcomes:
+        try:
+            yield
+        except (RefusedError, ValueError, TypeError) as error:
+            outcomes.raise_refusal(error)
+
+
+@contextlib.contextmanager
+def report_lost_write(*args: object, **kwargs: object) -> Iterator[None]:
+    """Raises the session's only report of a lost write, also if the enclosed code has caught it."""
+    with collect_outcomes() as outcomes:
+        try:
+            yield
+        except Exception:
+            if outcomes.lost_write_error is None:
+                raise
+        if outcomes.lost_write_error:
+            outcomes.raise_refusal(outcomes.lost_write_error)

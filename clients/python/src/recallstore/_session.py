@@ -36,7 +36,7 @@ from recallstore._inputs import (
     encode_header,
 )
 from recallstore._limits import MAX_K
-from recallstore._partial_writes import record_write
+from recallstore._partial_writes import record_lost_write, record_write
 from recallstore._request import CLUSTER_REQUEST, Answer, Request
 from recallstore._responses import (
     AssistantPage,
@@ -475,7 +475,9 @@ class Session:
         assert envelope.token is not None
         self.token.merge_response(sent_parts, envelope.token.encode())
         if envelope.error and envelope.error.code == "session_write_lost":
-            raise SessionWriteLostError(envelope.error.message, envelope.error.code)
+            loss = SessionWriteLostError(envelope.error.message, envelope.error.code)
+            record_lost_write(loss)
+            raise loss
         return envelope, body
 
 

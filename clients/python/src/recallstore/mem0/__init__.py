@@ -13,6 +13,7 @@ from pydantic import BaseModel, ConfigDict, Field, model_validator
 
 from recallstore import Client
 from recallstore._cancellation import propagate_cancellation
+from recallstore._partial_writes import report_lost_write
 from recallstore.mem0._bulk_deletes import report_incomplete_delete
 from recallstore.mem0._failed_inserts import report_failed_inserts
 from recallstore.mem0._payloads import record_requested_keys
@@ -86,6 +87,9 @@ def wrap_write_methods() -> None:
     wrap_method("add", report_failed_inserts)
     wrap_method("update", record_requested_keys)
     wrap_method("delete_all", report_incomplete_delete)
+    # These methods catch the errors of some requests.
+    for name in ("add", "search", "update", "delete", "delete_all"):
+        wrap_method(name, report_lost_write)
     # `AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation.
     for name in ASYNC_WRITE_METHODS:
         setattr(AsyncMemory, name, propagate_cancellation(getattr(AsyncMemory, name)))
