@@ -96,8 +96,9 @@ impl CopySearches {
             }
             replica.apply_member_changes(core);
             let mut links = core.replicator.list_links();
+            // Only a leaving replica can repair its own removal, which starting peers wait for.
             if core.replicator.is_in_contact_with_all_remaining(&pending_removals)
-                && !replica.is_leaving()
+                && (!replica.is_leaving() || origin == replica.config.origin)
                 && links.iter().all(|link| search.refusals.contains(link))
             {
                 if now < self.started_at + UNKNOWN_MEMBER_TIMEOUT

@@ -117,6 +117,29 @@ fn a_drain_is_refused_while_too_few_others_hold_the_entries() {
     cluster.check_recovery();
 }
 
+/// A leaving replica repaired nothing, so a starting peer waited for that entry forever.
+#[test]
+fn a_drained_replica_writes_its_corrupt_removal_again() {
+    let mut parameters = Parameters::for_script(&[4]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.starve_worker(3, Worker::Ship, 4 * SECOND);
+    assert_eq!(execute_request(&mut cluster, Drain, 3, 0), Err(ReplicationTimeout));
+    let removal_offset = 400;
+    cluster.flip_bit(3, Directory::Log, 0, removal_offset);
+    cluster.crash_process(2, Crash::Kill);
+    cluster.start_process(2);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(get_count("writing a key or member change again that has no intact copy"), 1);
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "tea");
+    execute_request(&mut cluster, Drain, 3, 0).unwrap();
+    cluster.retire_node(3);
+    cluster.check_recovery();
+}
+
 #[test]
 fn a_drain_keeps_entries_in_two_regions() {
     let mut cluster = Simulation::start_cluster(&[1, 2, 1]);
