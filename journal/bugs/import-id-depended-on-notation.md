@@ -1,10 +1,9 @@
-# An import duplicated a line after `1.0` was rewritten as `1`
+# An import duplicates a line after `1.0` was rewritten as `1`
 
 - **Found by:** An independent tester, which is a model, on release 0.3.0.
-- **Symptom:** A file without ids was imported, passed through a tool that rewrites whole numbers, and imported again. Its lines with such a number were stored twice.
-- **Cause:** The derived id hashed the notation of a number, and a replica compared it too.
-- **Fix:** `normalize_metadata` writes a whole number below 2^53 as an integer. If that changes a line's hash, the command first traces the id that older releases derived, and keeps it if it was ever written.
-- **Failed attempt:** At first, one replica's 404 counted as never written, so an independent tester duplicated an unchanged line of 0.3.0 in a partition. The import now stops if two members are unreached, because an acknowledged write has two copies.
-- **Cost:** One more request for each line that has no id and such a number, and that refusal. The metadata of a line without an id is parsed three times.
-- **Limit:** A rewritten line does not show which of its integers were floats, so it cannot find the id that an older release derived. An older release cannot find the new ids. A connected replica can still lack what an older release has just imported. The changelog has the upgrade step.
-- **Test:** The first three tests of `tools/regressions/test_import_lines.py`.
+- **Symptom:** A file without ids is imported, passed through a tool that rewrites whole numbers, and imported again. Its lines with such a number are stored twice.
+- **Cause:** The derived id hashes the notation of a number.
+- **First failed attempt:** The id hashed `1.0` as `1`, unless a trace found the id that 0.3.0 had derived. A cut-off replica's 404 then duplicated an unchanged line, or returned an erased one.
+- **Second failed attempt:** The import also stopped if two members were unreached. That refused new files in a cut-off region, and the duplicate remained until a replica had noticed the partition. An independent tester showed both, and both were undone.
+- **Open:** Without a read, an id is a function of its line. Release 0.3.0 stored different ids for the two notations, so no such function gives both lines one id and also keeps the id of each unchanged line.
+- **Test:** `test_line_with_rewritten_number_is_not_duplicated` in `tools/regressions/test_import_lines.py`, which is expected to fail. The next test pins the ids of 0.3.0.

@@ -100,10 +100,8 @@ pub fn normalize_metadata(json: &str) -> String {
     normalize_json(if json.is_empty() { "{}" } else { json.trim() })
 }
 
-/// Keeps the text of integers, because a `Value` rounds those beyond 64 bits. Writes `1.0` as `1`,
-/// as many tools do. Derived ids depend on the values of the result, so they are part of the format.
+/// Keeps the text of integers, because a `Value` rounds those beyond 64 bits.
 fn normalize_json(json: &str) -> String {
-    const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
     match json.bytes().next() {
         Some(b'{') => {
             let members: BTreeMap<String, String> = (split_members(json).into_iter())
@@ -116,16 +114,11 @@ fn normalize_json(json: &str) -> String {
             let elements = elements.into_iter().map(|element| normalize_json(element.get()));
             format!("[{}]", Vec::from_iter(elements).join(","))
         }
-        _ if json != "-0" && json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()) => {
-            json.to_owned()
-        }
+        _ if json.bytes().all(|byte| byte == b'-' || byte.is_ascii_digit()) => json.to_owned(),
         _ => match json.parse::<Value>() {
-            Ok(value) => match value.as_f64() {
-                Some(number) if number.fract() == 0.0 && number.abs() < MAX_EXACT_INTEGER => {
-                    (number as i64).to_string()
-                }
-                _ => value.to_string(),
-            },
+            // A negative zero equals zero.
+            Ok(value) if value.as_f64() == Some(0.0) => "0.0".to_owned(),
+            Ok(value) => value.to_string(),
             Err(_) => json.to_owned(),
         },
     }
@@ -232,7 +225,6 @@ mod tests {
         let reencoded = r#" {"b": 1.5, "a": [{"id": 123456789012345678901234567890 }, "\u00e9"]}"#;
         assert!(is_equal_metadata(stored, reencoded));
         assert!(is_equal_metadata("", "{ }"));
-        assert!(is_equal_metadata(r#"{"a":[1.0,-2e3,-0.0]}"#, r#"{"a":[1,-2000,-0]}"#));
         for (old, new) in [("890}", "891}"), ("é", "e"), (r#","é""#, ""), ("b", "c"), (".5", ".6")]
         {
             assert!(!is_equal_metadata(stored, &stored.replace(old, new)), "{old} to {new}");

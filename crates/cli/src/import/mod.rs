@@ -199,8 +199,7 @@ impl Importer {
                 }
                 chunk = chunks.next(), if input_result.is_none() && self.scheduler.has_capacity() => {
                     input_result = match chunk {
-                        Some(Ok(chunk)) => self.queue_chunk(&writer.session, chunk).await.err().map(Err),
-                        Some(Err(error)) => Some(Err(error)),
+                        Some(chunk) => chunk.and_then(|chunk| self.queue_chunk(chunk)).err().map(Err),
                         None => Some(Ok(())),
                     };
                 }
@@ -212,13 +211,11 @@ impl Importer {
         writer.write_deferred_lines().await
     }
 
-    async fn queue_chunk(&mut self, session: &Session, chunk: ParsedChunk) -> Result<()> {
-        let (byte_count, mut lines) = chunk;
-        self.ids.assign_legacy_ids(session, lines.iter_mut().flatten()).await?;
+    fn queue_chunk(&mut self, (byte_count, lines): ParsedChunk) -> Result<()> {
         for line in lines {
             match line {
-                Ok(Line { number, mut record, content_hash, .. }) => {
-                    if let (None, Some(content_hash)) = (&record.id, content_hash) {
+                Ok(Line { number, mut record, content_hash }) => {
+                    if let Some(content_hash) = content_hash {
                         let id = self.ids.generate_id(content_hash);
                         record.id = Some(id.context(TEMPORARY_FILE_ERROR)?);
                     }

@@ -9,7 +9,7 @@ use recallstore_model::limits::{
     MAX_METADATA_BYTES, MAX_TEXT_BYTES, check_assistant, check_embedding, check_range,
     check_written_id,
 };
-use recallstore_model::metadata::{normalize_metadata, validate_merged_metadata};
+use recallstore_model::metadata::validate_merged_metadata;
 use recallstore_model::{StoreError, hash_parts};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -26,8 +26,6 @@ pub struct Line {
     pub record: MemoryRecord,
     /// Present if the record has no id.
     pub content_hash: Option<ContentHash>,
-    /// The hash from which releases before 0.4.0 derived the id, if that is another one.
-    pub legacy_hash: Option<ContentHash>,
 }
 
 /// Returns one result for each line that is not blank.
@@ -71,16 +69,8 @@ fn parse_line(number: u64, bytes: &[u8], dimension: usize) -> Result<Line, Store
         // The scheduler's memory limit does not count spare capacity.
         embedding.0.shrink_to_fit();
     }
-    let (content_hash, legacy_hash) = if record.id.is_none() {
-        let json = record.metadata.as_ref().map_or("{}", |json| json.get());
-        let [metadata, legacy] =
-            [normalize_metadata(json).as_str(), json].map(encode_hashed_metadata);
-        let legacy_hash = (legacy != metadata).then(|| hash_content(&record, &legacy));
-        (Some(hash_content(&record, &metadata)), legacy_hash)
-    } else {
-        (None, None)
-    };
-    Ok(Line { number, record, content_hash, legacy_hash })
+    let content_hash = record.id.is_none().then(|| hash_content(&record));
+    Ok(Line { number, record, content_hash })
 }
 
 /// Replaces each `\uXXXX` from U+007F on with its character. An export adds such escapes, with
@@ -121,21 +111,17 @@ fn list_long_integers(json: &str, path: &str) -> Vec<String> {
         .collect()
 }
 
-/// Ignores spacing and key order, which tools change when they rewrite a file. Ids derive from the
-/// result, so this function is part of the format.
-fn encode_hashed_metadata(json: &str) -> String {
-    json.parse().map_or_else(
+/// Ignores spacing, key order and the embedding's encoding, which tools change when they rewrite a
+/// file. Ids derive from the result, so this function is part of the format.
+fn hash_content(record: &MemoryRecord) -> ContentHash {
+    let json = record.metadata.as_ref().map_or("{}", |json| json.get());
+    let metadata = json.parse().map_or_else(
         |_| json.to_owned(),
         |mut value: Value| {
             value.sort_all_objects();
             value.to_string() + &list_long_integers(json, "").concat()
         },
-    )
-}
-
-/// Ignores the embedding's encoding. Ids derive from the result, so this function is part of the
-/// format. `metadata` is a result of [`encode_hashed_metadata`].
-fn hash_content(record: &MemoryRecord, metadata: &str) -> ContentHash {
+    );
     let embedding: &[u8] = match &record.embedding {
         Some(Some(embedding)) => bytemuck::cast_slice(&embedding.0),
         Some(None) => &[],
@@ -144,7 +130,7 @@ fn hash_content(record: &MemoryRecord, metadata: &str) -> ContentHash {
     let [created_at, updated_at] = [&record.created_at, &record.updated_at]
         .map(|date| date.as_ref().map_or(&[][..], bytemuck::bytes_of));
     let [assistant, text, metadata] =
-        [record.assistant.as_str(), record.text.as_str(), metadata].map(str::as_bytes);
+        [&record.assistant, &record.text, &metadata].map(String::as_bytes);
     hash_parts(&[assistant, text, metadata, embedding, created_at, updated_at])
 }
 
@@ -156,7 +142,7 @@ mod tests {
     fn the_content_hash_covers_every_digit_of_an_integer() {
         let hash_metadata = |json: &str| {
             let line = format!(r#"{{"assistant": "a", "text": "", "metadata": {json}}}"#);
-            parse_line(1, line.as_bytes(), 4).unwrap().content_hash
+            hash_content(&serde_json::from_str(&line).unwrap())
         };
         let hash = hash_metadata(r#"{"a":[123456789012345678901234567890],"b":1}"#);
         assert_eq!(hash, hash_metadata(r#"{"b": 1, "a": [ 123456789012345678901234567890 ]}"#));
