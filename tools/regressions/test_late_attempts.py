@@ -65,7 +65,6 @@ async def test_erase_removes_the_import_of_its_session_or_is_refused(tmp_path):
             assert erase.code == "invalid_timestamp" or ids == []
 
 
-@mark_known_issue("A replica refuses an erased put that would hide an import.")
 async def test_retry_of_stored_put_is_accepted_after_an_erase_and_an_import(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
@@ -79,5 +78,18 @@ async def test_retry_of_stored_put_is_accepted_after_an_erase_and_an_import(tmp_
             await client.commit_write(remote, "POST", "import", body)
             retry = await client.send_until_final(remote, *request, idempotency_key=key)
         assert (await client.commit_write(remote, *request, idempotency_key=key))["replayed"]
+        assert retry.code == "ok"
+
+
+@mark_known_issue("The generation of an erased put wins over a later import.")
+async def test_erased_put_hides_no_later_import(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        key = await client.create_timestamped_key(replica)
+        await client.erase_assistant(replica)
+        body = {"memories": [{"id": "m", "text": "imported"}]}
+        await client.commit_write(replica, "POST", "import", body)
+        await client.put_memory(replica, "m", "late", idempotency_key=key)
+        ids = await client.list_ids(replica)
         with check_promise():
-            assert retry.code == "ok"
+            assert ids == ["m"]

@@ -29,7 +29,6 @@ pub(super) struct WriteTiming {
     /// The latest timestamp that is known to precede the request, whichever attempt this is.
     preceding_timestamp: Timestamp,
     is_time_taken: bool,
-    hides_later_memory: bool,
 }
 
 impl WriteTiming {
@@ -48,7 +47,6 @@ impl WriteTiming {
             held_timestamp: Timestamp(0),
             preceding_timestamp: options.token.timestamp,
             is_time_taken: false,
-            hides_later_memory: false,
         })
     }
 
@@ -90,11 +88,6 @@ impl WriteTiming {
         }
     }
 
-    /// Records that the write puts an id at a time before an erase, after which that id was created.
-    pub fn record_hidden_memory(&mut self) {
-        self.hides_later_memory = true;
-    }
-
     /// Refuses an unacceptable key, and suggests a time that is at least `clock_time`.
     pub fn check_key(&self, retention: Duration, clock_time: Timestamp) -> Result<(), StoreError> {
         let Some(timestamp) = self.key_timestamp else { return Ok(()) };
@@ -114,8 +107,6 @@ impl WriteTiming {
             format!("is not later than {held}, the time of a stored version")
         } else if self.is_time_taken {
             "equals the time of a version that another request has stored".to_owned()
-        } else if self.hides_later_memory {
-            "precedes an erase, after which a memory that this request puts was created".to_owned()
         } else {
             return Ok(());
         };

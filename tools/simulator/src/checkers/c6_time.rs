@@ -10,7 +10,6 @@ use recallstore_model::{
 use recallstore_replica::{Operation, Precondition, WriteAction, WriteRequest};
 
 use super::commit::{Change, Commit, ExecutionWindow};
-use super::t2_one_write::hides_later_memory;
 use crate::Simulation;
 use crate::model::fields::{CREATED_AT, UPDATED_AT};
 use crate::model::{Record, holds_entry};
@@ -89,16 +88,10 @@ pub fn check_refusal(
             && entry.request().map(|request| request.key) != Some(RequestKey::new(assistant, key))
             && window.watermarks.iter().any(|watermark| holds_entry(watermark, entry))
     };
-    let is_erased_put = |operation: &Operation| match operation {
-        Operation::Put { id, .. } => (window.watermarks.iter())
-            .any(|held| hides_later_memory(&simulation.model, (assistant, id), timestamp, held)),
-        _ => false,
-    };
     let has_cause = !is_in_bounds
         || timestamp <= options.token.timestamp
         || options.is_first_attempt && timestamp <= window.max_time
         || matches!(action, WriteAction::Batch(batch) if batch.iter().any(names_later_state))
-        || matches!(action, WriteAction::Batch(batch) if batch.iter().any(is_erased_put))
         || simulation.model.iter_records().any(is_time_taken);
     require!("T2", has_cause, "at the time {}, an attempt got: {error}", window.max_time);
 }

@@ -4,11 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use recallstore_model::{OperationKind, Timestamp, VersionVector};
+use recallstore_model::{OperationKind, Timestamp};
 
 use super::commit::{Change, Commit};
+use crate::model::Record;
 use crate::model::fields::{Fields, REPORTED_FIELDS};
-use crate::model::{Model, Record};
 
 /// The merging update in which a late put keeps the `fields` of later updates.
 pub struct KeptUpdates {
@@ -54,19 +54,6 @@ pub fn check_kept_updates(commit: &Commit<'_>, changes: &[Change]) -> Vec<KeptUp
     kept
 }
 
-/// Whether a put of `id` at `timestamp` would replace a live memory, and be hidden by an erase.
-pub fn hides_later_memory(
-    model: &Model,
-    (assistant, id): (&str, &str),
-    timestamp: Timestamp,
-    held: &VersionVector,
-) -> bool {
-    let erase = model.iter_versions(assistant, "", held).next();
-    erase.is_some_and(|erase| timestamp < erase.revision)
-        && (model.find_live(assistant, id, held))
-            .is_some_and(|memory| memory.winner.generation < timestamp)
-}
-
 pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
     let (Commit { write, .. }, entry) = (commit, change.record.entry.as_entry());
     let Some(key_timestamp) = write.key_timestamp else { return };
@@ -84,13 +71,6 @@ pub fn check_change(commit: &Commit<'_>, batch_index: usize, change: &Change) {
         (key_timestamp..=max_timestamp).contains(&entry.timestamp()),
         "{entry:?} has timestamp {}, but its key has {key_timestamp}",
         entry.timestamp()
-    );
-    let (model, name) = (&commit.simulation.model, (entry.assistant(), entry.id()));
-    require!(
-        "T2",
-        entry.operation() != OperationKind::Put
-            || !hides_later_memory(model, name, key_timestamp, commit.held),
-        "{entry:?} is erased, and hides a memory that was created after that erase"
     );
     if let OperationKind::Put | OperationKind::Add = entry.operation() {
         let first = write.frames[0].iter().nth(batch_index);

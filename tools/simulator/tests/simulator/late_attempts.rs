@@ -1,7 +1,7 @@
 //! C5: the receipts and reports of attempts that arrive below another write.
 
 use recallstore_model::{ErrorCode, Token};
-use recallstore_replica::MemoryChanges;
+use recallstore_replica::{EmbeddingInput, MemoryChanges};
 use recallstore_simulator::{Simulation, WriteIndex};
 
 use crate::{
@@ -54,20 +54,25 @@ fn begin_put_before_erase_and_import(cluster: &mut Simulation, node: usize) -> W
     let import = cluster.begin_import("drink", "tea");
     send_attempt(cluster, import, node).unwrap();
     execute_operation(cluster, node, build_text_update("drink", "coffee"));
+    let changes =
+        MemoryChanges { embedding: Some(EmbeddingInput::None), ..MemoryChanges::default() };
+    execute_operation(cluster, node, build_update("drink", changes));
     let metadata = Some(r#"{"level":2,"tag":1}"#.to_owned());
     let changes = MemoryChanges { metadata, ..MemoryChanges::default() };
     execute_operation(cluster, node, build_update("drink", changes));
     put
 }
 
-/// The put won over the import by its generation, and the erase hid both.
 #[test]
-fn a_put_that_precedes_an_erase_hides_no_later_import() {
-    let mut cluster = Simulation::start_cluster(&[2]);
+fn the_updates_that_an_erased_put_hides_are_reported() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
     let put = begin_put_before_erase_and_import(&mut cluster, 0);
-    assert_eq!(send_attempt(&mut cluster, put, 0).err(), Some(ErrorCode::InvalidTimestamp));
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    for node in [0, 2] {
+        assert!(send_attempt(&mut cluster, put, node).unwrap().receipts[0].is_superseded);
+    }
     cluster.check_recovery();
-    assert_eq!(cluster.get_text(1, "drink").unwrap(), "coffee");
 }
 
 #[test]

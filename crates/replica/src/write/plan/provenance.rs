@@ -116,10 +116,6 @@ impl Planner<'_> {
             Vec::from_iter((is_below_winner || is_hidden).then_some(FieldId::ROOT));
         if let Some(memory) = stored.filter(|_| operation != OperationKind::Add) {
             lost_fields.extend(self.has_later_update(memory).then_some(FieldId::UPDATED_AT));
-            // The generation of this put would replace a later import, and is erased itself.
-            if is_hidden && !is_below_winner && memory.is_live() {
-                self.draft.timing.record_hidden_memory();
-            }
             // Two requests would share a generation, so an update of one could undo the other.
             if let Some(winner) = memory.heads.winner()
                 && (has_content || winner.has_content())
