@@ -9,7 +9,9 @@
 **Fix.** A delayed purge has the file rewritten. An entry that the log supersedes becomes bare, and a corrupt one keeps only its legible header and names. Each frame keeps its offset, so the file's name still says where a torn write may start.
 The simulator's E1 checker verifies these rewrites like those of segments. It requires no age of an entry that is outside the log.
 
-**Still open.** A file with read errors is not rewritten, because the copy would lack sectors that may hold a last copy and become readable again. A delete that waits in a salvage file itself removes nothing, because no second copy of it is known.
+A tester, a model, then found that a purge which began without a ready peer skipped the files. Its partial pass now waits for that peer.
+
+**Still open.** A file with read errors is not rewritten, because the copy would lack sectors that may hold a last copy and become readable again. A delete or overwrite that waits in a salvage file itself removes nothing, because no second copy of it is known.
 
 **Cost.** Each delayed purge reads the salvage files, and needs the space of a copy.
 

@@ -1,5 +1,6 @@
 """Log damage that cannot be repaired or declared lost, because a member is down."""
 
+import asyncio
 import os
 
 import pytest
@@ -78,7 +79,12 @@ async def test_purged_salvage_file_keeps_live_entries_and_names(tmp_path, wait_f
         peer.start()
         await client.delete_memory(holder, "dead")
         await cluster.wait_until_replicated([holder, peer])
+        await peer.kill()
+        await cluster.wait_until_unreachable(holder, peer)
         await cluster.start_compaction(holder)
+        # No response shows that the purge counts as delayed, which takes 1 s.
+        await asyncio.sleep(3)
+        peer.start()
 
         async def assert_text_is_purged():
             assert holder.find_files(b" secret") == []

@@ -9,6 +9,7 @@ from tools.regressions.entry_loss import (
     corrupt_entries,
     corrupt_headers,
     create_backup,
+    list_losses,
     lose_unflushed_entry,
     wait_for_loss,
 )
@@ -90,6 +91,33 @@ async def test_exported_deletions_cover_lost_delete_until_its_acceptance(tmp_pat
     await assert_restored_card_is_refused(tmp_path, backup_path, first_path)
     async with run_restored_cluster(tmp_path / "serving", backup_path, second_path) as cluster:
         assert await ApiClient(cluster).get_memory(cluster.replicas[0], "card") is None
+
+
+async def test_restore_refuses_purged_version_whose_superseder_is_lost(tmp_path):
+    deletions_path = tmp_path / "deletions"
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await client.put_memory(cluster.replicas[1], "card", "card number")
+        backup_path = await create_backup(cluster)
+        await client.delete_memory(writer, "card")
+        await client.put_memory(writer, "drink", "tea")
+        await purge_replicas(cluster)
+        await kill_replicas(cluster.replicas)
+        corrupt_headers(cluster.replicas, f"{writer.name}adacard")
+        for replica in cluster.replicas:
+            for path, size in replica.get_file_sizes("rows").items():
+                replica.flip_bit_at(path, size - 1)
+            replica.start()
+
+        async def has_both_losses():
+            return len(await list_losses(cluster, writer) or []) == 2
+
+        await cluster.wait_until("loss of the purged version", has_both_losses)
+        await wait_for_loss(cluster)
+        await accept_losses(cluster, writer)
+        arguments = ("backup", "export-deletions", deletions_path, f"--since={backup_path}")
+        await cluster.run_until_success(writer, *arguments)
+    await assert_restored_card_is_refused(tmp_path, backup_path, deletions_path)
 
 
 async def test_log_does_not_serve_memory_whose_delete_is_lost(tmp_path):

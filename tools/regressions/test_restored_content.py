@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tools.regressions.entry_loss import create_backup
-from tools.regressions.partitions import partition_regions
+from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.support import (
     ASSISTANT,
     ApiClient,
@@ -69,6 +69,28 @@ async def test_repeated_import_after_restore_returns_no_erased_memory(tmp_path, 
         assert result.returncode == 0 or "erased" in result.stderr, result.stderr
         await cluster.wait_until_replicated()
         assert await ApiClient(cluster).list_ids(replica) == []
+
+
+async def test_exports_from_two_regions_cover_erased_import(tmp_path):
+    lines_path, deletions_path = tmp_path / "memories.jsonl", tmp_path / "deletions"
+    lines_path.write_text(json.dumps({"assistant": ASSISTANT, "id": "card", "text": "number"}))
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (importer, eraser) = ApiClient(cluster), cluster.replicas[::2]
+        await client.put_memory(importer, "drink", "tea")
+        backup_path = await create_backup(cluster)
+        arguments = ("backup", "export-deletions", deletions_path, f"--since={backup_path}")
+        async with partition_regions(cluster):
+            await cluster.run_until_success(importer, "import", lines_path)
+            await cluster.run_until_success(importer, *arguments)
+            await wait_for_later_time(cluster, eraser, importer)
+            await client.erase_assistant(eraser)
+            await cluster.run_until_success(eraser, *arguments)
+        assert await client.list_ids(importer) == []
+        await cluster.run_until_success(importer, *arguments)
+    async with run_restored_cluster(tmp_path, backup_path, deletions=deletions_path) as cluster:
+        result = await run_cli(cluster, cluster.replicas[0], "import", lines_path)
+        assert result.returncode == 0 or "erased" in result.stderr, result.stderr
+        assert await ApiClient(cluster).list_ids(cluster.replicas[0]) == []
 
 
 async def test_restore_keeps_origin_of_merged_memory(tmp_path):

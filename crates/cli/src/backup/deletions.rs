@@ -1,6 +1,6 @@
 //! Exports the deletes, erases and key revocations that a backup lacks.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -38,8 +38,8 @@ type Deletion<'a> = (Entry<'a>, Timestamp, Incarnation);
 pub struct DeletionEncoder {
     last_sequences: VersionVector,
     format_version: u32,
-    /// The losses whose declaration it has encoded.
-    loss_ids: BTreeSet<LossId>,
+    /// The losses whose declaration it has encoded, each with its `is_superseder_lost`.
+    losses: BTreeMap<LossId, bool>,
     loss_record_count: u64,
 }
 
@@ -48,7 +48,7 @@ impl DeletionEncoder {
         Self {
             last_sequences: VersionVector::default(),
             format_version,
-            loss_ids: BTreeSet::new(),
+            losses: BTreeMap::new(),
             loss_record_count: 0,
         }
     }
@@ -72,10 +72,14 @@ impl DeletionEncoder {
             let mut draft = build_draft(entry.operation(), entry.assistant(), entry.id());
             if let Some(record) = LossRecord::from_entry(entry) {
                 match record {
-                    LossRecord::Declared(loss) => _ = self.loss_ids.insert(loss.id),
+                    LossRecord::Declared(loss) => {
+                        *self.losses.entry(loss.id).or_default() |= loss.is_superseder_lost;
+                    }
+                    // The old cluster's operator saw no purged version, but the backup may have one.
+                    LossRecord::Accepted(id) if self.losses.get(&id) == Some(&true) => return None,
                     // It could end the report of a lost write that the restored cluster lacks.
                     LossRecord::Accepted(id) | LossRecord::Recovered(id, _) => {
-                        self.loss_ids.get(&id)?;
+                        self.losses.get(&id)?;
                     }
                 }
                 self.loss_record_count += 1;
@@ -99,6 +103,22 @@ impl DeletionEncoder {
             )
         };
         Entries::concat(&entries.map(delete_memory).collect::<Vec<_>>())
+    }
+
+    /// Marks as recovered each loss of a purged version that `entries` declare. The backup may have
+    /// that version, whose assistant must then refuse reads, as after a recovery from a member.
+    fn recover_purged_versions<'a>(&mut self, entries: impl Iterator<Item = Entry<'a>>) -> Entries {
+        let encode_recovery = |entry: Entry<'_>| {
+            let LossRecord::Declared(loss) = LossRecord::from_entry(entry)? else { return None };
+            let loss_id = loss.is_superseder_lost.then_some(loss.id)?;
+            let (id, text) = LossRecord::Recovered(loss_id, loss_id.last).encode();
+            let mut draft = build_draft(OperationKind::Put, KEY_ASSISTANT, &id);
+            draft.content.text = &text;
+            self.loss_record_count += 1;
+            let incarnation = derive_copy_incarnation(entry);
+            Some(self.encode_frame(draft, entry.cluster_id(), entry.timestamp(), incarnation))
+        };
+        Entries::concat(&entries.filter_map(encode_recovery).collect::<Vec<_>>())
     }
 
     pub fn revoke_keys(
@@ -243,12 +263,16 @@ pub async fn export_deletions(
         "{} is a backup of another cluster, or is older than this cluster's restore",
         backup.path.display()
     );
-    // This replica may lack entries that an earlier export has read from another.
-    let mut watermark = exported.clone();
-    // The next export may read an intact copy of what a corrupt log lacks.
-    if !is_corrupt {
+    let watermark = if is_corrupt {
+        // The next export may read an intact copy of what a corrupt log lacks.
+        exported.clone()
+    } else {
+        // An erase of this replica can hide entries that only an earlier export has read from
+        // another, so the next export reads those again.
+        let mut watermark = backup_watermark.clone();
         watermark.extend(source.watermark.0);
-    }
+        watermark
+    };
     source.watermark = watermark.iter().collect();
     // A rollback restores both files with the release that wrote the backup.
     source.format_version = backup.header.source.format_version;
@@ -276,6 +300,7 @@ pub async fn export_deletions(
                 .chain(loss_records)
                 .filter(|(entry, ..)| is_new(entry));
             writer.write_frames(&encoder.encode_deletions(deletions))?;
+            writer.write_frames(&encoder.recover_purged_versions(frames.iter().filter(is_new)))?;
             frames.iter().filter(is_new).for_each(|entry| new_erases.record_entry(entry));
             let erased =
                 frames.iter().filter(|entry| is_new(entry) && old_erases.hides_entry(*entry));

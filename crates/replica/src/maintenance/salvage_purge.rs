@@ -13,8 +13,8 @@ use crate::{Replica, Worker};
 pub(super) struct SalvagePurge(Mutex<Option<GarbagePolicy>>);
 
 impl SalvagePurge {
-    pub fn request_purge(&self, replica: &Replica, policy: Option<GarbagePolicy>) {
-        *self.0.lock() = policy;
+    pub fn request_purge(&self, replica: &Replica, policy: GarbagePolicy) {
+        *self.0.lock() = Some(policy);
         replica.host.wake_worker(Worker::Scrub);
     }
 

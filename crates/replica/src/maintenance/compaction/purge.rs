@@ -239,9 +239,9 @@ impl Replica {
             && !compactor.has_purge_pass()
             && pending.sealed_end.is_none_or(has_new_garbage)
         {
-            tracing::info!("an erasure is delayed, and removes what it can meanwhile");
             let purge = self.define_purge(&snapshot, pending.cause);
-            let policy = self.build_garbage_policy(Some(&purge));
+            let Some(policy) = self.build_garbage_policy(Some(&purge)) else { return };
+            tracing::info!("an erasure is delayed, and removes what it can meanwhile");
             self.maintenance.salvage_purge.request_purge(self, policy);
             self.start_purge_pass(compactor, pending, purge);
             compactor.mark_pass_partial();
