@@ -81,13 +81,18 @@ async def create_backup(cluster):
     return path
 
 
-async def recover_lost_entries(cluster, replica, backup_path):
-    """Restores `replica`, and returns as soon as it has recovered all lost entries locally."""
+async def restore_replica(cluster, replica, backup_path):
+    """Leaves `replica` stopped."""
     await replica.kill()
     await replica.delete_data()
     arguments = ("restore", "replica", backup_path, "--config", replica.config_path)
     result = await run_cli(cluster, None, *arguments)
     assert result.returncode == 0, result.stderr
+
+
+async def recover_lost_entries(cluster, replica, backup_path):
+    """Restores `replica`, and returns as soon as it has recovered all lost entries locally."""
+    await restore_replica(cluster, replica, backup_path)
     target = (await cluster.wait_until_ready(cluster.replicas[0]))["watermark"]
     replica.start()
     await cluster.wait_for_status(

@@ -14,6 +14,7 @@ from tools.regressions.entry_loss import (
     lose_entries_with_rows,
     lose_unflushed_entry,
     recover_lost_entries,
+    restore_replica,
     wait_for_loss,
 )
 from tools.regressions.known_issues import check_promise, mark_known_issue
@@ -287,6 +288,31 @@ async def test_put_is_recovered_after_loss_of_its_successor(tmp_path):
         await lose_successor_deletes(cluster)
         await recover_lost_entries(cluster, restored, backup_path)
         await assert_text_is_recovered(cluster)
+
+
+@mark_known_issue("no loss record links a client's update to the lost put", is_deterministic=False)
+async def test_put_is_recovered_after_loss_of_later_update(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, (writer, restored) = ApiClient(cluster), cluster.replicas
+        await put_two_versions(cluster)
+        backup_path = await create_backup(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        await client.patch_memory(writer, "drink", {"metadata_patch": {"note": "patched value"}})
+        await purge_replicas(cluster)
+
+        async def is_absent():
+            await lose_entries_with_rows(cluster, "patched value")
+            return await client.get_memory(writer, "drink") is None
+
+        await cluster.wait_until("loss of the update", is_absent)
+        await restore_replica(cluster, restored, backup_path)
+        restored.start()
+        await cluster.wait_until_replicated()
+
+        async def assert_put_is_recovered():
+            assert (await client.get_memory(writer, "drink") or {}).get("text") == LOST_TEXT
+
+        await wait_for_promise(assert_put_is_recovered)
 
 
 async def test_exported_deletions_include_delete_before_lost_put(tmp_path):
