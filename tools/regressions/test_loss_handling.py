@@ -120,6 +120,19 @@ async def test_restore_refuses_purged_version_whose_superseder_is_lost(tmp_path)
     await assert_restored_card_is_refused(tmp_path, backup_path, deletions_path)
 
 
+async def test_added_memory_stays_unreadable_after_loss_of_its_delete(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, (writer, peer) = ApiClient(cluster), cluster.replicas
+        await purge_replicas(cluster)
+        await client.commit_batch(peer, [{"op": "add", "text": "card number"}])
+        await cluster.wait_until_replicated()
+        [memory_id] = await client.list_ids(writer)
+        # This delete is the last entry of the log, and ends with the generation zero.
+        await client.delete_memory(writer, memory_id)
+        await lose_unflushed_entry(cluster, f"{writer.name}ada")
+        assert (await client.send_once(writer, "GET", f"memories/{memory_id}")).code == "repairing"
+
+
 async def test_log_does_not_serve_memory_whose_delete_is_lost(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]

@@ -233,6 +233,9 @@ impl SalvageFile {
         if synced_bytes == Some(0)
             && !Entry::scan_intact(&bytes, volume.cluster_id)
                 .any(|(_, entry)| is_committable(entry, &synced))
+            // A corrupt last entry that ends with a zero looks torn, but its loss needs its names.
+            && !LostOperation::scan_corrupt_entries(&bytes, volume.cluster_id)
+                .any(|((origin, sequence), _)| synced.contains(origin, sequence))
         {
             return Ok(true);
         }
