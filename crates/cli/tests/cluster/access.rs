@@ -76,6 +76,7 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("PATCH /v1/assistants/$A/memories/m", r#"{"text": "private"}"#, Writers),
     ("POST /v1/assistants/$A/memories", r#"{"text": "private"}"#, Writers),
     ("PUT /v1/assistants/$A/memories/n", r#"{"text": "private"}"#, Writers),
+    ("POST /v1/assistants/$A/memories/n/put", r#"{"text": "private"}"#, Writers),
     ("POST /v1/assistants/$A/batch", r#"{"operations": [{"op": "delete", "id": "n"}]}"#, Writers),
     ("POST /v1/assistants/$A/import", r#"{"memories": [{"id": "n", "text": ""}]}"#, Writers),
     ("POST /v1/assistants/$A/delete", r#"{"filter": {"kind": "fact"}}"#, Writers),
