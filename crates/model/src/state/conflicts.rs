@@ -212,11 +212,22 @@ impl<'a> FieldHistory<'a> {
                 && !other.writes_field(self.field)
                 && other.find_replaced_position(self.field) == Some(position)
         };
-        let protection = (write.find_protected_position().filter(|_| self.field == FieldId::TEXT))
-            .and_then(|protected| self.overriders.get_key_value(&protected));
+        let find_next = |start: Position| {
+            (self.overriders.range(start..))
+                .find(|(other, winners)| **other > start && !winners.iter().all(keeps_value))
+        };
+        // A next write that met a greater unprotected import would count as having seen `write`.
+        let is_continued = |protected: &Position| {
+            let next = find_next(*protected).and_then(|(_, winners)| winners.last());
+            (next.and_then(|next| next.find_replaced_position(self.field)))
+                .is_none_or(|replaced| replaced >= *protected)
+        };
+        let protection = ((self.field == FieldId::TEXT).then(|| write.find_protected_position()))
+            .flatten()
+            .and_then(|protected| self.overriders.get_key_value(&protected))
+            .filter(|(protected, _)| !write.version.is_update() || is_continued(protected));
         let start = protection.map_or(position, |(protected, _)| *protected);
-        let next = (self.overriders.range(start..))
-            .find(|(other, winners)| **other > start && !winners.iter().all(keeps_value));
+        let next = find_next(start);
         // A write that follows an erase did not override what the erase had already hidden.
         let erases = self.history.find_hiding_erases(write);
         let next = next.filter(|(_, winners)| {

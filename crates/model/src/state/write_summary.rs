@@ -147,9 +147,6 @@ impl WriteSummary {
 
     /// Returns the position to which an update of the embedding raises the text of this import.
     pub(super) fn find_protected_position(&self) -> Option<Position> {
-        if self.operation != OperationKind::Add {
-            return None;
-        }
         let mut revisions = self.revisions.clone();
         revisions.protect_imported_text();
         let position = Position::new(self.version.generation, &revisions, FieldId::TEXT);

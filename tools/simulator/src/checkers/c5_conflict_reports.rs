@@ -128,25 +128,29 @@ impl<'a> History<'a> {
             .filter(move |each| each.provenance.written_fields.contains(&field))
     }
 
-    /// Returns the last update of the embedding that has raised the text of the import `root`.
-    fn find_protection(&self, root: &Record, field: usize) -> Option<Attempt<'a>> {
-        let is_import = field == TEXT_ALONE && root.get_operation() == OperationKind::Add;
-        let provenance = self.simulation.observations.provenances.find_provenance(root);
-        let (write, position) = (provenance.filter(|_| is_import)?.write, root.get_position(field));
+    /// Returns the last update of the embedding that has raised the text of `import`. For one with
+    /// `replaces`, it counts only if the next write has met no lower text.
+    fn find_protection(&self, import: &Record, field: usize) -> Option<Attempt<'a>> {
+        let provenance = self.simulation.observations.provenances.find_provenance(import);
+        let write = provenance.filter(|_| field == TEXT_ALONE)?.write;
+        let position = import.get_position(field);
         let is_protection = |each: &Attempt<'a>| {
-            each.provenance.root == Some(write)
+            (import.is_update() || each.provenance.root == Some(write))
                 && !each.provenance.written_fields.contains(&field)
                 && each.provenance.held_positions.get(&field) == Some(&position)
                 && each.record.get_position(field) > position
         };
-        self.iter_writers(TEXT).filter(is_protection).last()
+        self.iter_writers(TEXT).filter(is_protection).last().filter(|protection| {
+            let next = self.list_writes_after(import, protection.record, field).pop();
+            let held = next.and_then(|next| next.provenance.held_positions.get(&field));
+            !import.is_update()
+                || held.is_none_or(|held| *held >= protection.record.get_position(field))
+        })
     }
 
-    /// Returns the attempts of the next write of `field` or of the first hiding erase, whichever
-    /// is earlier.
-    fn list_next_writes(&self, lost: &Record, field: usize) -> Vec<Attempt<'a>> {
+    /// Returns the attempts of the first write of `field` after `start`, which has the value of `lost`.
+    fn list_writes_after(&self, lost: &Record, start: &Record, field: usize) -> Vec<Attempt<'a>> {
         // An update of the embedding can raise the position of an imported text.
-        let start = self.find_protection(lost, field).map_or(lost, |each| each.record);
         let later =
             self.iter_writers(if field == TEXT_ALONE { TEXT } else { field }).filter(|each| {
                 let position = each.record.get_position(field);
@@ -159,11 +163,20 @@ impl<'a> History<'a> {
                     && !each.provenance.late_fields.contains(&field)
                     && each.provenance.held_positions.get(&field) < Some(&position)
             });
-        let erases = self.list_hiding_erases(lost);
-        let next = (later.clone().map(|each| each.record.get_position(field)).min())
-            .filter(|next| erases.iter().all(|erase| next.0 < erase.record.revision));
-        let Some(next) = next else { return erases };
-        later.filter(|each| each.record.get_position(field) == next).collect()
+        let next = later.clone().map(|each| each.record.get_position(field)).min();
+        later.filter(|each| Some(each.record.get_position(field)) == next).collect()
+    }
+
+    /// Returns the attempts of the next write of `field` or of the first hiding erase, whichever
+    /// is earlier.
+    fn list_next_writes(&self, lost: &Record, field: usize) -> Vec<Attempt<'a>> {
+        let start = self.find_protection(lost, field).map_or(lost, |each| each.record);
+        let (writes, erases) =
+            (self.list_writes_after(lost, start, field), self.list_hiding_erases(lost));
+        let precedes_erases = writes.first().is_some_and(|next| {
+            erases.iter().all(|erase| next.record.generation < erase.record.revision)
+        });
+        if precedes_erases { writes } else { erases }
     }
 
     fn list_hiding_erases(&self, lost: &Record) -> Vec<Attempt<'a>> {

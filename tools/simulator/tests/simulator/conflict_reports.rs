@@ -113,6 +113,30 @@ fn an_imported_text_is_reported_as_lost_after_an_update_of_its_embedding() {
     }
 }
 
+/// The other replacement counted as the next write, although the protected text is live.
+#[test]
+fn a_replacing_import_whose_text_is_protected_has_not_lost_it() {
+    for node in [0, 2] {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        let import = cluster.begin_import("drink", "tea");
+        let tag = send_attempt(&mut cluster, import, 0).unwrap().receipts[0].entity_tag;
+        cluster.wait_for_convergence();
+        cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        for (node, text) in [(0, "milk"), (2, "coffee")] {
+            let import = cluster.begin_replacing_import("drink", text, Some(tag));
+            send_attempt(&mut cluster, import, node).unwrap();
+        }
+        let changes =
+            MemoryChanges { embedding: Some(EmbeddingInput::None), ..MemoryChanges::default() };
+        execute_operation(&mut cluster, node, build_update("drink", changes));
+        cluster.check_recovery();
+        let mut conflicts = list_conflicts(&mut cluster, 0);
+        conflicts.retain(|conflict| conflict.fields.contains(&FieldId::TEXT));
+        let losers = Vec::from_iter(conflicts.iter().map(|each| each.lost.as_entry().origin()));
+        assert_eq!(losers, [cluster.get_replica(2 - node).config().origin]);
+    }
+}
+
 #[test]
 fn a_new_update_does_not_renew_the_report_of_aged_writes() {
     let mut parameters = Parameters::for_script(&[2, 2]);
