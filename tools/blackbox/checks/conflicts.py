@@ -75,6 +75,9 @@ class ConflictModel:
             return False
         if self._list_met_deletes(loser) or self._list_met_deletes(winner):
             return False
+        versions = self._history.list_versions(loser.assistant, loser.id)
+        if any(self._can_have_kept(merge, loser, winner, field) for merge in versions):
+            return False
         kept_updates = self._history.list_kept_updates(loser)
         if any(field in list_overridden_fields(each, loser) for each in kept_updates):
             return False
@@ -91,6 +94,27 @@ class ConflictModel:
             # No update of the workload writes `created_at`, so each one stores that of its put.
             or (field == "created_at" and each.op == "update")
             or any(loser.change in state.get_changes() for state in each.states)
+        )
+
+    def _can_have_kept(self, merge: Entry, loser: Entry, winner: Entry, field: str) -> bool:
+        """Whether the merging update of a late put can have `field` of `loser` despite `winner`."""
+        is_listed = any(each.entry_id == loser.entry_id for each in merge.kept_updates)
+        if not is_listed or merge.version[0] < winner.version[0]:
+            return False
+        is_update = winner.op == "update" and winner.version[0] == loser.version[0]
+        if is_update and self._causality.has_held(merge, winner):
+            return False
+        # An embedding is kept only with its text, or by a put that has an equal one.
+        generation = self._history.list_generation(merge)
+        texts = {each.change.operation.get("text") for each in generation if each.change}
+        return (
+            writes_field(loser, "text")
+            or field != "embedding"
+            or not loser.states
+            or any(
+                state.text.timestamp > merge.version[0] or state.body["text"] in texts
+                for state in loser.states
+            )
         )
 
     def _list_met_deletes(self, entry: Entry) -> list[Entry]:

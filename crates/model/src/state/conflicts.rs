@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use super::provenance::Position;
 use super::write_summary::WriteId;
-use super::{FieldId, WriteSummary, is_erased};
+use super::{FieldId, WriteSummary, WriterId, is_erased};
 use crate::{Incarnation, OperationKind, Sequence, Timestamp, Version, VersionVector};
 
 /// Maps the versions of a write that lost and of its winner to the lost fields, in ascending order.
@@ -181,10 +181,20 @@ impl<'a> FieldHistory<'a> {
         let mut loss = None;
         for attempt in effective.into_values() {
             let lost = self.find_kept_update(attempt).unwrap_or(attempt);
-            loss = Some((lost, self.find_winner(attempt, attempts)?));
+            let winner = self.find_winner(attempt, attempts);
+            loss = Some((lost, winner.filter(|_| !self.is_kept_later(attempt))?));
         }
         let greatest = *attempts.last()?;
         loss.or_else(|| Some((greatest, self.find_superseder(greatest)?)))
+    }
+
+    /// Whether a late put has kept the value of `write`, which then loses only with that copy.
+    fn is_kept_later(&self, write: &WriteSummary) -> bool {
+        let position = write.get_position(self.field);
+        let merges = (self.attempts.range(WriteId::KeptFields(WriterId::default())..))
+            .take_while(|(id, _)| matches!(id, WriteId::KeptFields(_)));
+        (merges.flat_map(|(_, attempts)| attempts).map(|merge| merge.get_position(self.field)))
+            .any(|kept| kept > position && kept.has_same_writer(position))
     }
 
     /// Returns the update whose value `merge` has, if that is the merging update of a late put.

@@ -69,6 +69,11 @@ impl Position {
         self.rank == other.rank
     }
 
+    /// Like `has_same_rank`, but an embedding can have been kept without its text.
+    pub fn has_same_writer(self, other: Self) -> bool {
+        self.rank.1 == other.rank.1
+    }
+
     /// Whether this only bounds the position of a value that was unreadable.
     pub fn is_upper_bound(self) -> bool {
         self.rank.1 == Revision::get_greatest_at(self.rank.1.timestamp)

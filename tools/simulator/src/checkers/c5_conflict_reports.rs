@@ -309,6 +309,20 @@ impl<'a> History<'a> {
             .or_else(|| Some(find_greatest(erases.collect())?.into_iter().chain(removed).collect()))
     }
 
+    /// Yields the merging updates with which late puts have kept the value of `record`.
+    fn iter_keeping_merges(
+        &self,
+        record: &Record,
+        field: usize,
+    ) -> impl Iterator<Item = Attempt<'a>> {
+        let (generation, (_, writer)) = record.get_position(field);
+        self.iter_writers(field).filter(move |merge| {
+            matches!(merge.provenance.write, WriteId::KeptUpdates(_))
+                && merge.record.generation > generation
+                && merge.record.get_position(field).1.1 == writer
+        })
+    }
+
     fn is_removed(&self, record: &Record) -> bool {
         self.simulation.observations.compacted.is_removed(record.entry.as_entry())
     }
@@ -394,6 +408,9 @@ impl<'a> History<'a> {
             winners = self.find_superseders(*attempts.last()?, field)?;
         }
         for attempt in effective {
+            if self.iter_keeping_merges(attempt.record, field).next().is_some() {
+                return None;
+            }
             (lost, winners) =
                 (attempt.record, vec![self.find_certain_winner(*attempt, attempts, field)?]);
             if self.is_removed(winners[0]) {
@@ -478,6 +495,11 @@ impl<'a> History<'a> {
                     || self.is_affected_by_repair(lost, *field)
                         && (!lost.is_late(*field) || provenance.is_none() && winner.get_operation() == OperationKind::Erase));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
+            let is_kept = !lost.is_late(*field)
+                && self.iter_keeping_merges(lost.record, *field).any(|merge| {
+                    !self.is_removed(merge.record) && !self.is_affected_by_repair(merge, *field)
+                });
+            require!("C5", !is_kept, "a late put has kept field {field} of {:?}", lost.record);
             let mut attempts = self.list_next_writes(lost.record, *field);
             attempts.retain(|each| {
                 Some(each.provenance.write) == provenance.map(|own| own.write)

@@ -1,10 +1,13 @@
 //! C5: which writes are reported as lost, and when.
 
-use recallstore_model::{FieldId, Token};
+use recallstore_model::{FieldId, OperationKind, Token};
 use recallstore_replica::{Conflict, EmbeddingInput, MemoryChanges, Operation, ReadMode, Worker};
 use recallstore_simulator::{AttemptIndex, Parameters, Simulation, WriteIndex};
 
-use crate::{SECOND, UNTIL_HEALED, build_patch, build_update, execute_operation, send_attempt};
+use crate::{
+    SECOND, UNTIL_HEALED, build_patch, build_text_update, build_update, execute_operation,
+    send_attempt,
+};
 
 /// Omits the conflicts of the writes with which `check_recovery` probes the cluster.
 fn list_conflicts(cluster: &mut Simulation, node: usize) -> Vec<Conflict> {
@@ -81,6 +84,26 @@ fn a_late_delete_loses_nothing_if_an_erase_commits_after_its_plan() {
     cluster.deliver_attempt(erase, 0);
     cluster.run_for(SECOND / 100);
     assert!(!cluster.execute_attempt(delete, 0).unwrap().receipts[0].is_superseded);
+}
+
+/// The concurrent put was the next write of the text, although the late put has kept that.
+#[test]
+fn an_update_that_a_late_put_keeps_has_not_lost_to_an_earlier_put() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.put_memory(2, "drink", "milk").unwrap();
+    cluster.run_for(SECOND / 10);
+    let put = cluster.begin_put("drink", "water");
+    let late = create_late_attempt(&mut cluster, put, 0);
+    execute_operation(&mut cluster, 1, build_text_update("drink", "coffee"));
+    cluster.execute_attempt(late, 0).unwrap();
+    cluster.check_recovery();
+    assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+    let conflicts = list_conflicts(&mut cluster, 2);
+    let losers = conflicts.iter().map(|conflict| conflict.lost.as_entry().operation());
+    assert_eq!(Vec::from_iter(losers), [OperationKind::Put; 2]);
 }
 
 /// The update of the embedding counted as the next write of the text, and had seen it.
