@@ -187,6 +187,7 @@ pub fn observe_log_appends(simulation: &mut Simulation, node: usize) {
     let rewrites = std::mem::take(&mut simulation.nodes[node].disk.lock().log_rewrites);
     for entry in rewrites.iter().flat_map(|bytes| scan_entries(bytes)) {
         tracing::trace!(first = %entry.first_sequence(), is_bare = entry.is_bare(), "rewrote {entry:?}");
+        simulation.record_replaced_copies(node, entry);
         s7_losses::observe_stored_entry(simulation, entry);
         e1_retention::check_rewritten_entry(simulation, node, entry);
     }
@@ -264,7 +265,6 @@ pub fn observe_commit(simulation: &mut Simulation, node: usize) {
     simulation.nodes[node].ever_held.extend(status.watermark.iter());
     simulation.nodes[node].held_since_wipe.extend(status.watermark.iter());
     ages::record_arrivals(simulation, node);
-    simulation.record_new_copies(node, &status.watermark);
     let previous = simulation.get_process(node).watermark.clone();
     c6_clocks::record_held_timestamps(simulation, node, &previous, &status.watermark);
     let now = simulation.now;

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use recallstore_model::{Entry, Sequence, VersionVector};
+use recallstore_model::{Entry, Sequence};
 use recallstore_replica::Directory;
 
 use crate::Simulation;
@@ -196,17 +196,15 @@ impl Simulation {
         self.observations.losses.unrecoverable.extend(entries);
     }
 
-    /// Call when `node` has committed up to `watermark`. An entry can arrive from the memory of a
-    /// replica whose disk has lost it, or wait in the commit queue while that happens.
-    pub(crate) fn record_new_copies(&mut self, node: usize, watermark: &VersionVector) {
-        let (previous, losses) = (&self.get_process(node).watermark, &self.observations.losses);
-        let committed = Vec::from_iter(losses.unrecoverable.iter().copied().filter(|id| {
-            watermark.contains(id.0, id.1)
-                && !previous.contains(id.0, id.1)
-                && !losses.abandoned.contains(id)
+    /// Call when `node` rewrites `entry`. If a skip replaces an intact copy, that entry has
+    /// arrived from memory after its last disk lost it, and is compacted instead of given up.
+    pub(crate) fn record_replaced_copies(&mut self, node: usize, entry: Entry<'_>) {
+        let losses = &self.observations.losses;
+        let ids = BTreeSet::from_iter(list_entry_ids(entry).filter(|id| {
+            entry.is_skip() && losses.unrecoverable.contains(id) && !losses.abandoned.contains(id)
         }));
-        if !committed.is_empty() && !self.nodes[node].is_departing {
-            for id in self.list_intact_entries(node).intersection(&BTreeSet::from_iter(committed)) {
+        if !ids.is_empty() {
+            for id in self.list_intact_entries(node).intersection(&ids) {
                 self.observations.losses.unrecoverable.remove(id);
             }
         }

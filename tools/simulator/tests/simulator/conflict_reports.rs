@@ -171,6 +171,7 @@ fn a_new_update_does_not_renew_the_report_of_aged_writes() {
         cluster.put_memory(node, "drink", text).unwrap();
     }
     cluster.check_recovery();
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
     for expected_count in [1, 0] {
         execute_operation(&mut cluster, 0, build_patch("drink", r#"{"level":1}"#));
         let replica = cluster.get_replica(0);
