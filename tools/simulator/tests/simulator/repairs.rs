@@ -4,6 +4,7 @@ use recallstore_replica::{Directory, MemoryInput, Operation, Worker};
 use recallstore_simulator::MemberRequest::RemoveUnreachable;
 use recallstore_simulator::{Crash, DiskFaults, LastCopyFault, Parameters, Simulation, get_count};
 
+use crate::compaction::start_without_history;
 use crate::losses::{WIPE_AND_RESTART, get_latest_entry};
 use crate::membership::{add_node, execute_request};
 use crate::{
@@ -138,4 +139,23 @@ fn a_repair_restores_an_update_that_was_committed_after_its_only_disk_was_lost()
     assert!(get_count("compaction: removed an entry") > 0);
     assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
     assert_eq!(cluster.get_metadata(1, "drink").unwrap(), r#"{"level":1}"#);
+}
+
+/// Any skip that depended on a later entry of the origin made the repair delete the memory.
+#[test]
+fn a_repair_restores_the_previous_version_after_the_compaction_of_other_memories() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    put_memories(&mut cluster, 0, 20);
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    let id = get_latest_entry(&cluster);
+    for index in 0..100 {
+        let id = if index < 40 { format!("live{index}") } else { "seat".to_owned() };
+        cluster.put_memory(0, &id, "window").unwrap();
+    }
+    assert!(cluster.run_until(20 * SECOND, |_| get_count("compaction: removed an entry") > 0));
+    cluster.wait_for_convergence();
+    let fault = LastCopyFault { wipes_others: false, restarts: false, ..WIPE_AND_RESTART };
+    cluster.destroy_entry(0, id, fault);
+    assert_eq!(cluster.get_text(1, "drink").unwrap(), "tea");
 }
