@@ -2,7 +2,7 @@
 
 use recallstore_model::{FieldId, OperationKind, Token};
 use recallstore_replica::{Conflict, EmbeddingInput, MemoryChanges, Operation, ReadMode, Worker};
-use recallstore_simulator::{AttemptIndex, Parameters, Simulation, WriteIndex};
+use recallstore_simulator::{AttemptIndex, DiskFaults, Parameters, Simulation, WriteIndex};
 
 use crate::{
     SECOND, UNTIL_HEALED, build_patch, build_text_update, build_update, execute_operation,
@@ -74,16 +74,23 @@ fn a_late_delete_loses_to_an_erased_put_only_on_a_replica_that_lacks_the_erase()
 
 #[test]
 fn a_late_delete_loses_nothing_if_an_erase_commits_after_its_plan() {
-    let mut cluster = Simulation::start_cluster(&[2]);
-    let delete = cluster.begin_batch(vec![Operation::Delete { id: "drink".to_owned() }]);
-    let delete = create_late_attempt(&mut cluster, delete, 0);
-    cluster.put_memory(0, "drink", "tea").unwrap();
-    let erase = cluster.begin_erase();
-    let erase = cluster.create_attempt(erase, 0);
-    cluster.starve_worker(0, Worker::Commit, SECOND / 10);
-    cluster.deliver_attempt(erase, 0);
-    cluster.run_for(SECOND / 100);
-    assert!(!cluster.execute_attempt(delete, 0).unwrap().receipts[0].is_superseded);
+    for is_put_pending in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2]);
+        let delete = cluster.begin_batch(vec![Operation::Delete { id: "drink".to_owned() }]);
+        let delete = create_late_attempt(&mut cluster, delete, 0);
+        if is_put_pending {
+            let faults = DiskFaults { next_sync_delay: SECOND / 5, ..DiskFaults::default() };
+            cluster.set_disk_faults(0, faults);
+        }
+        cluster.starve_worker(0, Worker::Checkpoint, SECOND);
+        for write in [cluster.begin_put("drink", "tea"), cluster.begin_erase()] {
+            let attempt = cluster.create_attempt(write, 0);
+            cluster.deliver_attempt(attempt, 0);
+            cluster.run_for(SECOND / 100);
+            cluster.starve_worker(0, Worker::Commit, SECOND / 10);
+        }
+        assert!(!cluster.execute_attempt(delete, 0).unwrap().receipts[0].is_superseded);
+    }
 }
 
 /// The concurrent put was the next write of the text, although the late put has kept that.

@@ -106,7 +106,8 @@ impl<'a> Planner<'a> {
         if has_kind(OperationKind::Add) || has_kind(OperationKind::Put) {
             self.follow_erase();
         }
-        if has_kind(OperationKind::Update) {
+        // An erase also decides whether a late delete is superseded.
+        if has_kind(OperationKind::Update) || has_kind(OperationKind::Delete) {
             self.draft.read_keys.push(self.erase_key);
         }
         let targets = self.read_targets(planned.clone())?;

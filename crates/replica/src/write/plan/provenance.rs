@@ -107,9 +107,6 @@ impl Planner<'_> {
             }
         };
         let is_below_winner = stored.and_then(|memory| memory.heads.winner()).is_some_and(is_below);
-        if is_below_winner && !has_content {
-            self.draft.read_keys.push(self.erase_key);
-        }
         let is_hidden = has_content
             && self.erase.is_some_and(|erase| is_erased(revision.timestamp, erase.timestamp()));
         let mut lost_fields =
