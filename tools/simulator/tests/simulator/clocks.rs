@@ -242,6 +242,27 @@ fn a_crash_before_the_first_ages_file_does_not_shorten_the_retention() {
     assert!(!cluster.is_stored(0, SECRET));
 }
 
+/// A known issue: every entry then counts as old as the disk, so a purge removes content early.
+#[test]
+#[should_panic(expected = "violation E1: node 0 removed the content")]
+fn the_retention_outlasts_the_loss_of_both_ages_files() {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = 20 * SECOND;
+    parameters.settings.erasure_deadline = 60 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.run_for(25 * SECOND);
+    cluster.put_memory(0, "code", SECRET).unwrap();
+    delete_memory(&mut cluster, 0, "code");
+    for (index, name) in cluster.list_files(0, Directory::Log).iter().enumerate() {
+        if name.starts_with("ages") {
+            cluster.flip_bit(0, Directory::Log, index, -1);
+        }
+    }
+    cluster.crash_process(0, Crash::PowerLoss);
+    (1..=3).for_each(|day| restart_with_purge(&mut cluster, day));
+    assert!(cluster.is_stored(0, SECRET));
+}
+
 /// The retry was acknowledged below the session's own put, which it took for a later write.
 #[test]
 fn a_retry_with_a_time_from_a_slow_clock_does_not_lose_to_its_own_session() {
