@@ -118,16 +118,11 @@ impl ConflictCounter {
                 self.waiting.insert(key, Candidate { key, least_version, start: range.start });
                 continue;
             }
-            let rows = history.map_rows_by_version();
-            let is_new = |(lost, winner): &(Version, Version)| {
-                range.contains(rows[lost].position.max(rows[winner].position))
-            };
-            let pairs = findings.lost_fields.keys().copied();
-            let new_count = count_losers(pairs.clone().filter(is_new));
-            if new_count == 0 {
+            let total_count = count_losers(findings.lost_fields.into_keys());
+            if total_count == 0 {
                 continue;
             }
-            // A further attempt of the loser or the winner makes a new pair for a counted loss.
+            // A new entry can replace the pair of a counted loss, or make a pair of two earlier ones.
             let select_earlier = |rows: &[Row]| {
                 Vec::from_iter(rows.iter().copied().filter(|row| row.position < range.start))
             };
@@ -137,7 +132,7 @@ impl ConflictCounter {
             };
             let earlier_count =
                 count_losers(reader.find_conflicts(&earlier)?.lost_fields.into_keys());
-            lost_count += new_count.min(count_losers(pairs).saturating_sub(earlier_count));
+            lost_count += total_count.saturating_sub(earlier_count);
         }
         Ok(lost_count)
     }

@@ -167,6 +167,29 @@ fn a_replacing_import_whose_text_is_protected_has_not_lost_it() {
     }
 }
 
+/// Only a pair with one of the new entries was counted.
+#[test]
+fn an_import_that_loses_through_a_later_update_is_counted() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    for (sender, receiver) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        cluster.block_traffic(sender, receiver, UNTIL_HEALED);
+    }
+    for (node, text) in [(0, "tea"), (2, "milk")] {
+        let import = cluster.begin_import("drink", text);
+        send_attempt(&mut cluster, import, node).unwrap();
+    }
+    assert!(cluster.run_until(SECOND, |cluster| cluster.get_replica(0).get_conflict_count() == 1));
+    let changes =
+        MemoryChanges { embedding: Some(EmbeddingInput::None), ..MemoryChanges::default() };
+    execute_operation(&mut cluster, 2, build_update("drink", changes));
+    execute_operation(&mut cluster, 0, build_patch("drink", r#"{"level":1}"#));
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    let mut conflicts = list_conflicts(&mut cluster, 0);
+    conflicts.dedup_by_key(|conflict| conflict.lost.as_entry().version());
+    assert_eq!((conflicts.len(), cluster.get_replica(0).get_conflict_count()), (2, 2));
+}
+
 #[test]
 fn a_new_update_does_not_renew_the_report_of_aged_writes() {
     let mut parameters = Parameters::for_script(&[2, 2]);
