@@ -423,7 +423,7 @@ A review found four of these checker changes too wide, and one report that could
 
 ## The long run of format 4
 
-13 of 40,000 new seeds failed, and two of a shorter run.
+13 of 40,000 new seeds failed, and two of a shorter run. The last four rows come from runs during their fixes.
 
 | Seed | Wrong part | Cause |
 |---|---|---|
@@ -433,3 +433,7 @@ A review found four of these checker changes too wide, and one report that could
 | 5,016,818 and 5,018,029 (C5) | Checker | The same wait, where no replica can avoid it. |
 | 5,009,289 (S7) | Checker | An entry that was [stored again](bugs/checker-kept-stored-entry-as-lost.md) counted as lost. |
 | 18,005,793 (E1) | Checker | It [forgot](bugs/checker-forgot-ages-of-old-disk.md) which members an old disk had waited for. |
+| 20,000,103, 21,000,387 and 3,105,521 (C5) | Product | Two [incomplete versions of a fix](bugs/late-delete-of-erased-put.md) for late deletes. |
+| 21,004,297 and 22,000,899 (E1) | Checker | The first [fix for 5,009,289](bugs/checker-kept-stored-entry-as-lost.md) was too strict. |
+| 3,100,716 (E1) | Product, open | [Both `ages` files](bugs/lost-ages-shorten-retention.md) were corrupt. |
+| 24,001,057 (C5) | Product, open | A report [ended early](bugs/kept-update-report-ends-early.md). |
