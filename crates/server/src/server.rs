@@ -165,7 +165,7 @@ fn open_replica(
     remove_staged_restore(&config.data_directory)?;
     let incarnation =
         Incarnation::for_replica(config.name, u64::from_le_bytes(generate_random_bytes()));
-    let added_members = read_added_members(&config.added_members_file);
+    let added_members = read_added_members(config);
     let replica_config = ReplicaConfig {
         cluster_id: config.parse_cluster_id()?,
         origin: Origin { incarnation, replica: config.name },

@@ -1,0 +1,58 @@
+"""`replica.members` names a member that the cluster does not have."""
+
+import shutil
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ApiClient, kill_replicas, run_cluster
+from tools.regressions.test_member_changes import MEMBERS_PATH, describe_absent_member
+
+
+async def list_peer_names(cluster, replica):
+    status = await cluster.wait_for_status(replica, "status", bool)
+    return [peer["name"] for peer in status["peers"]]
+
+
+async def test_restored_cluster_ignores_added_members_of_earlier_cluster(tmp_path):
+    backup, saved_file = tmp_path / "backup", tmp_path / "replica.members"
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica, client = cluster.replicas[1], ApiClient(cluster)
+        await client.put_memory(replica, "drink", "tea")
+        await cluster.run_until_success(replica, "backup", "create", backup)
+        await client.send_until_ok(replica, "POST", MEMBERS_PATH, describe_absent_member("r1-3"))
+        path = replica.directory / "replica.members"
+        await cluster.wait_until("file of added members", path.exists)
+        shutil.copy(path, saved_file)
+
+    (directory := tmp_path / "restored").mkdir()
+    async with run_cluster(directory, replicas_per_region=2, backup=backup) as cluster:
+        first, second = cluster.replicas
+        # A host of the old cluster: `data` was moved away, and the new files were copied.
+        await kill_replicas([second])
+        await second.delete_data()
+        shutil.copy(saved_file, second.directory)
+        second.start()
+        assert await list_peer_names(cluster, second) == [first.name]
+
+
+@mark_known_issue("the file keeps an unacknowledged addition", is_deterministic=False)
+async def test_lost_addition_ends_on_all_replicas_or_on_none(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        origin, peer = cluster.replicas
+        client, links = ApiClient(cluster), cluster.get_boundary_links([origin])
+        await client.put_memory(origin, "drink", "tea")
+        await cluster.wait_until_replicated()
+        await cluster.wait_until_connected()
+        cluster.network.silence_links(links)
+        response = await client.send_once(
+            origin, "POST", MEMBERS_PATH, describe_absent_member("r1-3")
+        )
+        assert response.code == "replication_timeout"
+        await origin.kill()
+        await peer.kill()
+        await origin.delete_data()
+        cluster.network.heal_links()
+        for replica in cluster.replicas:
+            replica.start()
+        with check_promise():
+            names = [await list_peer_names(cluster, replica) for replica in cluster.replicas]
+            assert ("r1-3" in names[0]) == ("r1-3" in names[1]), names
