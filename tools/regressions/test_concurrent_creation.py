@@ -159,3 +159,18 @@ async def test_attempts_of_replacing_import_with_one_etag_have_equal_dates(modul
     earlier, later = memories
     with check_promise():
         assert earlier["etag"] != later["etag"] or earlier["updated_at"] == later["updated_at"]
+
+
+@mark_known_issue("the earliest default date wins also between different imports")
+async def test_updated_import_keeps_created_at_against_different_import(module_cluster):
+    client, (first, second, _) = ApiClient(module_cluster, "loser"), module_cluster.replicas[::2]
+    dates = {}
+    async with partition_regions(module_cluster):
+        for replica in (first, second):
+            await wait_for_later_time(module_cluster, replica, first)
+            await import_memory(client, replica)
+            dates[replica.name] = (await client.get_memory(replica, "drink"))["created_at"]
+        await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
+    memory = await client.get_memory(first, "drink")
+    with check_promise():
+        assert memory["created_at"] == dates[memory["text"]]

@@ -107,6 +107,10 @@ impl LostOperation {
         let assistant = bytes.get(header.locate_field(Field::Assistant))?;
         // No other name has this length, and only a revocation has no text.
         let is_key_entry = assistant.len() == KEY_ASSISTANT.len();
+        // Unless the checksum confirms a final zero byte, the names were overwritten.
+        if !is_key_entry && assistant.last() == Some(&0) && compute_syndrome(&bytes)? != 0 {
+            return None;
+        }
         if is_key_entry && header.locate_field(Field::Text).is_empty() {
             kind = OperationKind::Delete;
         }
@@ -140,12 +144,17 @@ fn split_corrupt_entries(mut bytes: &[u8], cluster_id: ClusterId) -> impl Iterat
     })
 }
 
+/// Returns the difference between the stored and the computed checksum of `entry`.
+fn compute_syndrome(entry: &[u8]) -> Option<u32> {
+    let (checksum, covered) = entry.split_first_chunk()?;
+    Some(u32::from_le_bytes(*checksum) ^ crc32fast::hash(covered))
+}
+
 /// Returns `entry`, with one byte changed if that restores its checksum. One wrong byte could
 /// otherwise name another assistant or operation.
 fn correct_byte(entry: &[u8]) -> Option<Vec<u8>> {
     const POLYNOMIAL: u32 = 0xedb8_8320;
-    let (checksum, covered) = entry.split_first_chunk()?;
-    let mut syndrome = u32::from_le_bytes(*checksum) ^ crc32fast::hash(covered);
+    let mut syndrome = compute_syndrome(entry)?;
     let mut corrected = entry.to_vec();
     // CRC-32 is linear, so undoing its shifts turns the syndrome of one wrong byte into its wrong bits.
     for byte in corrected[CHECKSUM_BYTES..].iter_mut().rev() {

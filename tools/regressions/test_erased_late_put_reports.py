@@ -1,0 +1,51 @@
+"""The conflict reports of a late put that an erase hides."""
+
+import pytest
+
+from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cluster
+
+PUT = {"op": "put", "id": "m", "text": "late"}
+DELETE = {"op": "delete", "id": "m"}
+BATCH_HAS_NO_REPORT = mark_known_issue("An erased put has no report if its batch has a delete.")
+UPDATE_HAS_NO_REPORT = mark_known_issue("An erased put hides an embedding without a report.")
+
+
+async def list_lost_sequences(cluster):
+    await cluster.wait_until_replicated()
+    path = f"/v1/conflicts?assistant={ASSISTANT}"
+    page = await ApiClient(cluster).send_until_ok(cluster.replicas[0], "GET", path)
+    return [conflict["lost"]["sequence"] for conflict in page["conflicts"]]
+
+
+@pytest.mark.parametrize("has_delete", [False, pytest.param(True, marks=BATCH_HAS_NO_REPORT)])
+async def test_erased_put_of_late_batch_is_reported(tmp_path, has_delete):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        key = await client.create_timestamped_key(replica)
+        await client.erase_assistant(replica)
+        operations = [DELETE, PUT] if has_delete else [PUT]
+        response = await client.commit_batch(replica, operations, idempotency_key=key)
+        receipt = response["receipts"][-1]
+        assert receipt["superseded"]
+        lost_sequences = await list_lost_sequences(cluster)
+        with check_promise():
+            assert receipt["sequence"] in lost_sequences
+
+
+@pytest.mark.parametrize("has_erase", [False, pytest.param(True, marks=UPDATE_HAS_NO_REPORT)])
+async def test_embedding_update_that_late_put_replaces_is_reported(tmp_path, has_erase):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        key = await client.create_timestamped_key(replica)
+        if has_erase:
+            await client.erase_assistant(replica)
+        body = {"memories": [{"id": "m", "text": "imported"}]}
+        await client.commit_write(replica, "POST", "import", body)
+        update = {"op": "update", "id": "m", "embedding": [1.0] * DIMENSION}
+        [receipt] = (await client.commit_batch(replica, [update]))["receipts"]
+        put = PUT | {"embedding": [-1.0] * DIMENSION}
+        await client.commit_batch(replica, [put], idempotency_key=key)
+        lost_sequences = await list_lost_sequences(cluster)
+        with check_promise():
+            assert receipt["sequence"] in lost_sequences
