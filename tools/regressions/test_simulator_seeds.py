@@ -13,6 +13,15 @@ from tools.regressions.known_issues import check_promise, mark_known_issue
 VIOLATIONS = {
     24_001_057: "C5: the report of a kept update ends before its late put is aged",
     3_203_532: "S7: a repair merges concurrent updates without one that compaction has removed",
+    6_012_656: "R3: a repair and a salvage wait for each other",
+    6_016_551: "S7: a repair restores an older version that was not flushed",
+    6_016_918: "R3: a lost acceptance stays in force on only one replica",
+    6_017_321: "E1: two unreadable ages files shorten the retention",
+    6_020_727: "E1: a restart shortens the retention if no ages were ever written",
+    30_013_516: "R1: a replaced update is copied again after a loss",
+    6_012_141: "S7: the checker takes an unreplicated, lost entry for the winner",
+    6_010_317: "C2: the checker counts an entry on the old disk of a stopped node",
+    30_017_310: "E1: the checker forgets a removal that is in a salvage file",
 }
 
 
