@@ -63,6 +63,20 @@ async def test_session_continues_after_restore_with_later_token_of_old_cluster(t
             assert client.get_memory(ASSISTANT, "drink").text == "tea"
 
 
+@mark_known_issue("only the bundled clients discard such a token")
+async def test_http_session_continues_with_later_token_of_old_cluster(tmp_path):
+    (tmp_path / "restored").mkdir()
+    async with run_cluster(tmp_path, replicas_per_region=2) as old:
+        await ApiClient(old).put_memory(old.replicas[0], "drink", "tea")
+        options = {"replicas_per_region": 2, "backup": await create_backup(old)}
+        async with run_cluster(tmp_path / "restored", **options) as restored:
+            token = (await ApiClient(old).put_memory(old.replicas[0], "seat", "window"))["token"]
+            request = restored.replicas[0], "GET", "memories/drink"
+            response = await ApiClient(restored).send_until_final(*request, token=token)
+            with check_promise():
+                assert response.code == "ok" or "token" in response.body["error"]
+
+
 def copy_disk_image(replica, source_suffix, target_suffix):
     """A copy of the blocks also keeps the inodes, so a replica cannot recognize it."""
     path = replica.disk.mount_point
