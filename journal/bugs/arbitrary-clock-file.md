@@ -8,4 +8,6 @@
 
 **Fix.** The clock takes the latest reading and the shortest running time. The markers of purges and of the scrub take the smallest value, which only repeats work. A write removes the duplicates.
 
+**Cost.** A start parses every matching marker name instead of the first. With duplicates, a purge or a scrub can be repeated.
+
 **Test.** `test_start_takes_the_latest_of_several_clock_files` in `tools/regressions/test_erasure_deadline.py`.

@@ -12,4 +12,6 @@ and a runbook returns the writes through a backup. A second tester showed that s
 **Remains.** The writes do not arrive by themselves. The region must acknowledge them (W4) and cannot learn of its removal. Afterwards M3 forbids the link:
 a removal must also exclude a stolen machine, and such a replica's updates can carry erased text. For the same reason, members store no loss that it claims.
 
+**Cost.** A greeting grows by up to 32 entry counts. `restore replica` refuses a backup with a forced removal of a listed member.
+
 **Test.** `test_removed_region_reports_its_writes_and_a_backup_recovers_them`. `test_write_of_forcibly_removed_region_arrives_or_is_reported` is expected to fail.

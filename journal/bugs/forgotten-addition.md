@@ -10,4 +10,6 @@
 That contradicts W4 for a cut-off region, and the survivor of a pair could never replace its dead peer, because the removal needs a second copy. An addition is as durable as any write (M1), and this case loses both its copies.
 The commands also write each addition to the configuration files, which survive it.
 
+**Cost.** None, because the product is unchanged.
+
 **Test.** `test_read_does_not_silently_miss_write_of_forgotten_member` is expected to fail.

@@ -5,4 +5,5 @@
 - **Cause:** The other region's put was the next write by position. Only the late put's own position showed that the value continued.
 - **Fix:** A value that a merging update has kept loses only with that copy.
 - **Checkers:** Both required the false report, and no longer do for the fields that can have been kept. The simulator refuses it.
+- **Cost:** For each write, conflict detection also scans the merging updates of that memory. This was not measured.
 - **Test:** `an_update_that_a_late_put_keeps_has_not_lost_to_an_earlier_put` in the simulator's `conflict_reports.rs`.

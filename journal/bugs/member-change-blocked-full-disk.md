@@ -8,4 +8,6 @@
 
 **Fix.** One function decides for both, and also admits loss records and their acceptances.
 
+**Cost.** Member changes, loss records and acceptances from peers can use the last bytes of the reserve.
+
 **Test.** `test_delete_succeeds_on_full_peer_after_addition` in `tools/regressions/test_member_changes.py`.
