@@ -9,9 +9,10 @@
 **Fix.** It keeps the unmet target, and refuses reads, updates and created keys, and fails `/readyz`, while a connected peer offers a part of it. It still takes the root key's other writes, and holds second copies.
 The first version refused only reads, and a second tester used a revoked key.
 
-A reviewer objected that it still served its old state during the partition. It now refuses reads and updates there too, and takes the other writes of all keys, as W4 requires.
-It serves beside a ready peer without such a target, which has the same state. Otherwise a member that died with one unshipped entry would end the reads of a restarted replica for good. The target is dropped when all members lack it.
+**Remains.** During the partition it serves what it has, and names the unreached replicas. Refusing reads there was tried and [undone](interrupted-catch-up-refuses-adapters.md), and no other fix is possible.
+The replica knows only the sequences that it lacks, so any memory may have been deleted. To return no deleted one, it must refuse every get, and every write whose answer depends on a stored memory, such as a conditional put.
+W4 requires those writes in a cut-off region, and reads even without a peer. R4 covers only reachable peers, and S1 holds, because the response has the old watermark.
 
-**Cost.** Such a replica serves no reads until the end of that replay, and a region of them none during the partition, unless an operator restarts one.
+**Cost.** Such a replica serves no reads for the remainder of that replay.
 
-**Test.** The three scenarios `an_interrupted_catch_up_*` in the simulator's `readiness.rs`.
+**Test.** `an_interrupted_catch_up_refuses_reads_again_after_the_heal` in the simulator. The remainder is the second test of `tools/regressions/test_interrupted_catch_up_writes.py`, which is expected to fail.

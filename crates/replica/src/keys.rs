@@ -218,7 +218,7 @@ impl Replica {
     /// It takes no lock and reads no file. It fails if the replica may lack a revocation of `id`.
     pub fn find_key(&self, id: KeyId) -> Result<KeyState, StoreError> {
         let snapshot = self.borrow_ready_snapshot()?;
-        snapshot.check_keys_readable()?;
+        snapshot.check_readable()?;
         snapshot.keys.check_loaded()?;
         Ok(snapshot.keys.states.get(&id).map(|state| KeyState::clone(state)).unwrap_or_default())
     }

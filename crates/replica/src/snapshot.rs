@@ -117,20 +117,9 @@ impl Snapshot {
         self.missing_dependencies.origin_count() == 0
     }
 
-    /// Fails while corruption or an unfinished catch-up keeps entries from this replica, any of which
-    /// may be an acknowledged delete. Adds, puts and deletes need none of them.
+    /// Fails while corruption or a resumed catch-up keeps entries from this replica, any of which may
+    /// be an acknowledged delete or revocation. Adds, puts and deletes need none of them.
     pub fn check_readable(&self) -> Result<(), StoreError> {
-        self.check_keys_readable()?;
-        if !self.cluster.is_catch_up_interrupted {
-            return Ok(());
-        }
-        let message = "this replica lacks entries of unreachable members, because a partition \
-                       interrupted its catch-up; try another replica";
-        Err(StoreError::new(ErrorCode::CatchingUp, message))
-    }
-
-    /// Unlike `check_readable`, it passes in a cut-off region, whose created keys must write.
-    pub fn check_keys_readable(&self) -> Result<(), StoreError> {
         if !self.cluster.is_awaiting_repair {
             return self.check_catch_up_finished();
         }

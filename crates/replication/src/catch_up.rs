@@ -134,29 +134,14 @@ impl Replicator {
     }
 
     fn update_postponed_target(&mut self) {
-        let are_all_entries_offered = self.is_in_contact_with_all() && !self.has_salvaging_peer();
-        let mut target = std::mem::take(&mut self.postponed_target);
-        target.retain(|&(Origin { incarnation, .. }, last)| {
-            let durable = self.durable.get(incarnation);
-            durable < last
-                && (!are_all_entries_offered || durable < self.find_offered_sequence(incarnation))
-        });
-        self.postponed_target = target;
+        self.postponed_target
+            .retain(|&(origin, last)| !self.durable.contains(origin.incarnation, last));
         let is_offered = self.postponed_target.iter().any(|&(origin, _)| {
             self.find_offered_sequence(origin.incarnation) > self.durable.get(origin.incarnation)
                 && !self.is_unobtainable(origin)
         });
         self.is_view_stale |=
             std::mem::replace(&mut self.is_resuming_catch_up, is_offered) != is_offered;
-    }
-
-    /// See `ClusterView::is_catch_up_interrupted`. A peer that serves reads was cut off without
-    /// knowing of the entries, so a refusal here would only send the client to the same state.
-    pub(crate) fn is_catch_up_interrupted(&self) -> bool {
-        let serves_reads = |peer: &Peer| {
-            peer.is_ready() && peer.report().is_some_and(|report| !report.has_postponed_target)
-        };
-        !self.postponed_target.is_empty() && !self.peers.iter().any(serves_reads)
     }
 
     /// Refuses reads until this replica holds all that its connected peers have reported.

@@ -90,8 +90,6 @@ pub struct Heartbeat {
     pub is_clock_unconfirmed: bool,
     /// See `Replicator::is_stale_second_copy`.
     pub is_stale_second_copy: bool,
-    /// Whether the sender became ready without entries that it knows of, and still lacks them.
-    pub has_postponed_target: bool,
     /// At least this many bytes of entries fit on the sender's disk. `None` from an older peer.
     pub admissible_bytes: Option<u64>,
 }

@@ -59,7 +59,6 @@ pub(crate) struct Report {
     pub is_salvaging: bool,
     pub is_disk_full: bool,
     pub is_stale_second_copy: bool,
-    pub has_postponed_target: bool,
     pub admissible_bytes: Option<u64>,
     pub index_backlog_percent: u16,
     pub blocked_duration: Duration,

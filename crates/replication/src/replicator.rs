@@ -381,7 +381,6 @@ impl Replicator {
             admissible_bytes: Some(
                 self.admissible_bytes - self.admissible_bytes / SPACE_STEP_DIVISOR,
             ),
-            has_postponed_target: !self.postponed_target.is_empty(),
             index_backlog_percent,
             blocked_duration,
             membership_digest,
@@ -437,7 +436,6 @@ impl Replicator {
             is_salvaging: heartbeat.is_salvaging,
             is_disk_full: heartbeat.is_disk_full,
             is_stale_second_copy: heartbeat.is_stale_second_copy,
-            has_postponed_target: heartbeat.has_postponed_target,
             admissible_bytes: heartbeat.admissible_bytes,
             index_backlog_percent: heartbeat.index_backlog_percent,
             blocked_duration: heartbeat.blocked_duration,

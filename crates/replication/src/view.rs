@@ -39,8 +39,6 @@ pub struct ClusterView {
     pub is_awaiting_repair: bool,
     /// Whether a partition ended a catch-up, and a connected peer now offers the remainder.
     pub is_resuming_catch_up: bool,
-    /// Whether a partition ended a catch-up, and no connected peer serves reads either.
-    pub is_catch_up_interrupted: bool,
     known_member_count: usize,
     pub unreached_replicas: Vec<ReplicaName>,
     /// Connected peers, each with what it held at first contact and this replica lacked.
@@ -351,7 +349,6 @@ impl Replicator {
             is_awaiting_repair: self.lacks_synced_entries == Some(true)
                 || self.lacks_unreadable_entries,
             is_resuming_catch_up: self.is_resuming_catch_up,
-            is_catch_up_interrupted: self.is_catch_up_interrupted(),
             known_member_count: self.count_known_members(),
             unreached_replicas: unreached.map(|peer| peer.member.name).collect(),
             peer_backlogs: (self.iter_contacts())

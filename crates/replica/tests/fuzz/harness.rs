@@ -111,7 +111,6 @@ impl Harness {
             is_salvaging: false,
             is_disk_full: false,
             is_stale_second_copy: false,
-            has_postponed_target: false,
             admissible_bytes: None,
             index_backlog_percent: 0,
             blocked_duration: Duration::ZERO,

@@ -3,9 +3,8 @@
 use recallstore_model::ErrorCode::{CatchingUp, NoPeer};
 use recallstore_model::KeyId;
 use recallstore_replica::{Directory, Worker};
-use recallstore_simulator::{Crash, MemberRequest, Parameters, Simulation};
+use recallstore_simulator::{Crash, Parameters, Simulation};
 
-use crate::membership::execute_request;
 use crate::{SECOND, UNTIL_HEALED, build_patch, execute_operation, put_memories};
 
 #[test]
@@ -157,44 +156,13 @@ fn a_target_outlasts_its_link_until_the_region_counts_as_cut_off() {
     cluster.check_recovery();
 }
 
-/// Returns a cluster whose region b has been cut off in its catch-up, and takes writes.
-fn interrupt_catch_up() -> Simulation {
+/// The replica served its old state until the replay after the heal had reached the write.
+#[test]
+fn an_interrupted_catch_up_refuses_reads_again_after_the_heal() {
     let mut cluster = start_blocked_catch_up();
     cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
     cluster.run_for(14 * SECOND);
-    assert_eq!(cluster.put_memory(2, "seat", "window"), Ok(()));
-    cluster
-}
-
-#[test]
-fn an_interrupted_catch_up_ends_when_no_member_holds_its_target() {
-    let mut cluster = interrupt_catch_up();
-    (0..2).for_each(|node| cluster.retire_node(node));
-    for node in 0..2 {
-        assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
-        execute_request(&mut cluster, MemberRequest::Force, node, 2).unwrap();
-    }
-    cluster.run_for(SECOND);
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "tea");
-}
-
-#[test]
-fn an_interrupted_catch_up_serves_reads_beside_a_peer_that_does() {
-    let mut cluster = interrupt_catch_up();
-    cluster.crash_process(3, Crash::Kill);
-    cluster.start_process(3);
-    cluster.run_for(12 * SECOND);
-    assert!((2..4).all(|node| cluster.get_text(node, "drink").unwrap() == "tea"));
-    cluster.check_recovery();
-}
-
-/// The replica served its old state until the replay after the heal had reached the write.
-#[test]
-fn an_interrupted_catch_up_refuses_reads_until_it_is_finished() {
-    let mut cluster = interrupt_catch_up();
-    assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));
-    assert!(cluster.get_replica(2).probe_readiness().is_ok());
-    assert!(cluster.get_replica(2).find_key(KeyId { number: 0, checksum: 0 }).is_ok());
     cluster.heal_network();
     cluster.run_for(SECOND / 2);
     assert_eq!(cluster.get_text(2, "drink"), Err(CatchingUp));

@@ -153,7 +153,6 @@ fn a_stale_replica_serves_only_once_it_has_caught_up_or_is_cut_off() {
             cluster.partition_nodes(&[0, 1], UNTIL_HEALED);
             cluster.run_for(15 * SECOND);
             assert_eq!(cluster.put_memory(0, "food", "rice"), Ok(()));
-            assert_eq!(cluster.get_text(0, "drink"), Err(CatchingUp));
         }
         cluster.check_recovery();
     }
