@@ -1,8 +1,7 @@
-"""`replica.members` names a member that the cluster does not have."""
+"""`replica.members` must name the members that the cluster has, and no others."""
 
 import shutil
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, kill_replicas, run_cluster
 from tools.regressions.test_member_changes import MEMBERS_PATH, describe_absent_member
 
@@ -34,7 +33,6 @@ async def test_restored_cluster_ignores_added_members_of_earlier_cluster(tmp_pat
         assert await list_peer_names(cluster, second) == [first.name]
 
 
-@mark_known_issue("the file keeps an unacknowledged addition", is_deterministic=False)
 async def test_lost_addition_ends_on_all_replicas_or_on_none(tmp_path):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         origin, peer = cluster.replicas
@@ -53,6 +51,22 @@ async def test_lost_addition_ends_on_all_replicas_or_on_none(tmp_path):
         cluster.network.heal_links()
         for replica in cluster.replicas:
             replica.start()
-        with check_promise():
-            names = [await list_peer_names(cluster, replica) for replica in cluster.replicas]
-            assert ("r1-3" in names[0]) == ("r1-3" in names[1]), names
+        names = [await list_peer_names(cluster, replica) for replica in cluster.replicas]
+        assert names == [[peer.name], [origin.name]]
+
+
+async def test_lost_removal_keeps_the_added_member(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        origin, peer = cluster.replicas
+        client, path = ApiClient(cluster), origin.directory / "replica.members"
+        await client.send_until_ok(origin, "POST", MEMBERS_PATH, describe_absent_member("r1-3"))
+        await cluster.wait_until("file of added members", path.exists)
+        with peer.pause_process():
+            body = {"name": "r1-3", "mode": "force"}
+            response = await client.send_once(origin, "POST", f"{MEMBERS_PATH}/r1-3/remove", body)
+            # On a slow machine, `origin` can notice the pause before the request arrives.
+            assert response.code in ("replication_timeout", "no_peer")
+            await origin.kill()
+            await origin.delete_data()
+            origin.start()
+            assert await list_peer_names(cluster, origin) == [peer.name, "r1-3"]

@@ -11,7 +11,7 @@ use foldhash::fast::FixedState;
 use imbl::shared_ptr::DefaultSharedPtr;
 use recallstore_model::{
     DateTime, Entry, ErrorCode, KEY_ASSISTANT, KeyId, KeyRecord, LossRecord, LossTable,
-    MemberRecord, ReplicaName, StoreError, Token, Version,
+    MemberRecord, Origin, ReplicaName, Sequence, StoreError, Token, Version,
 };
 use recallstore_storage::{ReadMode, RowKey, StorageResult};
 
@@ -85,6 +85,8 @@ pub(crate) struct KeyTable {
     /// These and the losses are the other entries of [`KEY_ASSISTANT`].
     pub member_changes: imbl::OrdSet<MemberRecord>,
     pub losses: LossTable,
+    /// The entry of each member change, after the name of the changed member.
+    pub member_change_entries: imbl::OrdSet<(ReplicaName, Origin, Sequence)>,
     /// False while damage hides entries from before this start, any of which may be a revocation.
     pub is_loaded: bool,
 }
@@ -96,7 +98,11 @@ impl KeyTable {
         if entry.assistant() != KEY_ASSISTANT {
             return;
         }
-        self.member_changes.extend(MemberRecord::from_entry(entry));
+        if let Some(record) = MemberRecord::from_entry(entry) {
+            let name = record.change.name();
+            self.member_change_entries.insert((name, entry.origin(), entry.sequence()));
+            self.member_changes.insert(record);
+        }
         self.losses.apply_entry(entry);
         let stamp = Some((entry.version(), entry.created_at()));
         // A corrupt id names no key, so even an unverified loss of a revocation can stand for it.
@@ -120,6 +126,7 @@ impl KeyTable {
     pub fn merge_table(&mut self, other: Self) {
         self.is_loaded |= other.is_loaded;
         self.member_changes.extend(other.member_changes);
+        self.member_change_entries.extend(other.member_change_entries);
         self.losses.merge_table(other.losses);
         other
             .states

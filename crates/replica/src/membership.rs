@@ -71,6 +71,27 @@ impl Replica {
         members
     }
 
+    /// Like `list_members`, but a member stays as in `previous` while a change of it that this
+    /// replica wrote has no second copy, because that change can still be lost.
+    pub fn list_confirmed_members(&self, previous: &[Member]) -> Vec<Member> {
+        let mut members: Vec<_> = self.update_core(|core, _| {
+            let snapshot = self.snapshot.load();
+            let unconfirmed_names: Vec<_> = (snapshot.keys.member_change_entries.iter())
+                .filter(|(_, origin, sequence)| {
+                    origin.replica == self.config.origin.replica
+                        && core.replicator.list_holders(origin.incarnation, *sequence).is_empty()
+                })
+                .map(|(name, ..)| *name)
+                .collect();
+            let is_unconfirmed = |member: &Member| unconfirmed_names.contains(&member.name);
+            let confirmed = core.replicator.iter_members().filter(|member| !is_unconfirmed(member));
+            let unchanged = previous.iter().filter(|member| is_unconfirmed(member));
+            confirmed.chain(unchanged).cloned().collect()
+        });
+        members.sort_unstable();
+        members
+    }
+
     pub fn list_removed_members(&self) -> Vec<ReplicaName> {
         self.update_core(|core, _| core.replicator.list_removed_members())
     }

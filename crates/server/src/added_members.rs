@@ -51,7 +51,7 @@ pub(crate) fn record_added_members(replica: Arc<Replica>, config: &ServerConfig)
     let (mut recorded, mut has_failed) = (read_added_members(config), false);
     let update_file = move || {
         loop {
-            let mut members = replica.list_members();
+            let mut members = replica.list_confirmed_members(&recorded);
             members.retain(|member| configured.iter().all(|listed| listed.name != member.name));
             if members != recorded {
                 let (cluster_id, restored_at) = (cluster_id.clone(), restored_at.clone());
