@@ -16,6 +16,7 @@ TUNING = {
 }
 BATCH_BYTES = 120_000
 LONG_ID_BYTES = 500
+LARGE_BATCH = {"operations": [{"op": "add", "text": "x" * 50_000}] * 50}
 
 
 def run_cluster_on_small_disks(directory, *, replicas_per_region=2, tuning=TUNING, **options):
@@ -63,6 +64,18 @@ async def delete_until_refused(client, replica, memory_ids):
                 break
             memory_ids = memory_ids[batch_size:]
     return memory_ids
+
+
+async def wait_for_space_reports(cluster, receiver, writer):
+    """The heartbeat that reports an entry also has the free space that its commit measured."""
+    client = ApiClient(cluster)
+    token = (await client.put_memory(writer, "food", "rice"))["token"]
+
+    async def have_peers_reported():
+        trace = await client.send_until_ok(receiver, "GET", "memories/food/trace", token=token)
+        return len(trace["held_by"]) == len(cluster.replicas)
+
+    await cluster.wait_until("heartbeats of the peers", have_peers_reported)
 
 
 async def test_returning_replica_compacts_to_fit_its_backlog(tmp_path, wait_for_promise):
@@ -144,19 +157,31 @@ async def test_batches_that_no_peer_has_space_for_block_no_removal(tmp_path, wri
             limit_free_space(cluster.replicas[1:], RESERVED_BYTES + MIB)
         else:
             limit_free_space(cluster.replicas, RESERVED_BYTES + 3 * MIB)
-        # The heartbeat that reports an entry also has the free space that its commit measured.
-        await client.put_memory(cluster.replicas[1], "food", "rice")
-
-        async def has_peer_reported():
-            trace = await client.send_until_ok(writers[0], "GET", "memories/food/trace")
-            return len(trace["held_by"]) == 2
-
-        await cluster.wait_until("heartbeat of the peer", has_peer_reported)
-        batch = {"operations": [{"op": "add", "text": "x" * 50_000}] * 50}
-        attempts = [client.send_once(writer, "POST", "batch", batch) for writer in writers]
+        await wait_for_space_reports(cluster, writers[0], cluster.replicas[1])
+        attempts = [client.send_once(writer, "POST", "batch", LARGE_BATCH) for writer in writers]
         assert {response.code for response in await asyncio.gather(*attempts)} == {"disk_full"}
         await client.revoke_api_key(writers[0], key["id"])
         await client.erase_assistant(writers[0])
+
+
+async def test_batch_with_region_durability_needs_space_in_another_region(tmp_path):
+    async with run_cluster_on_small_disks(tmp_path, region_count=2) as cluster:
+        client, writer, remote = ApiClient(cluster), cluster.replicas[0], cluster.get_region("r2")
+        await client.put_memory(writer, "drink", "tea")
+        await purge_replicas(cluster)
+        limit_free_space(remote, RESERVED_BYTES + MIB)
+        await wait_for_space_reports(cluster, writer, remote[0])
+
+        async def is_batch_refused():
+            response = await client.send_once(writer, *request, durability="region")
+            assert response.code not in ("ok", "replication_timeout")
+            return response.code == "disk_full"
+
+        request = "POST", "batch", LARGE_BATCH
+        await cluster.wait_until("refusal of the batch", is_batch_refused)
+        await client.put_memory(writer, "seat", "window", durability="region")
+        await client.delete_memory(writer, "drink", durability="region")
+        await client.commit_write(writer, *request)
 
 
 async def test_deletes_of_absent_ids_leave_space_for_removals(tmp_path, wait_for_promise):

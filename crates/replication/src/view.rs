@@ -206,8 +206,8 @@ impl Replicator {
     /// Returns how many bytes of this replica's content may be unconfirmed at once, given that its
     /// own disk takes `admissible_bytes`. Every member may send as much, and a frame that no peer
     /// had space for would block all later removals.
-    pub fn compute_content_window(&self, admissible_bytes: u64) -> u64 {
-        let copies = self.peers.iter().filter(|peer| peer.is_second_copy(Durability::Replica));
+    pub fn compute_content_window(&self, admissible_bytes: u64, durability: Durability) -> u64 {
+        let copies = self.peers.iter().filter(|peer| peer.is_second_copy(durability));
         let reports = copies.filter_map(Peer::report);
         let peer_bytes = reports.map(|report| report.admissible_bytes.unwrap_or(u64::MAX)).max();
         admissible_bytes.min(peer_bytes.unwrap_or(u64::MAX)) / (self.peers.len() as u64 + 1)

@@ -39,6 +39,12 @@ struct AppliedGroup {
     new_keys: KeyTable,
 }
 
+/// For each durability, how many more bytes of content its second copies are sure to have space for.
+struct ContentWindows {
+    replica_bytes: u64,
+    region_bytes: u64,
+}
+
 impl Replica {
     /// Queues `write` for the next commit. It never blocks.
     pub fn submit_write(&self, write: PreparedWrite, callback: WriteCallback) {
@@ -107,7 +113,7 @@ impl Replica {
             IndexBacklog::measure(&snapshot, &self.config.settings)
         };
         let mut space = self.disk_space.measure_budget(&*self.volume.disk, &snapshot)?;
-        let (mut local, foreign, markers, window_bytes) = self.update_core(|core, now| {
+        let (mut local, foreign, markers, windows) = self.update_core(|core, now| {
             let has_failed_flush = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
             core.replicator.set_index_backlog(backlog.0, has_failed_flush || is_exhausted, now);
             let foreign = core.queue.take_foreign_spans(
@@ -123,20 +129,26 @@ impl Replica {
             let pending_bytes = core.pending.count_bytes();
             let unconfirmed_bytes = if is_limited { pending_bytes } else { 0 };
             core.replicator.set_admissible_bytes(space.count_admissible_bytes());
-            let window_bytes =
-                core.replicator.compute_content_window(space.count_admissible_bytes());
+            let compute_window = |durability, pending_bytes: usize| {
+                (core.replicator.compute_content_window(space.count_admissible_bytes(), durability))
+                    .saturating_sub(pending_bytes as u64)
+            };
+            let windows = ContentWindows {
+                replica_bytes: compute_window(Durability::Replica, pending_bytes),
+                region_bytes: compute_window(Durability::Region, core.pending.count_all_bytes()),
+            };
             (
                 core.queue.take_local_writes(unconfirmed_bytes, now),
                 foreign,
                 core.list_filling_markers(),
-                window_bytes.saturating_sub(pending_bytes as u64),
+                windows,
             )
         });
         let ForeignSpans { spans: foreign, is_progress } = foreign;
         self.refuse_for_full_disk(local.extract_if(.., |local| {
             !space.try_admit_write(local.write.get_class(&snapshot.keys), local.write.byte_count())
         }));
-        refuse_beyond_window(&mut local, window_bytes, &snapshot.keys);
+        refuse_beyond_window(&mut local, windows, &snapshot.keys);
         if markers.contains(&(FillingMarker::Filling, false)) {
             match self.update_filling_markers(markers) {
                 Err(StorageError::DiskFull) => {}
@@ -424,12 +436,21 @@ fn apply_group(
     AppliedGroup { end: position, watermark, max_timestamp, missing, missing_parents, new_keys }
 }
 
-/// Refuses the content among `writes` that exceeds `window_bytes`.
-fn refuse_beyond_window(writes: &mut Vec<LocalWrite>, mut window_bytes: u64, keys: &KeyTable) {
+/// Refuses the content among `writes` that exceeds the window of its durability.
+fn refuse_beyond_window(writes: &mut Vec<LocalWrite>, windows: ContentWindows, keys: &KeyTable) {
+    let ContentWindows { mut replica_bytes, mut region_bytes } = windows;
     let is_refused = |local: &mut LocalWrite| {
-        let remaining_bytes = window_bytes.checked_sub(local.write.byte_count() as u64);
-        window_bytes = remaining_bytes.unwrap_or(window_bytes);
-        remaining_bytes.is_none() && local.write.get_class(keys) == WriteClass::Content
+        let byte_count = local.write.byte_count() as u64;
+        let window_bytes = match local.write.request.options.durability {
+            Durability::Replica => replica_bytes,
+            Durability::Region => region_bytes,
+        };
+        if byte_count > window_bytes && local.write.get_class(keys) == WriteClass::Content {
+            return true;
+        }
+        replica_bytes = replica_bytes.checked_sub(byte_count).unwrap_or(replica_bytes);
+        region_bytes = region_bytes.saturating_sub(byte_count);
+        false
     };
     for local in writes.extract_if(.., is_refused) {
         let message = format!(

@@ -93,6 +93,11 @@ impl PendingWrites {
         writes.map(|(_, write)| write.byte_count).sum()
     }
 
+    /// Also counts the writes that wait for another region.
+    pub(super) fn count_all_bytes(&self) -> usize {
+        self.writes.iter().map(|(_, write)| write.byte_count).sum()
+    }
+
     pub(super) fn insert_writes(
         &mut self,
         writes: impl IntoIterator<Item = PendingWrite>,
