@@ -2,7 +2,6 @@
 
 import asyncio
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, run_cluster
 from tools.regressions.test_memory_limit import (
     TUNING,
@@ -12,7 +11,6 @@ from tools.regressions.test_memory_limit import (
 )
 
 
-@mark_known_issue("a waiting write blocks the revocation behind it", is_deterministic=False)
 async def test_revocation_passes_after_ram_is_exhausted_under_load(tmp_path, cgroup_root):  # noqa: F811
     async with run_cluster(tmp_path, replicas_per_region=2, tuning=TUNING) as cluster:
         client, peer = ApiClient(cluster), cluster.replicas[1]
@@ -20,14 +18,20 @@ async def test_revocation_passes_after_ram_is_exhausted_under_load(tmp_path, cgr
         id_bytes = await store_deleted_ids(cluster, cgroup_root)
         await cluster.wait_until_connected()
 
-        async def add_until_failure():
-            while (await client.send_once(peer, "POST", "memories", {"text": "tea"})).code == "ok":
+        async def is_add_refused():
+            response = await client.send_once(peer, "POST", "memories", {"text": "tea"})
+            return response.code == "index_backlog"
+
+        async def add_until_refused():
+            while not await is_add_refused():
                 pass
 
-        writers = asyncio.gather(*(add_until_failure() for _ in range(4)))
+        writers = asyncio.gather(*(add_until_refused() for _ in range(4)))
         set_memory_limit(cgroup_root, int(2 * id_bytes))
-        await writers
-        path = f"/v1/keys/{key['id']}/revoke"
-        response = await client.send_once(peer, "POST", path, {"id": key["id"]})
-        with check_promise():
-            assert response.code == "ok"
+        await asyncio.wait_for(writers, cluster.options.timeout_s)
+        await client.revoke_api_key(peer, key["id"])
+        await cluster.wait_until_replicated()
+        await cluster.wait_until("further refusal of an add", is_add_refused)
+        reader = ApiClient(cluster, api_key=key["key"])
+        for replica in cluster.replicas:
+            assert (await reader.send_until_final(replica, "GET", "memories/live")).status == 401

@@ -13,7 +13,8 @@ pub enum MemoryPressure {
     Normal,
     /// The replica refuses its clients' writes of ids that it has never held.
     Full,
-    /// It commits only revocations and member changes, of its clients and of its peers.
+    /// It commits only revocations and member changes, of its clients and of its peers. As the
+    /// only second copy, it also commits the writes that were in flight.
     Exhausted,
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use recallstore_model::ReplicaName;
 
 use crate::peer::Peer;
+use crate::receiver::MAX_URGENT_ENTRY_COUNT;
 use crate::{ReplicaState, Replicator};
 
 /// From this backlog on, a replica postpones replays and rebuilds, and counts as behind.
@@ -73,8 +74,27 @@ impl Replicator {
         let is_current =
             self.clock.get_monotonic_time() < measured_at + self.settings.stale_timeout;
         let is_broken = has_failed_flush || measured_at >= progressed_at + HUNG_INDEX_TIMEOUT;
-        let is_only_copy = self.peers.iter().filter(|peer| peer.is_ready()).count() < 2;
-        if is_current && (!is_broken || is_only_copy) { percent } else { 0 }
+        if is_current && (!is_broken || self.is_only_copy()) { percent } else { 0 }
+    }
+
+    /// Whether a full backlog of this replica stops all writes in the cluster, and it lacks only
+    /// those that were in flight. Applying them takes little RAM, and keeps it a second copy for
+    /// the revocations and member changes that follow them.
+    pub fn lacks_only_writes_in_flight(&self) -> bool {
+        let is_visible = |name: &ReplicaName| {
+            *name == self.origin.replica
+                || self.iter_contacts().any(|peer| peer.member.name == *name)
+        };
+        let ready = self.peers.iter().filter(|peer| peer.is_ready());
+        self.is_only_copy()
+            && !self.staleness.is_stale()
+            && ready.filter_map(Peer::report).all(|report| report.contacts.iter().all(is_visible))
+            && self.count_missing_entries() <= MAX_URGENT_ENTRY_COUNT
+    }
+
+    /// Whether at most one connected peer is ready, which then needs this replica for second copies.
+    fn is_only_copy(&self) -> bool {
+        self.peers.iter().filter(|peer| peer.is_ready()).count() < 2
     }
 
     /// Returns the greatest backlog of a peer that must slow this replica's writes: one that its

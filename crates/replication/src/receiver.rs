@@ -11,7 +11,7 @@ use crate::{FrameSpan, Link, Message, Replicator, Stream, TARGET_MESSAGE_BYTES};
 /// Bounds the memory of a replica that lacks thousands of finished origins.
 const MAX_EXTRA_STREAM_COUNT: usize = 16;
 /// Two of the largest frames.
-const MAX_URGENT_ENTRY_COUNT: u64 = 20_000;
+pub(crate) const MAX_URGENT_ENTRY_COUNT: u64 = 20_000;
 /// How long a replacement for a stalled source is kept before the preferred one is tried again.
 const REPLACEMENT_DURATION: Duration = Duration::from_secs(5);
 /// After this many consecutive stalls, a source that holds the entries loses its link.

@@ -107,18 +107,16 @@ impl Replica {
         self.maintenance.update_fences.activate_fences();
         // Without RAM it acts as with a broken index, so peers that need it refuse their writes.
         let is_exhausted = self.has_memory_pressure(MemoryPressure::Exhausted);
-        let backlog = if is_exhausted {
-            IndexBacklog::BLOCKING
-        } else {
-            IndexBacklog::measure(&snapshot, &self.config.settings)
-        };
+        let measured_backlog = IndexBacklog::measure(&snapshot, &self.config.settings);
+        let backlog = if is_exhausted { IndexBacklog::BLOCKING } else { measured_backlog };
         let mut space = self.disk_space.measure_budget(&*self.volume.disk, &snapshot)?;
         let (mut local, foreign, markers, windows) = self.update_core(|core, now| {
             let has_failed_flush = self.maintenance.has_failed_flush.load(Ordering::Relaxed);
             core.replicator.set_index_backlog(backlog.0, has_failed_flush || is_exhausted, now);
+            let applies_last_writes = is_exhausted && core.replicator.lacks_only_writes_in_flight();
             let foreign = core.queue.take_foreign_spans(
                 &core.replicator,
-                backlog,
+                if applies_last_writes { measured_backlog } else { backlog },
                 &mut space,
                 &self.config.settings,
                 now,
