@@ -6,6 +6,7 @@ import os
 import pytest
 
 from tools.blackbox.tests.scenario import KIB, MIB, isolate_region, require_loop_mounts
+from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
 
 RESERVED_BYTES = MIB
@@ -255,3 +256,47 @@ async def test_start_on_full_disk_waits_for_space(tmp_path, wait_for_promise):
             assert (await client.send_once(full, "GET", f"memories/{memory_ids[0]}")).code == "ok"
 
         await wait_for_promise(assert_replica_serves)
+
+
+async def put_until_full(client, replica):
+    """Returns the ids of the acknowledged puts."""
+    memory_ids = []
+
+    async def is_batch_refused():
+        batch_ids = [f"{replica.name}-{len(memory_ids) + index:0400}" for index in range(10)]
+        operations = [{"op": "put", "id": each, "text": "x" * 4000} for each in batch_ids]
+        response = await client.send_once(replica, "POST", "batch", {"operations": operations})
+        memory_ids.extend(batch_ids if response.code == "ok" else [])
+        return response.code == "disk_full"
+
+    await client.cluster.wait_until("full disk", is_batch_refused)
+    return memory_ids
+
+
+@mark_known_issue("the deletes wait behind a backlog that does not fit", is_deterministic=False)
+async def test_deletes_free_both_full_regions_after_a_heal(tmp_path, wait_for_promise):
+    async with run_cluster_on_small_disks(tmp_path, region_count=2) as cluster:
+        client, writers = ApiClient(cluster), cluster.replicas[::2]
+        await client.put_memory(writers[0], "drink", "tea")
+        await purge_replicas(cluster)
+        limit_free_space(cluster.replicas, RESERVED_BYTES + 2 * MIB)
+        with isolate_region(cluster, "r2"):
+            fills = [put_until_full(client, writer) for writer in writers]
+            first_ids, second_ids = await asyncio.gather(*fills)
+        # The deletes that would free the second region follow those of the first.
+        memory_ids = first_ids + second_ids
+        await cluster.wait_for_status(writers[1], "backlog", lambda status: status.get("lag"))
+
+        async def delete_and_compact():
+            nonlocal memory_ids
+            memory_ids = await delete_until_refused(client, writers[0], memory_ids)
+            for replica in cluster.replicas:
+                await client.send_once(replica, "POST", "/v1/compact")
+            return not memory_ids and get_free_bytes(writers[0]) > RESERVED_BYTES
+
+        async def assert_all_disks_are_freed():
+            assert await delete_and_compact()
+            assert min(map(get_free_bytes, cluster.replicas)) > RESERVED_BYTES
+
+        await poll_until(delete_and_compact, 20)
+        await wait_for_promise(assert_all_disks_are_freed)
