@@ -2,6 +2,8 @@
 
 import shutil
 
+import pytest
+
 from tools.regressions.support import ApiClient, kill_replicas, run_cluster
 from tools.regressions.test_member_changes import MEMBERS_PATH, describe_absent_member
 
@@ -70,3 +72,22 @@ async def test_lost_removal_keeps_the_added_member(tmp_path):
             await origin.delete_data()
             origin.start()
             assert await list_peer_names(cluster, origin) == [peer.name, "r1-3"]
+
+
+@pytest.mark.parametrize(("intact", "corrupt"), [('"r1"', '"r3"'), ('"r1-3"', '"r1-7"')])
+async def test_corrupt_members_file_changes_no_member(tmp_path, intact, corrupt):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster)
+        member = describe_absent_member("r1-3") | {"region": "r1"}
+        await client.send_until_ok(replica, "POST", MEMBERS_PATH, member)
+        path = replica.directory / "replica.members"
+        await cluster.wait_until("file of added members", path.exists)
+        await replica.kill()
+        content = path.read_text()
+        assert intact in content
+        path.write_text(content.replace(intact, corrupt))
+        replica.start()
+        status = await cluster.wait_until_ready(replica)
+        regions = {peer["name"]: peer["region"] for peer in status["peers"]}
+        assert regions == {"r1-2": "r1", "r1-3": "r1"}
+        await cluster.wait_until("rewritten file", lambda: path.read_text() == content)

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use recallstore_model::Member;
+use recallstore_model::{Member, hash_parts};
 use recallstore_replica::Replica;
 use serde::{Deserialize, Serialize};
 
@@ -24,7 +24,26 @@ struct AddedMembers {
     /// With `restored_at`, identifies the cluster, because the file can outlive it on a reused host.
     cluster_id: String,
     restored_at: Option<String>,
+    /// One for each member, so that an operator can delete a member from the file.
+    checksums: Vec<String>,
     members: Vec<Member>,
+}
+
+impl AddedMembers {
+    /// A corrupt member would override its logged addition, or be one that nobody has added.
+    fn list_intact_members(mut self, path: &Path) -> Vec<Member> {
+        let member_count = self.members.len();
+        self.members.retain(|member| self.checksums.contains(&compute_checksum(member)));
+        if self.members.len() < member_count {
+            tracing::warn!("ignoring the members of {} that fail their checksums", path.display());
+        }
+        self.members
+    }
+}
+
+fn compute_checksum(Member { name, region, url, peer_address }: &Member) -> String {
+    let fields = [name.as_str(), region.as_str(), url.as_str(), peer_address.as_str()];
+    format!("{:032x}", u128::from_le_bytes(hash_parts(&fields.map(str::as_bytes))))
 }
 
 /// Returns no members if the file is of another cluster. The same holds if it is unreadable,
@@ -36,7 +55,7 @@ pub(crate) fn read_added_members(config: &ServerConfig) -> Vec<Member> {
     };
     let read_members = || anyhow::Ok(toml::from_str::<AddedMembers>(&fs::read_to_string(path)?)?);
     match path.exists().then(read_members) {
-        Some(Ok(added)) if is_of_this_cluster(&added) => return added.members,
+        Some(Ok(added)) if is_of_this_cluster(&added) => return added.list_intact_members(path),
         Some(Ok(_)) => tracing::info!("ignoring {} of an earlier cluster", path.display()),
         Some(Err(error)) => tracing::warn!("ignoring {}: {error}", path.display()),
         None => {}
@@ -55,7 +74,8 @@ pub(crate) fn record_added_members(replica: Arc<Replica>, config: &ServerConfig)
             members.retain(|member| configured.iter().all(|listed| listed.name != member.name));
             if members != recorded {
                 let (cluster_id, restored_at) = (cluster_id.clone(), restored_at.clone());
-                let added = AddedMembers { cluster_id, restored_at, members };
+                let checksums = members.iter().map(compute_checksum).collect();
+                let added = AddedMembers { cluster_id, restored_at, checksums, members };
                 let result = write_added_members(&path, &added);
                 match &result {
                     Ok(()) => recorded = added.members,
