@@ -161,7 +161,6 @@ async def test_attempts_of_replacing_import_with_one_etag_have_equal_dates(modul
         assert earlier["etag"] != later["etag"] or earlier["updated_at"] == later["updated_at"]
 
 
-@mark_known_issue("the earliest default date wins also between different imports")
 async def test_updated_import_keeps_created_at_against_different_import(module_cluster):
     client, (first, second, _) = ApiClient(module_cluster, "loser"), module_cluster.replicas[::2]
     dates = {}
@@ -172,5 +171,11 @@ async def test_updated_import_keeps_created_at_against_different_import(module_c
             dates[replica.name] = (await client.get_memory(replica, "drink"))["created_at"]
         await client.patch_memory(second, "drink", {"metadata_patch": {"pinned": True}})
     memory = await client.get_memory(first, "drink")
-    with check_promise():
-        assert memory["created_at"] == dates[memory["text"]]
+    assert (memory["text"], memory["created_at"]) == (second.name, dates[second.name])
+
+    await purge_replicas(module_cluster)
+    query = {"filter": {"$created_at": {"$gt": dates[first.name]}}}
+    for replica in (first, second):
+        [each] = (await client.send_until_ok(replica, "POST", "list", query))["memories"]
+        assert (each["created_at"], each["etag"]) == (memory["created_at"], memory["etag"])
+        assert (await client.send_until_ok(replica, "POST", "/v1/audit"))["ok"]

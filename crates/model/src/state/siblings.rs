@@ -82,11 +82,13 @@ fn iter_update_tables<'a, 'b>(
     siblings.iter().take_while(is_current_update).map(|sibling| &sibling.revisions)
 }
 
-/// Returns the date of the earliest attempt of the add that `siblings` descend from, if its attempts
-/// can differ. It replaces the dates of the others.
+/// Returns the date of the earliest creation among `siblings`, if that is an attempt of the add that
+/// the first one descends from, and its attempts can differ. It replaces the dates of the others.
 pub fn find_earliest_attempt_date(siblings: &[Sibling<'_>]) -> Option<DateTime> {
     let index = Lineage::find_creation_index(siblings.iter().map(|sibling| sibling.lineage));
-    siblings[index].revisions.find_attempt_date()
+    // Different imports of one id share a generation, but not their `ROOT` revision.
+    let get_root = |index: usize| siblings[index].revisions.get_revision(FieldId::ROOT);
+    siblings[index].revisions.find_attempt_date().filter(|_| get_root(index) == get_root(0))
 }
 
 /// Keeps those of a live memory's `entries` that supply its content, and gives them the result of

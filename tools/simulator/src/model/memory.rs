@@ -1,5 +1,7 @@
 //! The state of one memory, as a function of a set of its entries.
 
+use recallstore_model::FieldId;
+
 use super::Record;
 use super::fields::{CREATED_AT, FIELD_COUNT, Fields};
 
@@ -53,7 +55,9 @@ impl<'a> Memory<'a> {
     pub fn has_earlier_attempt(&self) -> bool {
         let sources = [self.field_sources[CREATED_AT], self.creation_source];
         let dates = sources.map(|source| source.fields.find_attempt_date());
-        matches!(dates, [Some(own), Some(earliest)] if own != earliest)
+        let [own_root, earliest_root] = sources
+            .map(|source| source.entry.as_entry().field_revisions().get_revision(FieldId::ROOT));
+        matches!(dates, [Some(own), Some(earliest)] if own != earliest) && own_root == earliest_root
     }
 
     pub fn merge_fields(&self) -> Fields {
