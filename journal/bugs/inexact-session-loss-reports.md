@@ -19,5 +19,3 @@ Storing the writer in further places only makes the necessary damage larger.
 **Tests.** `tools/regressions/test_session_loss_reports.py` and `test_session_continuity.py`, and the last two tests of `crates/client/tests/client/sessions.rs`.
 
 **Independent review.** The argument for another session's loss holds for tokens of bounded size.
-
-**Also open.** A plain HTTP client that keeps a later token of the old cluster is refused on every request, because the error has no new token. `test_http_session_continues_with_later_token_of_old_cluster` is expected to fail.

@@ -63,7 +63,6 @@ async def test_session_continues_after_restore_with_later_token_of_old_cluster(t
             assert client.get_memory(ASSISTANT, "drink").text == "tea"
 
 
-@mark_known_issue("only the bundled clients discard such a token")
 async def test_http_session_continues_with_later_token_of_old_cluster(tmp_path):
     (tmp_path / "restored").mkdir()
     async with run_cluster(tmp_path, replicas_per_region=2) as old:
@@ -71,10 +70,17 @@ async def test_http_session_continues_with_later_token_of_old_cluster(tmp_path):
         options = {"replicas_per_region": 2, "backup": await create_backup(old)}
         async with run_cluster(tmp_path / "restored", **options) as restored:
             token = (await ApiClient(old).put_memory(old.replicas[0], "seat", "window"))["token"]
-            request = restored.replicas[0], "GET", "memories/drink"
-            response = await ApiClient(restored).send_until_final(*request, token=token)
-            with check_promise():
-                assert response.code == "ok" or "token" in response.body["error"]
+            client, replica = ApiClient(restored), restored.replicas[0]
+            response = await client.send_until_final(replica, "GET", "memories/drink", token=token)
+            assert response.code == "invalid_token"
+            memory = await client.get_memory(replica, "drink", token=response.body["token"])
+            assert memory["text"] == "tea"
+
+            # The replacement token covers the valid part of the header.
+            valid = (await client.put_memory(replica, "city", "Oslo"))["token"]
+            request = replica, "PUT", "memories/city", {"text": "Bergen"}
+            refusal = await client.send_until_final(*request, token=f"{token},{valid}")
+            assert (refusal.code, refusal.body["token"]) == ("invalid_token", valid)
 
 
 def copy_disk_image(replica, source_suffix, target_suffix):

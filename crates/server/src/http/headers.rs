@@ -17,11 +17,25 @@ fn decode_value(value: &HeaderValue) -> std::borrow::Cow<'_, str> {
 }
 
 pub(super) fn parse_token(headers: &HeaderMap, api: &Api) -> ApiResult<Token> {
+    merge_tokens(headers, api, |text| precedes_restore(text, api))
+}
+
+/// Returns the token for a request that got `invalid_token`. It covers the valid parts.
+pub(super) fn build_replacement_token(headers: &HeaderMap, api: &Api) -> String {
+    merge_tokens(headers, api, |_| true).unwrap_or_default().encode(&api.token_key)
+}
+
+/// Fails at the first invalid part that `is_ignored` rejects.
+fn merge_tokens(
+    headers: &HeaderMap,
+    api: &Api,
+    is_ignored: impl Fn(&str) -> bool,
+) -> ApiResult<Token> {
     let mut token = Token::default();
     for value in headers.get_all(TOKEN) {
         for text in decode_value(value).split(',') {
             match Token::decode(text, &api.token_key) {
-                Err(_) if precedes_restore(text, api) => {}
+                Err(_) if is_ignored(text) => {}
                 part => token.merge_token(&part?),
             }
         }

@@ -145,7 +145,13 @@ impl Api {
             Ok(response)
         });
         let mut error_code = result.as_ref().err().map(|error| error.code);
-        let mut response = result.unwrap_or_else(|error| render_error(error, None));
+        let mut response = result.unwrap_or_else(|error| match error.code {
+            ErrorCode::InvalidToken => {
+                let token = headers::build_replacement_token(&head.headers, self);
+                response::render_token_error(error, &token)
+            }
+            _ => render_error(error, None),
+        });
         if error_code == Some(ErrorCode::BehindToken)
             && let Some(report) =
                 Box::pin(lost_writes::report_lost_write(self, &head.headers)).await

@@ -5,7 +5,7 @@ use http::header::{CONTENT_TYPE, ETAG, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{Either, Full};
-use recallstore_api::{ErrorResponse, ReadFields};
+use recallstore_api::{ErrorDetail, ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
 use recallstore_replica::{ReadContext, RequestError, RequestResult};
 use recallstore_storage::charge_memory;
@@ -103,6 +103,14 @@ pub(super) fn render_error(mut error: StoreError, read: Option<ReadFields>) -> R
     } else if code == ErrorCode::Unauthorized {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
     }
+    response
+}
+
+/// Renders `invalid_token` with the `token` that lets the session continue.
+pub(super) fn render_token_error(error: StoreError, token: &str) -> Response {
+    let body = serde_json::json!({"error": ErrorDetail::from(error), "token": token});
+    let mut response = render_small_json(&body);
+    *response.status_mut() = StatusCode::BAD_REQUEST;
     response
 }
 
