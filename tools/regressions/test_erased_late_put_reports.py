@@ -7,7 +7,6 @@ from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_clust
 
 PUT = {"op": "put", "id": "m", "text": "late"}
 DELETE = {"op": "delete", "id": "m"}
-BATCH_HAS_NO_REPORT = mark_known_issue("An erased put has no report if its batch has a delete.")
 UPDATE_HAS_NO_REPORT = mark_known_issue("An erased put hides an embedding without a report.")
 
 
@@ -18,7 +17,7 @@ async def list_lost_sequences(cluster):
     return [conflict["lost"]["sequence"] for conflict in page["conflicts"]]
 
 
-@pytest.mark.parametrize("has_delete", [False, pytest.param(True, marks=BATCH_HAS_NO_REPORT)])
+@pytest.mark.parametrize("has_delete", [False, True])
 async def test_erased_put_of_late_batch_is_reported(tmp_path, has_delete):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -28,9 +27,19 @@ async def test_erased_put_of_late_batch_is_reported(tmp_path, has_delete):
         response = await client.commit_batch(replica, operations, idempotency_key=key)
         receipt = response["receipts"][-1]
         assert receipt["superseded"]
-        lost_sequences = await list_lost_sequences(cluster)
-        with check_promise():
-            assert receipt["sequence"] in lost_sequences
+        assert await list_lost_sequences(cluster) == [receipt["sequence"]]
+
+
+async def test_erased_late_add_is_reported_after_an_earlier_erase_arrives(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        add_key, erase_key = [await client.create_timestamped_key(replica) for _ in range(2)]
+        await client.erase_assistant(replica)
+        request = replica, "POST", "memories", {"text": "late"}
+        receipt = await client.commit_write(*request, idempotency_key=add_key)
+        assert receipt["superseded"]
+        await client.erase_assistant(replica, idempotency_key=erase_key)
+        assert await list_lost_sequences(cluster) == [receipt["sequence"]]
 
 
 @pytest.mark.parametrize("has_erase", [False, pytest.param(True, marks=UPDATE_HAS_NO_REPORT)])

@@ -68,14 +68,18 @@ impl<'a> History<'a> {
 
     /// Returns the attempts of the first erase that hides `write`.
     fn find_hiding_erases(&self, write: &WriteSummary) -> &'a [WriteSummary] {
-        if self.erases.is_empty() {
-            return &[];
-        }
+        self.iter_hiding_erases(write).next().unwrap_or_default()
+    }
+
+    /// Yields the attempts of each erase that hides `write`, in ascending order.
+    fn iter_hiding_erases(
+        &self,
+        write: &WriteSummary,
+    ) -> impl Iterator<Item = &'a [WriteSummary]> + use<'a> {
         // The earliest attempt of an add counts for the others too.
         let creation = self.creations[&write.version.generation];
         (self.erases.chunk_by(|left, right| left.creation == right.creation))
-            .find(|attempts| is_erased(creation, attempts[0].creation))
-            .unwrap_or_default()
+            .filter(move |attempts| is_erased(creation, attempts[0].creation))
     }
 
     /// Returns the put or delete with an equal timestamp that `root` replaced. It had already
@@ -175,7 +179,9 @@ impl<'a> FieldHistory<'a> {
         attempts: &[&'a WriteSummary],
     ) -> Option<(&'a WriteSummary, &'a WriteSummary)> {
         // Of the entries at one position, the greatest stays. It is also the last of its batch.
-        let effective = attempts.iter().filter(|attempt| !attempt.is_late(self.field));
+        let effective = (attempts.iter()).filter(|attempt| {
+            !attempt.is_late(self.field) && !precedes_late_put(attempt, attempts)
+        });
         let effective =
             BTreeMap::from_iter(effective.map(|each| (each.get_position(self.field), *each)));
         let mut loss = None;
@@ -341,7 +347,20 @@ impl<'a> FieldHistory<'a> {
             });
             writer.or_else(|| seen.find(|write| write.get_position(self.field) == held))
         });
-        let mut erases = erases.iter().filter(|_| late.operation.has_content());
-        writer.or_else(|| erases.rfind(|erase| !erase.has_seen_entry(late.version)))
+        // The first erase can be a late one that has seen `late`, whose replica held a later one.
+        let mut erases =
+            self.history.iter_hiding_erases(late).filter(|_| late.operation.has_content());
+        writer.or_else(|| {
+            erases.find_map(|each| each.iter().rfind(|erase| !erase.has_seen_entry(late.version)))
+        })
     }
+}
+
+/// Whether `write` is a delete whose batch then put the id, and that put arrived superseded.
+fn precedes_late_put(write: &WriteSummary, attempts: &[&WriteSummary]) -> bool {
+    let is_same_origin =
+        |other: &&&WriteSummary| other.version.incarnation == write.version.incarnation;
+    !write.operation.has_content()
+        && (attempts.iter().rfind(is_same_origin))
+            .is_some_and(|last| last.operation.has_content() && last.is_late(FieldId::ROOT))
 }

@@ -231,7 +231,20 @@ impl<'a> History<'a> {
             return self.has_removed_entry || self.may_continue_from(root, lost, field);
         }
         let expected = match (lost.is_late(field), winner.get_operation()) {
-            (true, OperationKind::Erase) => self.list_hiding_erases(lost.record),
+            (true, OperationKind::Erase) => {
+                // A later erase wins if each earlier one that remains has seen the late write.
+                let first = self.list_hiding_erases(lost.record);
+                let start = first.first().map_or(Timestamp(u64::MAX), |each| each.record.revision);
+                let mut earlier = (self.erases.iter())
+                    .filter(|each| (start..winner.revision).contains(&each.record.revision));
+                if start < winner.revision
+                    && earlier
+                        .all(|each| each.may_have_seen(lost.record) || self.is_removed(each.record))
+                {
+                    return true;
+                }
+                first
+            }
             (true, _) => {
                 let erases = self.list_hiding_erases(lost.record);
                 let is_hidden = erases.iter().any(|erase| !self.is_removed(erase.record))
@@ -401,7 +414,18 @@ impl<'a> History<'a> {
         attempts: &[Attempt<'a>],
         field: usize,
     ) -> Option<[&'a Record; 2]> {
-        let mut effective = Vec::from_iter(attempts.iter().filter(|each| !each.is_late(field)));
+        // The put of a batch that first deletes the id stands for that batch.
+        let precedes_late_put = |each: &Attempt<'a>| {
+            let last =
+                attempts.iter().rfind(|last| last.record.get_id().0 == each.record.get_id().0);
+            !each.record.get_operation().has_content()
+                && last.is_some_and(|last| {
+                    last.record.get_operation().has_content() && last.is_late_replacement()
+                })
+        };
+        let mut effective = Vec::from_iter(
+            attempts.iter().filter(|each| !each.is_late(field) && !precedes_late_put(each)),
+        );
         effective.sort_by_key(|each| each.record.get_position(field));
         let (mut lost, mut winners) = (attempts.last()?.record, Vec::new());
         if effective.is_empty() {

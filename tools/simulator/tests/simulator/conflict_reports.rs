@@ -1,7 +1,9 @@
 //! C5: which writes are reported as lost, and when.
 
 use recallstore_model::{FieldId, OperationKind, Token};
-use recallstore_replica::{Conflict, EmbeddingInput, MemoryChanges, Operation, ReadMode, Worker};
+use recallstore_replica::{
+    Conflict, EmbeddingInput, MemoryChanges, MemoryInput, Operation, ReadMode, Worker,
+};
 use recallstore_simulator::{AttemptIndex, DiskFaults, Parameters, Simulation, WriteIndex};
 
 use crate::{
@@ -14,6 +16,13 @@ fn list_conflicts(cluster: &mut Simulation, node: usize) -> Vec<Conflict> {
     let mut conflicts = cluster.list_conflicts(node);
     conflicts.retain(|conflict| conflict.lost.as_entry().id() == "drink");
     conflicts
+}
+
+/// Returns the operations of the loser and the winner of each conflict.
+fn list_operations(cluster: &mut Simulation, node: usize) -> Vec<(OperationKind, OperationKind)> {
+    let get_operations =
+        |each: &Conflict| (each.lost.as_entry().operation(), each.winner.as_entry().operation());
+    list_conflicts(cluster, node).iter().map(get_operations).collect()
 }
 
 /// Returns a second attempt of `write`. The first one fixes the time of the key, and never arrives.
@@ -111,6 +120,38 @@ fn an_update_that_a_late_put_keeps_has_not_lost_to_an_earlier_put() {
     let conflicts = list_conflicts(&mut cluster, 2);
     let losers = conflicts.iter().map(|conflict| conflict.lost.as_entry().operation());
     assert_eq!(Vec::from_iter(losers), [OperationKind::Put; 2]);
+}
+
+/// The delete stood for the batch, and an erase cannot win over a delete.
+#[test]
+fn a_late_batch_that_deletes_and_puts_an_id_loses_to_the_erase_that_hides_it() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let memory = MemoryInput { text: "0 tea".to_owned(), ..MemoryInput::default() };
+    let id = || "drink".to_owned();
+    let batch = cluster
+        .begin_batch(vec![Operation::Delete { id: id() }, Operation::Put { id: id(), memory }]);
+    let late = create_late_attempt(&mut cluster, batch, 0);
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, 0).unwrap();
+    assert!(cluster.execute_attempt(late, 0).unwrap().receipts[1].is_superseded);
+    cluster.wait_for_convergence();
+    assert_eq!(list_operations(&mut cluster, 1), [(OperationKind::Put, OperationKind::Erase)]);
+}
+
+/// Only the first erase by time was examined, and that one had seen the put.
+#[test]
+fn a_late_put_loses_to_the_erase_that_it_met_if_an_earlier_erase_follows_it() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    let put = cluster.begin_put("drink", "tea");
+    let late_put = create_late_attempt(&mut cluster, put, 0);
+    let erase = cluster.begin_erase();
+    let late_erase = create_late_attempt(&mut cluster, erase, 0);
+    let erase = cluster.begin_erase();
+    cluster.complete_write(erase, 0).unwrap();
+    assert!(cluster.execute_attempt(late_put, 0).unwrap().receipts[0].is_superseded);
+    cluster.execute_attempt(late_erase, 0).unwrap();
+    cluster.wait_for_convergence();
+    assert_eq!(list_operations(&mut cluster, 1), [(OperationKind::Put, OperationKind::Erase)]);
 }
 
 /// The update of the embedding counted as the next write of the text, and had seen it.
