@@ -1,8 +1,9 @@
-# Two losses that involve an erased late put have no report
+# The losses to an erased late put had no report
 
-- **Found by:** An independent tester, which is a model, on real processes.
-- **Symptom:** A late put whose key preceded an erase hid a later import and the update of its embedding, and no conflict named them. A late batch that deleted and put one id had `superseded` but no report either.
-- **Also seen once:** In a history on 12 replicas, a retried add had `superseded` and no report. Two erases of its assistant followed it closely. That case is not traced, and has no test.
-- **Cause:** By reading, the put is late in all fields, so `insert_write` does not count it as an overrider, and the erase precedes the import. The second case is not traced.
-- **Fix:** None yet. An erased put should count as an overrider of the versions that its erase does not hide.
-- **Test:** `tools/regressions/test_erased_late_put_reports.py`, which is expected to fail.
+- **Found by:** The simulator, with seed 2,637, and an independent tester, which is a model, on real processes.
+- **Symptom:** A late put whose key preceded an erase hid a later import and the update of its embedding, and no conflict named them.
+- **Cause:** The put had arrived superseded in all fields, so it never counted as the next write, and the erase preceded the import.
+- **Fix:** Such a put counts as the next write for generation 0, unless its erase hides that too. No other generation can be below a put and have a later creation. The reports are then those of a late put without an erase, so an import that the put's replica held is not concurrent and has none.
+- **Checkers:** The simulator's C5 requires these reports, until compaction removes that erase.
+- **Cost:** One more pass over the history of an added or imported memory.
+- **Test:** The last test of `tools/regressions/test_erased_late_put_reports.py`, and `an_import_after_an_erase_and_its_update_lose_to_an_erased_put` in the simulator's `conflict_reports.rs`.

@@ -2,12 +2,10 @@
 
 import pytest
 
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cluster
 
 PUT = {"op": "put", "id": "m", "text": "late"}
 DELETE = {"op": "delete", "id": "m"}
-UPDATE_HAS_NO_REPORT = mark_known_issue("An erased put hides an embedding without a report.")
 
 
 async def list_lost_sequences(cluster):
@@ -42,7 +40,7 @@ async def test_erased_late_add_is_reported_after_an_earlier_erase_arrives(tmp_pa
         assert await list_lost_sequences(cluster) == [receipt["sequence"]]
 
 
-@pytest.mark.parametrize("has_erase", [False, pytest.param(True, marks=UPDATE_HAS_NO_REPORT)])
+@pytest.mark.parametrize("has_erase", [False, True])
 async def test_embedding_update_that_late_put_replaces_is_reported(tmp_path, has_erase):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, replica = ApiClient(cluster), cluster.replicas[0]
@@ -55,6 +53,4 @@ async def test_embedding_update_that_late_put_replaces_is_reported(tmp_path, has
         [receipt] = (await client.commit_batch(replica, [update]))["receipts"]
         put = PUT | {"embedding": [-1.0] * DIMENSION}
         await client.commit_batch(replica, [put], idempotency_key=key)
-        lost_sequences = await list_lost_sequences(cluster)
-        with check_promise():
-            assert receipt["sequence"] in lost_sequences
+        assert receipt["sequence"] in await list_lost_sequences(cluster)

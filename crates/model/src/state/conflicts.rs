@@ -31,7 +31,9 @@ pub fn find_conflicts(
         let creation = creations.entry(write.version.generation).or_insert(write.creation);
         *creation = write.creation.min(*creation);
     }
-    let history = History { writes, erases, watermark, by_id, creations };
+    let mut history =
+        History { writes, erases, watermark, by_id, creations, erased_put: Vec::new() };
+    history.erased_put = history.list_erased_put_attempts();
     let mut conflicts = LostFields::new();
     for field in [FieldId::TEXT, FieldId::EMBEDDING, FieldId::METADATA, FieldId::CREATED_AT] {
         let field_history = FieldHistory::new(&history, field);
@@ -50,9 +52,29 @@ struct History<'a> {
     by_id: BTreeMap<(Incarnation, Sequence), &'a WriteSummary>,
     /// The earliest creation in each generation.
     creations: BTreeMap<Timestamp, Timestamp>,
+    /// The result of `list_erased_put_attempts`.
+    erased_put: Vec<&'a WriteSummary>,
 }
 
 impl<'a> History<'a> {
+    /// Returns the attempts of the first put that arrived hidden by an erase which does not hide
+    /// generation 0. That put still overrides an import or add that followed the erase.
+    fn list_erased_put_attempts(&self) -> Vec<&'a WriteSummary> {
+        let Some(creation) = self.creations.get(&Timestamp(0)) else { return Vec::new() };
+        let is_erased_put = |write: &&WriteSummary| {
+            let generation = write.version.generation;
+            generation > Timestamp(0)
+                && !write.version.is_update()
+                && write.operation.has_content()
+                && write.is_late(FieldId::ROOT)
+                && write.find_replaced_generation() < Some(generation)
+                && (self.find_hiding_erases(write).first())
+                    .is_some_and(|erase| !is_erased(*creation, erase.creation))
+        };
+        let Some(first) = self.writes.iter().find(is_erased_put) else { return Vec::new() };
+        self.get_generation(first.version.generation).iter().filter(is_erased_put).collect()
+    }
+
     fn get_generation(&self, generation: Timestamp) -> &'a [WriteSummary] {
         let start = self.writes.partition_point(|write| write.version.generation < generation);
         let end = self.writes.partition_point(|write| write.version.generation <= generation);
@@ -228,9 +250,14 @@ impl<'a> FieldHistory<'a> {
                 && !other.writes_field(self.field)
                 && other.find_replaced_position(self.field) == Some(position)
         };
+        let erased_put = &self.history.erased_put;
+        let erased_put = (erased_put.first().filter(|_| write.version.generation == Timestamp(0)))
+            .map(|first| (first.get_position(self.field), erased_put));
         let find_next = |start: Position| {
-            (self.overriders.range(start..))
+            let next = (self.overriders.range(start..))
                 .find(|(other, winners)| **other > start && !winners.iter().all(keeps_value))
+                .map(|(other, winners)| (*other, winners));
+            next.into_iter().chain(erased_put).min_by_key(|(other, _)| *other)
         };
         // A next write that met a greater unprotected import would count as having seen `write`.
         let is_continued = |protected: &Position| {

@@ -114,7 +114,7 @@ impl<'a> History<'a> {
         let next = self.list_next_writes(attempt.record, field).pop().map(|next| next.record);
         let is_bound = |next: &&Record| {
             next.get_operation() != OperationKind::Erase
-                && !self.is_removed(next)
+                && !self.is_next_write_removed(next, attempt.record)
                 && !attempt.is_late(field)
         };
         let last = next.filter(is_bound).map_or(Timestamp(u64::MAX), |next| next.generation);
@@ -160,11 +160,39 @@ impl<'a> History<'a> {
                         == Some(&lost.get_position(field));
                 position > start.get_position(field)
                     && !keeps_value
-                    && !each.provenance.late_fields.contains(&field)
+                    && (!each.provenance.late_fields.contains(&field)
+                        || self.is_erased_put_above(*each, lost))
                     && each.provenance.held_positions.get(&field) < Some(&position)
             });
-        let next = later.clone().map(|each| each.record.get_position(field)).min();
-        later.filter(|each| Some(each.record.get_position(field)) == next).collect()
+        // Attempts that arrived superseded count only if there is no other.
+        let get_order = |each: &Attempt<'a>| {
+            (each.record.get_position(field), each.provenance.late_fields.contains(&field))
+        };
+        let next = later.clone().map(|each| get_order(&each)).min();
+        later.filter(|each| Some(get_order(each)) == next).collect()
+    }
+
+    /// Whether `put` arrived hidden by an erase that does not hide `lost`, which an add started.
+    fn is_erased_put_above(&self, put: Attempt<'a>, lost: &Record) -> bool {
+        let find_erase_time =
+            |record| self.list_hiding_erases(record).first().map(|erase| erase.record.revision);
+        lost.generation == Timestamp(0)
+            && put.record.generation > lost.generation
+            && put.record.get_operation().has_content()
+            && put.is_late_replacement()
+            && find_erase_time(put.record).is_some_and(|time| {
+                find_erase_time(lost).is_none_or(|later_time| time < later_time)
+            })
+    }
+
+    /// Whether some replica has removed `next`, or the erase that shows it to be the next write.
+    fn is_next_write_removed(&self, next: &Record, lost: &Record) -> bool {
+        let is_erased_put = self.writes.iter().any(|each| {
+            each.record.get_id() == next.get_id() && self.is_erased_put_above(*each, lost)
+        });
+        self.is_removed(next)
+            || is_erased_put
+                && self.list_hiding_erases(next).iter().any(|erase| self.is_removed(erase.record))
     }
 
     /// Returns the attempts of the next write of `field` or of the first hiding erase, whichever
@@ -264,7 +292,9 @@ impl<'a> History<'a> {
         };
         expected.iter().any(is_same)
             || !expected.is_empty()
-                && expected.iter().all(|next| self.is_removed(next.record) && is_later(next))
+                && expected.iter().all(|next| {
+                    self.is_next_write_removed(next.record, lost.record) && is_later(next)
+                })
     }
 
     /// Returns the attempts that a report can name as the write that the replica of `late` held:
@@ -437,7 +467,7 @@ impl<'a> History<'a> {
             }
             (lost, winners) =
                 (attempt.record, vec![self.find_certain_winner(*attempt, attempts, field)?]);
-            if self.is_removed(winners[0]) {
+            if self.is_next_write_removed(winners[0], lost) {
                 return None;
             }
         }

@@ -154,6 +154,42 @@ fn a_late_put_loses_to_the_erase_that_it_met_if_an_earlier_erase_follows_it() {
     assert_eq!(list_operations(&mut cluster, 1), [(OperationKind::Put, OperationKind::Erase)]);
 }
 
+/// The put had arrived superseded, so it did not count as the next write, and the erase was earlier.
+#[test]
+fn an_import_after_an_erase_and_its_update_lose_to_an_erased_put() {
+    for is_concurrent in [false, true] {
+        let mut cluster = Simulation::start_cluster(&[2, 2]);
+        let put = cluster.begin_put("drink", "water");
+        let late = create_late_attempt(&mut cluster, put, 0);
+        let erase = cluster.begin_erase();
+        cluster.complete_write(erase, 0).unwrap();
+        cluster.wait_for_convergence();
+        if is_concurrent {
+            cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+        }
+        let import = cluster.begin_import("drink", "tea");
+        send_attempt(&mut cluster, import, 2).unwrap();
+        let changes =
+            MemoryChanges { embedding: Some(EmbeddingInput::None), ..MemoryChanges::default() };
+        execute_operation(&mut cluster, 2, build_update("drink", changes));
+        cluster.run_for(SECOND / 2);
+        assert!(cluster.execute_attempt(late, 0).unwrap().receipts[0].is_superseded);
+        cluster.heal_faults();
+        cluster.wait_for_convergence();
+        let mut operations = list_operations(&mut cluster, 3);
+        operations.retain(|(_, winner)| *winner == OperationKind::Put);
+        let import = is_concurrent.then_some((OperationKind::Add, OperationKind::Put));
+        let update = (OperationKind::Update, OperationKind::Put);
+        assert_eq!(operations, Vec::from_iter(import.into_iter().chain([update])));
+
+        // A later erase has seen all of them, and ends no report.
+        let expected = list_operations(&mut cluster, 3);
+        let erase = cluster.begin_erase();
+        cluster.complete_write(erase, 3).unwrap();
+        assert_eq!(list_operations(&mut cluster, 3), expected);
+    }
+}
+
 /// The update of the embedding counted as the next write of the text, and had seen it.
 #[test]
 fn an_imported_text_is_reported_as_lost_after_an_update_of_its_embedding() {
