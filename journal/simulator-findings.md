@@ -436,7 +436,7 @@ A review found four of these checker changes too wide, and one report that could
 | 20,000,103, 21,000,387 and 3,105,521 (C5) | Product | Two [incomplete versions of a fix](bugs/late-delete-of-erased-put.md) for late deletes. |
 | 21,004,297 and 22,000,899 (E1) | Checker | The first [fix for 5,009,289](bugs/checker-kept-stored-entry-as-lost.md) was too strict. |
 | 3,100,716 (E1) | Product, open | [Both `ages` files](bugs/lost-ages-shorten-retention.md) were corrupt. |
-| 24,001,057 (C5) | Product, open | A report [ended early](bugs/kept-update-report-ends-early.md). |
+| 24,001,057 (C5) | Product | A report [ended early](bugs/kept-update-report-ends-early.md). |
 
 ## 50,000 seeds on 6ef77af
 

@@ -11,7 +11,6 @@ from tools.blackbox.tests.scenario import get_binary
 from tools.regressions.known_issues import check_promise, mark_known_issue
 
 VIOLATIONS = {
-    24_001_057: "C5: the report of a kept update ends before its late put is aged",
     3_203_532: "S7: a repair merges concurrent updates without one that compaction has removed",
     6_012_656: "R3: a repair and a salvage wait for each other",
     6_016_551: "S7: a repair restores an older version that was not flushed",

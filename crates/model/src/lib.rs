@@ -38,10 +38,10 @@ pub use import::ImportOutcome;
 pub use loss::{Loss, LossId, LossRecord, LossTable, LostOperation};
 pub use member::{MEMBER_ID_PREFIX, Member, MemberChange, MemberRecord, merge_member_lists};
 pub use state::{
-    FieldId, FieldName, FieldRevision, FieldRevisions, FieldWriter, Fields, HasLineage, Heads,
-    Lineage, LostFields, Provenance, ReplacedState, Revision, Sibling, SiblingRole, WriteSummary,
-    WriterId, assign_roles, find_conflicts, find_earliest_attempt_date, find_sibling_source,
-    is_erased, list_field_writers, merge_entries, select_content_sources,
+    FieldId, FieldLoss, FieldName, FieldRevision, FieldRevisions, FieldWriter, Fields, HasLineage,
+    Heads, Lineage, LostFields, Provenance, ReplacedState, Revision, Sibling, SiblingRole,
+    WriteSummary, WriterId, assign_roles, find_conflicts, find_earliest_attempt_date,
+    find_sibling_source, is_erased, list_field_writers, merge_entries, select_content_sources,
 };
 pub use timestamped_key::{MAX_CLOCK_ERROR, TimestampedKey, choose_request_timestamp};
 pub use token::{ReadPosition, Token, TokenKey};

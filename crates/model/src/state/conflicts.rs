@@ -6,15 +6,23 @@
 
 mod keys;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::provenance::Position;
 use super::write_summary::WriteId;
 use super::{FieldId, WriteSummary, WriterId, is_erased};
 use crate::{Incarnation, OperationKind, Sequence, Timestamp, Version, VersionVector};
 
-/// Maps the versions of a write that lost and of its winner to the lost fields, in ascending order.
-pub type LostFields = BTreeMap<(Version, Version), Vec<FieldId>>;
+/// Maps the versions of a write that lost and of its winner to what it lost.
+pub type LostFields = BTreeMap<(Version, Version), FieldLoss>;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct FieldLoss {
+    /// In ascending order.
+    pub fields: Vec<FieldId>,
+    /// The merging updates in which late puts had kept those values. The loss depends on them too.
+    pub merges: BTreeSet<Version>,
+}
 
 /// Finds the conflicts among the `writes` of one memory and the `erases` of its assistant. Both are
 /// in ascending version order.
@@ -187,11 +195,13 @@ impl<'a> FieldHistory<'a> {
 
     /// Adds the field to `conflicts` if the write with these `attempts` has lost in it.
     fn record_loss(&self, attempts: &[&'a WriteSummary], conflicts: &mut LostFields) {
-        let Some((lost, winner)) = self.find_loss(attempts) else { return };
-        let lost_fields = conflicts.entry((lost.version, winner.version)).or_default();
-        if !(self.field.is_metadata_key() && lost_fields.binary_search(&FieldId::METADATA).is_ok())
+        let Some((attempt, winner)) = self.find_loss(attempts) else { return };
+        let kept = self.find_kept_update(attempt);
+        let loss = conflicts.entry((kept.unwrap_or(attempt).version, winner.version)).or_default();
+        loss.merges.extend(kept.map(|_| attempt.version));
+        if !(self.field.is_metadata_key() && loss.fields.binary_search(&FieldId::METADATA).is_ok())
         {
-            lost_fields.push(self.field);
+            loss.fields.push(self.field);
         }
     }
 
@@ -208,9 +218,8 @@ impl<'a> FieldHistory<'a> {
             BTreeMap::from_iter(effective.map(|each| (each.get_position(self.field), *each)));
         let mut loss = None;
         for attempt in effective.into_values() {
-            let lost = self.find_kept_update(attempt).unwrap_or(attempt);
             let winner = self.find_winner(attempt, attempts);
-            loss = Some((lost, winner.filter(|_| !self.is_kept_later(attempt))?));
+            loss = Some((attempt, winner.filter(|_| !self.is_kept_later(attempt))?));
         }
         let greatest = *attempts.last()?;
         loss.or_else(|| Some((greatest, self.find_superseder(greatest)?)))

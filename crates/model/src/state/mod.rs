@@ -13,7 +13,7 @@ mod revisions;
 mod siblings;
 mod write_summary;
 
-pub use conflicts::{LostFields, find_conflicts};
+pub use conflicts::{FieldLoss, LostFields, find_conflicts};
 pub use fields::Fields;
 pub use heads::{HasLineage, Heads, Lineage, is_erased};
 pub use provenance::{FieldWriter, Provenance, ReplacedState};

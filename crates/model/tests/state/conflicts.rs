@@ -19,7 +19,7 @@ fn list_lost_fields(steps: &[(u64, Change, &[usize])]) -> Vec<(u64, u64, Vec<Fie
     let history = Vec::from_iter(entries.iter().copied().map(WriteSummary::from));
     let conflicts = find_conflicts(&history, &[], &watermark).into_iter();
     conflicts
-        .map(|((lost, winner), fields)| (lost.sequence.0 - 1, winner.sequence.0 - 1, fields))
+        .map(|((lost, winner), loss)| (lost.sequence.0 - 1, winner.sequence.0 - 1, loss.fields))
         .collect()
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use recallstore_model::metadata::list_keys;
-use recallstore_model::{FieldId, OwnedEntry};
+use recallstore_model::{FieldId, FieldLoss, OwnedEntry};
 use recallstore_storage::{ReadMode, Row, StorageResult, reduce_memory_charge};
 
 use super::history::is_aged;
@@ -51,9 +51,11 @@ impl HistoryReader<'_> {
         let read_header =
             |row| read_entry(snapshot, row).map(|entry| entry.as_entry().to_bare_entry());
         let mut conflicts = Vec::new();
-        for ((lost, winner), mut fields) in self.find_conflicts(history)?.lost_fields {
+        for ((lost, winner), loss) in self.find_conflicts(history)?.lost_fields {
+            let FieldLoss { mut fields, merges } = loss;
+            let has_recent_merge = merges.iter().any(|merge| !is_aged(snapshot, rows[merge]));
             let (lost, winner) = (rows[&lost], rows[&winner]);
-            if !is_aged(snapshot, lost) || !is_aged(snapshot, winner) {
+            if !is_aged(snapshot, lost) || !is_aged(snapshot, winner) || has_recent_merge {
                 let keys = fields.extract_if(.., |field| field.is_metadata_key());
                 let keys =
                     keys.map(|field| LostKey { field, name: None, is_live: false }).collect();

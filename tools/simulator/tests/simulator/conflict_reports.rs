@@ -288,3 +288,29 @@ fn a_new_update_does_not_renew_the_report_of_aged_writes() {
         cluster.run_for(12 * SECOND);
     }
 }
+
+/// Only the ages of the update and of the winner counted, which had arrived before the late put.
+#[test]
+fn the_report_of_a_kept_update_lasts_until_the_late_put_is_aged() {
+    let mut parameters = Parameters::for_script(&[2, 2]);
+    parameters.settings.history_retention = 10 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    let put = cluster.begin_put("drink", "water");
+    let late = create_late_attempt(&mut cluster, put, 0);
+    let links = [(0, 2), (0, 3), (1, 2), (1, 3)];
+    links.iter().for_each(|(near, far)| cluster.block_traffic(*far, *near, SECOND));
+    cluster.put_memory(2, "drink", "milk").unwrap();
+    execute_operation(&mut cluster, 0, build_text_update("drink", "coffee"));
+    cluster.run_for(SECOND / 5);
+    links.iter().for_each(|(near, far)| cluster.block_traffic(*near, *far, 6 * SECOND));
+    cluster.execute_attempt(late, 0).unwrap();
+    for is_reported in [true, false] {
+        cluster.run_for(14 * SECOND);
+        let operations = list_operations(&mut cluster, 0);
+        assert_eq!(operations.contains(&(OperationKind::Update, OperationKind::Put)), is_reported);
+    }
+}
