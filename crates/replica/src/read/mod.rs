@@ -43,11 +43,17 @@ impl ReadAttempt<'_> {
     /// `timestamp` must be at least that of the entry.
     fn record_read(self, (incarnation, sequence): (Incarnation, Sequence), timestamp: Timestamp) {
         let read = ReadPosition { incarnation, sequence, timestamp };
+        if self.snapshot.cluster.is_replicating(&read) {
+            self.insert_read(read);
+        }
+    }
+
+    /// If every member has held the entry, `read` must have its exact timestamp, because a token
+    /// keeps only the newest of those.
+    fn insert_read(self, read: ReadPosition) {
         let mut reads = self.reads.borrow_mut();
-        if reads.get(&incarnation).is_none_or(|other| other.sequence < sequence)
-            && self.snapshot.cluster.is_replicating(&read)
-        {
-            reads.insert(incarnation, read);
+        if reads.get(&read.incarnation).is_none_or(|other| other.sequence < read.sequence) {
+            reads.insert(read.incarnation, read);
         }
     }
 
@@ -74,7 +80,7 @@ impl ReadAttempt<'_> {
         if !memory.is_live()
             && let Some(row) = memory.find_hiding_erase().or(memory.heads.winner())
         {
-            self.record_read(row.version.entry_id(), row.timestamp());
+            self.insert_read(ReadPosition::new(row.version, row.timestamp()));
         }
         Ok(memory)
     }

@@ -2,13 +2,13 @@
 
 use recallstore_model::ErrorCode::{BehindToken, CatchingUp, NotFound, SessionWriteLost};
 use recallstore_model::TokenKey;
-use recallstore_replica::{Directory, Worker};
+use recallstore_replica::{Directory, Operation, Worker};
 use recallstore_simulator::MemberRequest::{Add, Force, RemoveUnreachable};
 use recallstore_simulator::{Crash, Simulation, get_count};
 
 use crate::compaction::start_without_history;
 use crate::membership::{add_node, execute_request, put_in_session};
-use crate::{SECOND, UNTIL_HEALED, update_text_in_session};
+use crate::{SECOND, UNTIL_HEALED, execute_operation, update_text_in_session};
 
 fn restart_node(cluster: &mut Simulation, node: usize) {
     cluster.crash_process(node, Crash::Kill);
@@ -287,6 +287,27 @@ fn an_update_on_reverted_disks_waits_for_the_newest_version_that_its_session_rea
     assert_eq!(update_text_in_session(&mut cluster, session, 2, "drink", "milk"), Err(BehindToken));
     cluster.check_recovery();
     assert_eq!(update_text_in_session(&mut cluster, session, 2, "drink", "milk"), Ok(()));
+}
+
+/// A token omitted a delete that all members had held, so the update succeeded and then lost.
+#[test]
+fn an_update_on_reverted_disks_waits_for_a_delete_that_its_session_read() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let session = cluster.create_session();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    let snapshots = [2, 3].map(|node| (node, cluster.copy_disk(node)));
+    execute_operation(&mut cluster, 0, Operation::Delete { id: "drink".to_owned() });
+    cluster.run_for(2 * SECOND);
+    assert_eq!(cluster.get_text_in_session(session, 0, "drink"), Err(NotFound));
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    for (node, snapshot) in &snapshots {
+        cluster.crash_process(*node, Crash::Kill);
+        cluster.restore_directories(*node, snapshot, &Directory::ALL);
+    }
+    (2..4).for_each(|node| cluster.start_process(node));
+    cluster.run_for(12 * SECOND);
+    assert_eq!(update_text_in_session(&mut cluster, session, 2, "drink", "milk"), Err(BehindToken));
 }
 
 /// A token kept only the reads of its 24 most recent origins.
