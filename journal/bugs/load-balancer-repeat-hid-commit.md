@@ -13,7 +13,5 @@ An update in a batch cannot request the built-in embedding, so a conditional put
 
 **Test.** `tools/regressions/test_load_balancer_retry.py`, and `update_is_a_put_only_for_a_replica_without_the_post_route` in `crates/client/tests/client/failover.rs`.
 
-**Still open.** An independent tester found that an older replica's 404 ends the call as unknown if another attempt is in doubt. A fix must change the method between attempts, and none was built. `tools/regressions/test_conditional_put_failover.py` is expected to fail.
-
 **What no replica can fix.** A plain `PUT` or `DELETE` that nginx repeats has the same bytes as a first request, and its first replica is down. So the second replica could only be right by answering `unknown` to every refused `PUT` and `DELETE`, including each 412.
 Its refusal is true of its own attempt, which is what W2 promises.

@@ -5,23 +5,23 @@ import pytest
 import recallstore
 from clients.python.tests.interception import build_refusal, intercept_attempts, is_write
 from recallstore._steps import NoResponse
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ASSISTANT
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
-NO_FALLBACK = mark_known_issue(
-    "a 404 beside an attempt in doubt ends the call", is_deterministic=False
-)
 
-
-@pytest.mark.parametrize("if_match", [None, pytest.param("*", marks=NO_FALLBACK)])
+@pytest.mark.parametrize("if_match", [None, "*"])
 async def test_put_fails_over_to_release_0_3_0(module_cluster, if_match):
     endpoints = module_cluster.transport.endpoints
     urls = list(endpoints.urls.values())
+    keys = set()
 
     def simulate_mixed_cluster(send_attempt, attempt):
-        if is_write(attempt) and attempt.address.url == urls[0]:
+        if not is_write(attempt):
+            return send_attempt(attempt)
+        is_first = not keys
+        keys.add(dict(attempt.headers)[b"Idempotency-Key"])
+        if is_first:
             return NoResponse(cause="injected", was_sent=True, is_timeout=False)
         if attempt.target.endswith(b"/put"):
             return build_refusal("not_found", 404)
@@ -29,11 +29,7 @@ async def test_put_fails_over_to_release_0_3_0(module_cluster, if_match):
 
     with recallstore.Client(urls, endpoints.api_key, timeout=60) as client:
         client.put_memory(ASSISTANT, "drink", "tea")
-        errors = []
         with intercept_attempts(client, simulate_mixed_cluster):
-            try:
-                client.put_memory(ASSISTANT, "drink", "coffee", if_match=if_match)
-            except recallstore.UnknownOutcomeError as error:
-                errors.append(error)
-    with check_promise():
-        assert not errors
+            client.put_memory(ASSISTANT, "drink", "coffee", if_match=if_match)
+        assert client.get_memory(ASSISTANT, "drink").text == "coffee"
+    assert len(keys) == 1

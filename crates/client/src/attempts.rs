@@ -12,6 +12,7 @@ use recallstore_model::{MAX_CLOCK_ERROR, Timestamp, TimestampedKey, choose_reque
 use crate::Failure;
 
 /// The headers that identify one attempt.
+#[derive(Clone)]
 pub(crate) struct Attempt {
     pub key: HeaderValue,
     /// The timestamp of an opaque key.

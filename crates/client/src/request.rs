@@ -5,7 +5,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use parking_lot::Mutex;
 use recallstore_api::headers;
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
-use recallstore_model::{EntityTag, Timestamp};
+use recallstore_model::{EntityTag, ErrorCode, Timestamp};
 use serde::Serialize;
 
 use crate::attempts::{Attempt, WriteAttempts};
@@ -42,6 +42,8 @@ pub struct WriteOptions<'a> {
 pub(crate) struct Request {
     method: Method,
     uri: Uri,
+    /// The same operation for a replica that lacks the route of `uri`.
+    fallback_route: Option<Box<(Method, Uri)>>,
     pub body: Bytes,
     pub class: RequestClass,
     /// Selects the replica within a region. Zero unless the request is for one assistant.
@@ -69,6 +71,7 @@ impl Request {
         Ok(Self {
             method,
             uri,
+            fallback_route: None,
             body: Bytes::new(),
             class: RequestClass::Read,
             assistant_hash: 0,
@@ -120,11 +123,25 @@ impl Request {
         Self { write_set, ..self }
     }
 
+    /// Takes only the method and the URI of `fallback`.
+    pub fn with_fallback(self, fallback: Self) -> Self {
+        Self { fallback_route: Some(Box::new((fallback.method, fallback.uri))), ..self }
+    }
+
+    /// Returns the request that replaces this one within an attempt that has met `failure`.
+    pub fn build_fallback(&self, failure: &Failure) -> Option<Box<Self>> {
+        let (method, uri) = self.fallback_route.as_deref()?.clone();
+        (failure.error_code() == Some(ErrorCode::NotFound)).then(|| {
+            Box::new(Self { method, uri, durability: self.durability.clone(), ..self.to_repeat() })
+        })
+    }
+
     /// Returns the same write, with its key, timestamp and token, for another call.
     pub fn to_repeat(&self) -> Self {
         Self {
             method: self.method.clone(),
             uri: self.uri.clone(),
+            fallback_route: self.fallback_route.clone(),
             body: Bytes::copy_from_slice(&self.body),
             token: self.token.clone(),
             session_token: self.session_token.clone(),

@@ -97,20 +97,12 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        let started_at = Instant::now();
-        let build_update = |method: Method, suffix: &str| -> Result<Request, Error> {
-            let target = build_memory_target(assistant, id)?.with_path(suffix);
-            let request = build_request(method, assistant, target)?.with_body(memory)?;
-            let request = request.with_write_set(WriteSet::for_update(assistant, id));
-            request.with_precondition(precondition).into_write(options)
-        };
         // A proxy may repeat a PUT, so only replicas before 0.4.0, which lack this route, get one.
-        match self.send_in_call(build_update(Method::POST, "/put")?, started_at).await {
-            Err(error) if error.refusal_code() == Some(ErrorCode::NotFound) => {
-                self.send_in_call(build_update(Method::PUT, "")?, started_at).await
-            }
-            result => result,
-        }
+        let target = build_memory_target(assistant, id)?.with_path("/put");
+        let request = build_request(Method::POST, assistant, target)?.with_body(memory)?;
+        let request = request.with_fallback(build_memory_request(Method::PUT, assistant, id)?);
+        let request = request.with_write_set(WriteSet::for_update(assistant, id));
+        self.send_request(request.with_precondition(precondition).into_write(options)?).await
     }
 
     /// Replaces the given fields of a memory that is unchanged since the response with `etag`.
@@ -348,17 +340,9 @@ impl Session {
 
     pub(crate) async fn send_request<T: SessionResponse>(
         &self,
-        request: Request,
-    ) -> Result<T, Error> {
-        self.send_in_call(request, Instant::now()).await
-    }
-
-    /// The timeout counts from `started_at`.
-    async fn send_in_call<T: SessionResponse>(
-        &self,
         mut request: Request,
-        started_at: Instant,
     ) -> Result<T, Error> {
+        let started_at = Instant::now();
         if !request.write_set.updated_ids.is_empty() {
             Box::pin(self.resolve_writes(&request, started_at)).await?;
         }

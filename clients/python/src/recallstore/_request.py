@@ -38,6 +38,8 @@ class Request(msgspec.Struct):
     """Whether it has been recorded as an unresolved write."""
     min_watermark: dict[str, int] | None = None
     """A successful response without one of these entries counts as a refusal."""
+    fallback_route: tuple[bytes, str] | None = None
+    """The method and the target for a replica that lacks the route of `target`."""
 
     def build_repeat(self) -> "Request":
         """Returns the same write, with its key, timestamp and token, for another call."""

@@ -138,22 +138,14 @@ class Session:
         )
         if if_match is None:
             return (yield from self._send_operation(assistant, operation, **options))
-        body, started_at = encode_fields(operation), self.dispatcher.clock()
+        body = encode_fields(operation)
         body.pop("id", None)
-
-        def send_update(method: bytes, path: str) -> Steps[Receipt]:
-            request = build_request(method, assistant, path, body, id)
-            request.updated_ids = [id]
-            request.headers.append((b"If-Match", encode_header("if_match", if_match)))
-            return self._send_write(request, Receipt, started_at, **options)
-
         # A proxy may repeat a PUT, so only replicas before 0.4.0, which lack this route, get one.
-        try:
-            return (yield from send_update(b"POST", MEMORY_PATH + "/put"))
-        except RefusedError as error:
-            if error.code != "not_found":
-                raise
-        return (yield from send_update(b"PUT", MEMORY_PATH))
+        request = build_request(b"POST", assistant, MEMORY_PATH + "/put", body, id)
+        request.fallback_route = b"PUT", build_request(b"PUT", assistant, MEMORY_PATH, id=id).target
+        request.updated_ids = [id]
+        request.headers.append((b"If-Match", encode_header("if_match", if_match)))
+        return (yield from self._send_write(request, Receipt, **options))
 
     def update_memory(
         self,
@@ -365,7 +357,6 @@ class Session:
         self,
         request: Request,
         response_type: type[T],
-        started_at: float | None = None,
         *,
         idempotency_key: str | None = None,
         durability: Durability | None = None,
@@ -375,8 +366,7 @@ class Session:
         if (durability := durability or self.durability) != "replica":
             request.headers.append((b"Recall-Durability", encode_header("durability", durability)))
             request.is_long = True
-        if started_at is None:
-            started_at = self.dispatcher.clock()
+        started_at = self.dispatcher.clock()
         unresolved_writes = self.dispatcher.unresolved_writes
         while write := unresolved_writes.find_write(request):
             yield from self._resolve_write(write, started_at)

@@ -220,3 +220,24 @@ async fn update_is_a_put_only_for_a_replica_without_the_post_route() {
     });
     result.unwrap();
 }
+
+#[tokio::test]
+async fn update_in_doubt_fails_over_to_a_replica_without_the_post_route() {
+    let ([mut first, mut second], session) = start_replicas(build_untimed_options());
+    let (memory, precondition) = (Default::default(), recallstore_client::Precondition::Exists);
+    let update =
+        session.update_memory("assistant", "id", precondition, &memory, Default::default());
+    let (result, ()) = tokio::join!(update, async {
+        let request = first.receive_request().await;
+        let key = request.get_key();
+        request.send_error(ErrorCode::ReplicationTimeout);
+        second.receive_request().await.send_error(ErrorCode::NotFound);
+        let request = second.receive_request().await;
+        assert_eq!(request.head.method, "PUT");
+        assert_eq!(request.head.uri.path(), "/v1/assistants/assistant/memories/id");
+        assert_eq!(request.get_key(), key);
+        assert!(!request.is_first_attempt());
+        request.send_success("token");
+    });
+    result.unwrap();
+}
