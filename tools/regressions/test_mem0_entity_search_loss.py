@@ -10,12 +10,9 @@ from clients.python.tests.interception import intercept_attempts
 from clients.python.tests.test_mem0 import install_scripted_models
 from recallstore import SessionWriteLostError
 from recallstore.mem0 import register_provider
-from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import ASSISTANT, DIMENSION, run_cluster
 from tools.regressions.test_session_loss_reports import replace_all_disks
-
-POOL_HIDES_LOSS = mark_known_issue("mem0's thread pool has no context of the enclosing call.")
 
 
 class ConstantEmbedder:
@@ -26,7 +23,7 @@ class ConstantEmbedder:
         return [self.embed() for _ in texts]
 
 
-@pytest.mark.parametrize("memory_class", [pytest.param(Memory, marks=POOL_HIDES_LOSS), AsyncMemory])
+@pytest.mark.parametrize("memory_class", [Memory, AsyncMemory])
 async def test_loss_during_entity_search_is_reported(tmp_path, monkeypatch, memory_class):
     register_provider()
     install_scripted_models(monkeypatch)
@@ -58,5 +55,4 @@ async def test_loss_during_entity_search_is_reported(tmp_path, monkeypatch, memo
         read = asyncio.to_thread(client.get_memory, ASSISTANT, "lost")
         results += await asyncio.gather(read, return_exceptions=True)
         assert has_lost_disks
-        with check_promise():
-            assert any(isinstance(each, SessionWriteLostError) for each in results), results
+        assert any(isinstance(each, SessionWriteLostError) for each in results), results

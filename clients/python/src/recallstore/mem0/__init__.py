@@ -1,9 +1,12 @@
 """A vector store for mem0. Needs the extra `recallstore[mem0]`."""
 
+import contextvars
+import copy
 import functools
 import sys
 from collections.abc import Callable
 from contextlib import AbstractContextManager
+from types import SimpleNamespace
 from typing import Any, Self
 
 from mem0 import AsyncMemory, Memory
@@ -81,6 +84,28 @@ def wrap_method(name: str, create_context: Callable[..., AbstractContextManager[
     setattr(AsyncMemory, name, run_async_call)
 
 
+def wrap_entity_boosts() -> None:
+    """mem0 searches entities in a thread pool, which lacks the context of the enclosing call."""
+    compute_boosts = Memory._compute_entity_boosts
+
+    @functools.wraps(compute_boosts)
+    def compute_boosts_in_context(self: Memory, *args: object, **kwargs: object) -> object:
+        if not isinstance(self.vector_store, RecallMem0Store):
+            return compute_boosts(self, *args, **kwargs)
+        store = self.entity_store
+        context = contextvars.copy_context()
+
+        def search_entities(*args: object, **kwargs: object) -> object:
+            return context.copy().run(store.search, *args, **kwargs)
+
+        # Other threads share `self`, so only a copy may get this call's context.
+        memory = copy.copy(self)
+        memory._entity_store = SimpleNamespace(search=search_entities)
+        return compute_boosts(memory, *args, **kwargs)
+
+    Memory._compute_entity_boosts = compute_boosts_in_context
+
+
 @functools.cache
 def wrap_write_methods() -> None:
     """The wrappers affect no other provider."""
@@ -90,6 +115,9 @@ def wrap_write_methods() -> None:
     # These methods catch the errors of some requests.
     for name in ("add", "search", "update", "delete", "delete_all"):
         wrap_method(name, report_lost_write)
+    # These methods are private, so a later release of mem0 may lack them.
+    if hasattr(Memory, "_compute_entity_boosts"):
+        wrap_entity_boosts()
     # `AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation.
     for name in ASYNC_WRITE_METHODS:
         setattr(AsyncMemory, name, propagate_cancellation(getattr(AsyncMemory, name)))
