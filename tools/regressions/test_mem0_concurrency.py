@@ -1,6 +1,7 @@
 """mem0's deletes and updates that meet refusals, partitions or other writers."""
 
 import contextlib
+import contextvars
 import uuid
 
 import pytest
@@ -154,12 +155,52 @@ async def test_concurrent_adds_keep_their_entity_links(module_cluster, memories,
     assert list_links(memories[0]) == sorted(memory_ids)
 
 
-@mark_known_issue("the removal of a link writes the links that it has read")
-async def test_delete_keeps_entity_link_of_concurrent_add(module_cluster, memories, add_fact):
-    kept_id, deleted_id = (add_fact(memories[0], text) for text in ("In Oslo", "From Oslo"))
+@pytest.mark.parametrize("method", ["delete", "update", "async_delete"])
+@pytest.mark.parametrize("removed_index", [0, 1])
+async def test_removal_keeps_entity_link_of_concurrent_add(
+    module_cluster, open_memory, memories, add_fact, method, removed_index
+):
+    # The first link is stored in the list, and the second as a key.
+    memory_ids = [add_fact(memories[0], text) for text in ("In Oslo", "From Oslo")]
+    removed_id = memory_ids.pop(removed_index)
     async with partition_regions(module_cluster):
-        added_id = add_fact(memories[1], "Works in Oslo")
+        memory_ids.append(add_fact(memories[1], "Works in Oslo"))
         await wait_for_later_time(module_cluster, *module_cluster.replicas[::3])
-        memories[0].delete(deleted_id)
+        if method == "delete":
+            memories[0].delete(removed_id)
+        elif method == "update":
+            memories[0].update(removed_id, "likes tea")
+        else:
+            memory = open_memory(module_cluster.replicas[0], AsyncMemory)
+            # mem0 removes links only once it has opened the store of its entities.
+            assert memory.entity_store
+            await memory.delete(removed_id)
+    assert list_links(memories[0]) == sorted(memory_ids)
+
+
+async def test_removal_of_last_link_keeps_entity_of_add_after_its_list(
+    module_cluster, memories, add_fact, monkeypatch
+):
+    memory, added_ids = memories[0], []
+    removed_id = add_fact(memory, "In Oslo")
+    delete_entity = memory.entity_store.delete
+
+    def add_before_delete(vector_id):
+        added_ids.append(contextvars.Context().run(add_fact, memory, "Works in Oslo"))
+        delete_entity(vector_id)
+
+    monkeypatch.setattr(memory.entity_store, "delete", add_before_delete)
+    memory.delete(removed_id)
+    assert list_links(memory) == added_ids
+
+
+@mark_known_issue("the delete of an entity wins over the update that adds a link")
+async def test_removal_of_last_link_keeps_link_of_concurrent_add(
+    module_cluster, memories, add_fact
+):
+    removed_id = add_fact(memories[0], "In Oslo")
+    async with partition_regions(module_cluster):
+        add_fact(memories[1], "Works in Oslo")
+        memories[0].delete(removed_id)
     with check_promise():
-        assert list_links(memories[0]) == sorted([kept_id, added_id])
+        assert memories[0].entity_store.list(SCOPE) != [[]]

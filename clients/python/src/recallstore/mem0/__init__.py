@@ -18,6 +18,7 @@ from recallstore import Client
 from recallstore._cancellation import propagate_cancellation
 from recallstore._partial_writes import report_lost_write
 from recallstore.mem0._bulk_deletes import report_incomplete_delete
+from recallstore.mem0._entity_links import record_unlinked_id
 from recallstore.mem0._failed_inserts import report_failed_inserts
 from recallstore.mem0._payloads import record_requested_keys
 from recallstore.mem0._store import RecallMem0Store, UserErasure
@@ -118,6 +119,8 @@ def wrap_write_methods() -> None:
     # These methods are private, so a later release of mem0 may lack them.
     if hasattr(Memory, "_compute_entity_boosts"):
         wrap_entity_boosts()
+    if all(hasattr(each, "_remove_memory_from_entity_store") for each in (Memory, AsyncMemory)):
+        wrap_method("_remove_memory_from_entity_store", record_unlinked_id)
     # `AsyncMemory` calls a vector store in threads, which it does not tell of a cancellation.
     for name in ASYNC_WRITE_METHODS:
         setattr(AsyncMemory, name, propagate_cancellation(getattr(AsyncMemory, name)))

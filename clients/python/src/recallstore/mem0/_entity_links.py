@@ -3,18 +3,44 @@
 mem0 appends to a list that it has read, and of concurrent writes of one key only one survives.
 """
 
+import contextlib
 import copy
 import json
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextvars import ContextVar
+from typing import Any
 
 from msgspec.structs import replace
 
-from recallstore import Memory
+from recallstore import Delete, Memory, Update
 from recallstore._inputs import JsonObject
 from recallstore.mem0._payloads import Payload
 
 LIST_KEY = "linked_memory_ids"
 LINK_PREFIX = "link:"
+
+unlinked_id: ContextVar[str | None] = ContextVar("unlinked_id", default=None)
+"""The memory whose links mem0 is removing from its entities."""
+
+
+@contextlib.contextmanager
+def record_unlinked_id(memory_id: str, *args: object, **kwargs: object) -> Iterator[None]:
+    """mem0 passes a store only the remaining links, which lack those of concurrent adds."""
+    context_token = unlinked_id.set(memory_id)
+    try:
+        yield
+    finally:
+        unlinked_id.reset(context_token)
+
+
+def plan_link_removal(entity: Memory, memory_id: str) -> Update | Delete:
+    """Changes no other link's key, and deletes `entity` only if it has no other link."""
+    if set(merge_link_keys(entity).metadata.get(LIST_KEY, ())) <= {memory_id}:
+        return Delete(entity.id)
+    patch: dict[str, Any] = {LINK_PREFIX + memory_id: None}
+    if memory_id in (listed_ids := entity.metadata.get(LIST_KEY, ())):
+        patch[LIST_KEY] = [id for id in listed_ids if id != memory_id]
+    return Update(entity.id, metadata_patch=patch)
 
 
 def merge_link_keys(entity: Memory) -> Memory:

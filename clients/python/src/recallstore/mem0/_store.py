@@ -21,7 +21,12 @@ from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
 from recallstore._write_times import WriteTime
 from recallstore.mem0._bulk_deletes import current_bulk_delete
-from recallstore.mem0._entity_links import merge_link_keys, split_new_links
+from recallstore.mem0._entity_links import (
+    merge_link_keys,
+    plan_link_removal,
+    split_new_links,
+    unlinked_id,
+)
 from recallstore.mem0._failed_inserts import record_insert, stored_ids
 from recallstore.mem0._filters import SCOPE_KEYS, check_scope_value, translate_filter
 from recallstore.mem0._layout import (
@@ -189,6 +194,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
 
         Of a payload that was read from this store and then edited, only the edits are written.
         """
+        if self._try_remove_link(vector_id):
+            return
         keys = None if self._get_entity_owner() else requested_keys.get()
         if payload is not None and self._get_entity_owner():
             payload = split_new_links(payload, vector_id)
@@ -207,6 +214,8 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
 
     @report_partial_writes()
     def delete(self, vector_id: str) -> None:
+        if self._try_remove_link(vector_id):
+            return
         for layout in self._open_layouts():
             if memory := layout.find_memory(vector_id):
                 write_operations(self._client, memory.assistant, [Delete(vector_id)])
@@ -251,6 +260,18 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
 
     def reset(self) -> None:
         self.delete_col()
+
+    def _try_remove_link(self, entity_id: str) -> bool:
+        """Returns whether mem0's update or delete of `entity_id` is the removal of a link."""
+        if not self._get_entity_owner() or (memory_id := unlinked_id.get()) is None:
+            return False
+        for layout in self._open_layouts():
+            if entity := layout.find_memory(entity_id):
+                operation = plan_link_removal(entity, memory_id)
+                write_operations(self._client, entity.assistant, [operation])
+                if isinstance(operation, Delete):
+                    layout.delete_locator(entity_id)
+        return True
 
     def _to_record(self, memory: Memory, score: float | None = None) -> Record:
         if self._get_entity_owner():
