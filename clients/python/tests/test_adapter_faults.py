@@ -302,6 +302,21 @@ def test_mem0_references_exist_only_with_their_memory_after_an_erasure(
         assert names == ["locators", "memories", "partitions"]
 
 
+@pytest.mark.parametrize("erased_name", [b"locators", b"partitions"])
+def test_mem0_reset_removes_the_references_of_an_add_that_it_erases(
+    client, other_client, assistant, erased_name
+):
+    store, writer = (RecallMem0Store(each, assistant) for each in (client, other_client))
+    store.insert([VECTOR], [{"user_id": "ada", "agent_id": "travel"}])
+    with run_before_attempt(
+        client,
+        lambda attempt: is_write(attempt) and erased_name in attempt.target,
+        lambda: writer.insert([VECTOR], [{"user_id": "bob", "agent_id": "shopping"}]),
+    ):
+        store.reset()
+    assert list(client.list_assistants(f"mem0/{assistant}/")) == []
+
+
 @pytest.mark.parametrize("max_page_size", [10_000, 100])
 def test_large_search_returns_an_item_that_is_replaced_meanwhile(
     client, other_client, assistant, max_page_size

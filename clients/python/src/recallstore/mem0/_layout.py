@@ -171,9 +171,7 @@ class Layout:
         return Prefix(self._memories_prefix)
 
     def erase_partition(self, scope: JsonObject) -> PartitionErasure:
-        partition = self.get_partition(scope)
-        memory_count = self._client.erase_assistant(partition).erased_count
-        return PartitionErasure(partition, last_write_time.get(), memory_count)
+        return self._erase_assistant(self.get_partition(scope))
 
     def delete_references(self, erasure: PartitionErasure, reader: Client) -> int:
         """Returns their number. `reader` must see all that was written before `erasure`."""
@@ -193,14 +191,16 @@ class Layout:
         locators = reader.list_memories(self._locators, filter={**filter, "$text": partition})
         return deleted_count + delete_ids(self._locators, [locator.id for locator in locators])
 
-    def erase_collection(self, reader: Client) -> None:
-        # The memories go first, so that an interruption leaves none without its locator.
-        self.erase_memories(reader)
-        self._erase_assistants(self._prefix, reader)
+    def erase_collection(self, reader: Client) -> list[PartitionErasure]:
+        """Erases all assistants, including those of the entities."""
+        return list(map(self._erase_assistant, reader.list_assistants(self._prefix)))
 
-    def erase_memories(self, reader: Client) -> None:
-        self._erase_assistants(self._memories_prefix, reader)
+    def erase_memories(self, reader: Client) -> list[PartitionErasure]:
+        return list(map(self._erase_assistant, reader.list_assistants(self._memories_prefix)))
 
-    def _erase_assistants(self, prefix: str, reader: Client) -> None:
-        for assistant in reader.list_assistants(prefix):
-            self._client.erase_assistant(assistant)
+    def has_partition(self, assistant: str) -> bool:
+        return assistant.startswith(self._memories_prefix)
+
+    def _erase_assistant(self, assistant: str) -> PartitionErasure:
+        memory_count = self._client.erase_assistant(assistant).erased_count
+        return PartitionErasure(assistant, last_write_time.get(), memory_count)

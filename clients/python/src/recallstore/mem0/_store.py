@@ -251,12 +251,25 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         layouts = self._open_layouts_for_erasure()[::-1]
         # An unreached member's memories would stay, but lose their references.
         reader = wait_for_all_members(self._client)
-        for layout in layouts:
-            layout.erase_collection(reader)
-        # A memory that was added meanwhile may have lost its references.
-        reader = wait_for_all_members(self._client)
+        # The memories go first, so that an interruption leaves none without its locator.
         for layout in layouts:
             layout.erase_memories(reader)
+        reader = wait_for_all_members(self._client)
+        erasures = [each for layout in layouts for each in layout.erase_collection(reader)]
+        # A memory that was added meanwhile may have lost its references.
+        reader = wait_for_all_members(self._client)
+        erasures += [each for layout in layouts for each in layout.erase_memories(reader)]
+        # The references of such a memory may also be later than the erase of their assistants.
+        late_erasures = [
+            (layout, erasure)
+            for layout in layouts
+            for erasure in erasures
+            if layout.has_partition(erasure.partition)
+        ]
+        if late_erasures:
+            reader = wait_for_all_members(self._client)
+        for layout, erasure in late_erasures:
+            layout.delete_references(erasure, reader)
 
     def reset(self) -> None:
         self.delete_col()
