@@ -11,7 +11,7 @@ from langchain_core.embeddings import DeterministicFakeEmbedding
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import DIMENSION, run_cli
 
@@ -69,12 +69,7 @@ async def test_langgraph_search_keeps_vector_that_is_imported_first(module_clust
         assert scores == pytest.approx([1, 1], abs=1e-3)
 
 
-EARLIER_LOCATORS = mark_known_issue(
-    "an export reads the locators from an earlier snapshot", is_deterministic=False
-)
-
-
-@pytest.mark.parametrize("appends_locators", [pytest.param(False, marks=EARLIER_LOCATORS), True])
+@pytest.mark.parametrize("appends_locators", [False, True])
 async def test_mem0_memory_that_is_added_during_export_is_addressable(
     module_cluster, client, appends_locators
 ):
@@ -85,6 +80,7 @@ async def test_mem0_memory_that_is_added_during_export_is_addressable(
     # Each of these assistants fills a page of the export.
     for user_id in ("ada", "bob"):
         source.insert([vector] * 75, [{"data": "x" * 60_000, "user_id": user_id}] * 75)
+    await module_cluster.wait_until_replicated()
     process = await asyncio.create_subprocess_exec(
         *(module_cluster.binary, "export", f"--prefix={prefix}", "--timeout=120"),
         env={"RECALLSTORE_URL": endpoints.urls["r1-1"], "RECALLSTORE_API_KEY": endpoints.api_key},
@@ -98,8 +94,37 @@ async def test_mem0_memory_that_is_added_during_export_is_addressable(
         await module_cluster.wait_until_replicated()
         arguments = module_cluster.replicas[0], "export", f"--assistant={prefix}locators"
         output += (await module_cluster.run_until_success(*arguments)).encode()
-    lines = [line for line in output.decode().splitlines(keepends=True) if '"late"' in line]
-    await import_text(module_cluster, "".join(lines).replace(source_name, target_name))
+    lines = output.decode().splitlines(keepends=True)
+    late_lines = [line for line in lines if '"late"' in line]
+    # Each earlier memory has one locator, in each export of the locators.
+    assert len(lines) - len(late_lines) == 150 * (2 + appends_locators)
+    await import_text(module_cluster, "".join(late_lines).replace(source_name, target_name))
     [records] = RecallMem0Store(client, target_name).list({"user_id": "zoe"})
-    with check_promise():
-        assert not records or RecallMem0Store(client, target_name).get("late")
+    assert not records or RecallMem0Store(client, target_name).get("late")
+
+
+@pytest.mark.parametrize("layout", ["", "entities/"])
+async def test_export_derives_only_missing_mem0_locators(module_cluster, client, layout):
+    prefix = f"mem0/derived-{len(layout)}/{layout}"
+    partition, locators = prefix + "memories/user_id/ada", prefix + "locators"
+    fields = {"text": partition, "metadata": {"partition": partition}, "embedding": None}
+    client.put_memory(locators, "located", **fields)
+    for id in ("located", "missing"):
+        client.put_memory(partition, id, "tea")
+    await module_cluster.wait_until_replicated()
+
+    async def export_locators(*options):
+        output = await module_cluster.run_until_success(
+            module_cluster.replicas[0], "export", *options
+        )
+        records = map(json.loads, output.splitlines())
+        return [
+            (record["id"], {key: record[key] for key in fields})
+            for record in records
+            if record["assistant"] == locators
+        ]
+
+    expected = [("located", fields), ("missing", fields)]
+    assert await export_locators(f"--prefix={prefix}") == expected
+    assert await export_locators(f"--assistant={partition}", f"--assistant={locators}") == expected
+    assert await export_locators(f"--prefix={prefix}memories/") == []

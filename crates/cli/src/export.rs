@@ -17,6 +17,7 @@ use tempfile::SpooledTempFile;
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
 
+use crate::mem0_locators::ExportedLocators;
 use crate::output::escape_json;
 use crate::read::warn_about_unreached;
 use crate::transfer::{TransferArguments, count_worker_threads, create_progress_bar};
@@ -65,7 +66,8 @@ pub async fn run_export(arguments: ExportArguments) -> Result<()> {
     let progress =
         if io::stdout().is_terminal() { ProgressBar::hidden() } else { create_progress_bar(None) };
     let (sender, mut receiver) = mpsc::channel(4 * count_worker_threads());
-    let fetcher = Fetcher { session, request, uses_base64: base64, sender };
+    let locators = ExportedLocators::default();
+    let fetcher = Fetcher { session, request, uses_base64: base64, locators, sender };
     // A task of its own, so that a request cannot time out while standard output blocks.
     let fetcher = tokio::spawn(fetcher.fetch_pages(transfer.client.timeout()));
     let mut buffer = SpooledTempFile::new(MAX_BUFFER_BYTES);
@@ -110,6 +112,7 @@ struct Fetcher {
     session: Session,
     request: ExportRequest,
     uses_base64: bool,
+    locators: ExportedLocators,
     sender: mpsc::Sender<Event>,
 }
 
@@ -143,9 +146,12 @@ impl Fetcher {
     }
 
     /// Returns the cursor of the next page.
-    async fn forward_page(&self, mut page: ExportPage) -> Result<Option<String>> {
+    async fn forward_page(&mut self, mut page: ExportPage) -> Result<Option<String>> {
         let (mut memories, mut byte_count) = (Vec::new(), 0);
+        self.locators.start_page();
         while let Some(memory) = page.read_memory().await? {
+            let locator = self.locators.derive_missing_locator(&self.request, &memory);
+            memories.extend(locator.context("cannot use a temporary file in TMPDIR")?);
             byte_count += count_bytes(&memory);
             memories.push(memory);
             if byte_count >= CHUNK_BYTES {
@@ -154,6 +160,7 @@ impl Fetcher {
             }
         }
         self.forward_chunk(memories).await?;
+        self.locators.complete_page();
         let cursor = page.header.next_cursor.take();
         self.sender.send(Event::PageComplete(page.header)).await?;
         Ok(cursor)

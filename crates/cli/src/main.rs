@@ -14,6 +14,7 @@ mod inspect;
 mod keys;
 mod losses;
 mod mcp;
+mod mem0_locators;
 mod output;
 mod partial_write;
 mod read;

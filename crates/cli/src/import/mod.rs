@@ -1,6 +1,6 @@
 //! `import`: one thread reads, a pool parses, and this thread assigns ids and schedules batches.
 
-mod disk_map;
+pub mod disk_map;
 mod history;
 mod ids;
 mod parser;
