@@ -5,7 +5,7 @@ import itertools
 from langgraph.store.base import SearchItem, SearchOp
 
 from recallstore import Client, Embedding, Memory, Prefix, ScoredMemory
-from recallstore._adapter_reads import list_newest_memories
+from recallstore._adapter_reads import create_update_reader, list_newest_memories
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_FILTER_VALUES, MAX_K
 from recallstore.langgraph._filters import translate_filter
@@ -53,6 +53,10 @@ def rank_items(
                 best_hits.setdefault(hit.metadata["version"], hit)
         seen_versions += best_hits
         primaries = fetch_primaries(client, scope, best_hits)
+        if len(primaries) < len(best_hits):
+            # A lagging replica can lack a primary, or the successor of a replaced version.
+            client = create_update_reader(client)
+            primaries = fetch_primaries(client, scope, best_hits)
         for primary in primaries:
             items[primary.assistant, primary.id] = best_hits[primary.metadata["version"]], primary
         if superseded := best_hits.keys() - {primary.metadata["version"] for primary in primaries}:

@@ -1,0 +1,48 @@
+"""Adapters' searches return every stored item, and an import leaves its memories searchable."""
+
+import pytest
+from langchain_core.embeddings import DeterministicFakeEmbedding
+
+from clients.python.tests.interception import intercept_attempts, redirect_attempt
+from recallstore.langgraph import RecallStore
+from tools.regressions.partitions import partition_regions
+from tools.regressions.python_client import open_python_client
+from tools.regressions.support import DIMENSION, run_cli
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+REGION_COUNT = 2
+EMBEDDER = DeterministicFakeEmbedding(size=DIMENSION)
+INDEX = {"embed": EMBEDDER, "fields": ["title", "topic"]}
+VALUE = {"title": "note", "topic": "travel"}
+
+
+@pytest.fixture
+def client(module_cluster):
+    return open_python_client(module_cluster, module_cluster.replicas[0])
+
+
+async def import_text(cluster, text, *options):
+    result = await run_cli(cluster, cluster.replicas[0], "import", "-", *options, stdin=text)
+    result.check_returncode()
+    await cluster.wait_until_replicated()
+
+
+async def test_langgraph_search_keeps_item_if_one_request_fails_over(module_cluster, client):
+    local, _, remote, _ = module_cluster.replicas
+    writer = RecallStore(open_python_client(module_cluster, local), index=INDEX)
+    writer.put(("failover",), "key", VALUE)
+    lagging_client, list_attempts = open_python_client(module_cluster, remote), []
+
+    def redirect_first_list(send_attempt, attempt):
+        if attempt.target.endswith(b"/list"):
+            list_attempts.append(attempt)
+            if len(list_attempts) == 1:
+                attempt = redirect_attempt(attempt, lagging_client)
+        return send_attempt(attempt)
+
+    async with partition_regions(module_cluster):
+        writer.put(("failover",), "key", VALUE)
+        with intercept_attempts(client, redirect_first_list):
+            items = RecallStore(client, index=INDEX).search(("failover",), query="travel")
+    assert [item.key for item in items] == ["key"]
