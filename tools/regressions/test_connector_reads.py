@@ -46,3 +46,18 @@ async def test_langgraph_search_keeps_item_if_one_request_fails_over(module_clus
         with intercept_attempts(client, redirect_first_list):
             items = RecallStore(client, index=INDEX).search(("failover",), query="travel")
     assert [item.key for item in items] == ["key"]
+
+
+async def test_langgraph_search_keeps_vector_that_is_overwritten_first(module_cluster, client):
+    store = RecallStore(client, index=INDEX)
+    store.put(("restored",), "key", VALUE)
+    arguments = "export", "--assistant=langgraph.restored."
+    lines = await module_cluster.run_until_success(module_cluster.replicas[0], *arguments)
+    store.delete(("restored",), "key")
+    await module_cluster.wait_until_replicated()
+    # The batches of one import are concurrent, so they can commit in this order.
+    for line in reversed(lines.splitlines()):
+        await import_text(module_cluster, line, "--overwrite")
+        store.search(("restored",), query="anything")
+    scores = [store.search(("restored",), query=text)[0].score for text in VALUE.values()]
+    assert scores == pytest.approx([1, 1], abs=1e-3)

@@ -1,7 +1,7 @@
 """Garbage collection of orphans: the further vectors of a put that lost to a concurrent write.
 
 A put becomes visible as a whole. So if a vector was read, and a later read that waits for it finds
-no primary memory of its version, that version is superseded for good.
+no primary memory of its version, that version is superseded. Only an import writes it in parts.
 """
 
 import itertools
@@ -38,15 +38,30 @@ def delete_orphans(client: Client, scope: Scope, versions: list[str] | None = No
 
 
 def select_orphans(client: Client, assistant: str, vectors: list[Memory]) -> list[Memory]:
-    candidates = select_without_primary(client, assistant, vectors)
-    # An import can write a vector before its primary. Releases before 0.4.0 stored no `primary_id`.
-    primary_ids = {vector.metadata.get("primary_id") for vector in candidates}
-    unwritten_ids = {id for id in primary_ids if id and client.trace_memory(assistant, id) is None}
-    candidates = [
-        each for each in candidates if each.metadata.get("primary_id") not in unwritten_ids
-    ]
+    vectors_by_version = defaultdict(list)
+    for vector in select_without_primary(client, assistant, vectors):
+        vectors_by_version[vector.metadata["version"]].append(vector)
+    groups = vectors_by_version.values()
+    candidates = [each for group in groups if not precedes_primary(client, group) for each in group]
     # A traced primary may have been imported after the first list.
     return candidates and select_without_primary(client, assistant, candidates)
+
+
+def precedes_primary(client: Client, vectors: list[Memory]) -> bool:
+    """Whether an import may still write the primary memory of `vectors`, which have one version.
+
+    Otherwise the write that superseded their version is later than they are.
+    """
+    # Releases before 0.4.0 stored no `primary_id`.
+    if (primary_id := vectors[0].metadata.get("primary_id")) is None:
+        return False
+    reader, assistant = create_update_reader(client), vectors[0].assistant
+    if (primary := reader.trace_memory(assistant, primary_id)) is None:
+        return True
+    last_ids = {each.origin: each.id for each in sorted(vectors, key=lambda each: each.sequence)}
+    traces = (reader.trace_memory(assistant, id) for id in last_ids.values())
+    primary_timestamp = int(primary.current.timestamp)
+    return any(trace and int(trace.current.timestamp) > primary_timestamp for trace in traces)
 
 
 def select_without_primary(client: Client, assistant: str, vectors: list[Memory]) -> list[Memory]:
