@@ -1,9 +1,13 @@
 """Adapters' searches return every stored item, and an import leaves its memories searchable."""
 
+import json
+
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 
 from clients.python.tests.interception import intercept_attempts, redirect_attempt
+from recallstore import RefusedError
+from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from tools.regressions.partitions import partition_regions
 from tools.regressions.python_client import open_python_client
@@ -61,3 +65,16 @@ async def test_langgraph_search_keeps_vector_that_is_overwritten_first(module_cl
         store.search(("restored",), query="anything")
     scores = [store.search(("restored",), query=text)[0].score for text in VALUE.values()]
     assert scores == pytest.approx([1, 1], abs=1e-3)
+
+
+async def test_langchain_search_refuses_to_skip_a_match(module_cluster, client):
+    store = RecallVectorStore(EMBEDDER, client=client, assistant="documents")
+    store.add_texts(["coffee"], [{"kind": "embedded"}], ids=["added"])
+    line = {"assistant": "documents", "id": "imported", "text": "tea"}
+    await import_text(module_cluster, json.dumps(line))
+    with pytest.raises(RefusedError, match="'imported'"):
+        store.similarity_search("tea")
+    documents = store.similarity_search("tea", filter={"kind": "embedded"})
+    assert [document.id for document in documents] == ["added"]
+    store.add_documents(store.get_by_ids(["imported"]))
+    assert [document.id for document in store.similarity_search("tea")] == ["imported", "added"]

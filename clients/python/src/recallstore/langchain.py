@@ -11,7 +11,7 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
-from recallstore import Client, Delete, Memory, Put, ScoredMemory
+from recallstore import Client, Delete, Memory, Put, RefusedError, ScoredMemory
 from recallstore._batches import write_operations
 from recallstore._cancellation import propagate_cancellation
 from recallstore._inputs import JsonObject
@@ -185,14 +185,29 @@ class RecallVectorStore(VectorStore):
             raise TypeError(f"a search got the unknown arguments {sorted(names)}")
         if k == 0:
             return []
-        return self._client.search_memories(
+        response = self._client.search_memories(
             self._assistant,
             embedding=embedding,
             k=k,
             filter=filter,
             min_score=score_threshold,
             include_embedding=include_embedding,
-        ).results
+        )
+        if response.skipped_count:
+            self._check_skipped_documents(filter)
+        return response.results
+
+    def _check_skipped_documents(self, filter: JsonObject | None) -> None:
+        """Raises if a match of `filter` has the built-in embedding, which no query can rank."""
+        # `skipped_count` ignores the filter, and a search by any text ranks all such matches.
+        response = self._client.search_memories(self._assistant, "any", k=1, filter=filter)
+        if response.results:
+            raise RefusedError(
+                f"document {response.results[0].id!r} of assistant {self._assistant!r} has the "
+                "built-in embedding, so the search cannot rank it; add it again through this "
+                "store, or exclude it with filter",
+                "embedding_mismatch",
+            )
 
 
 def list_distinct_ids(ids: Sequence[str]) -> list[str]:
