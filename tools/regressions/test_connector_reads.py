@@ -1,10 +1,13 @@
 """Adapters' searches return every stored item, and an import leaves its memories searchable."""
 
 import json
+import re
+from pathlib import Path
 
 import pytest
 from langchain_core.embeddings import DeterministicFakeEmbedding
 
+import tools
 from clients.python.tests.interception import intercept_attempts, redirect_attempt
 from recallstore import RefusedError
 from recallstore.langchain import RecallVectorStore
@@ -78,3 +81,12 @@ async def test_langchain_search_refuses_to_skip_a_match(module_cluster, client):
     assert [document.id for document in documents] == ["added"]
     store.add_documents(store.get_by_ids(["imported"]))
     assert [document.id for document in store.similarity_search("tea")] == ["imported", "added"]
+
+
+async def test_documented_import_line_is_searchable(module_cluster, client):
+    page = (Path(tools.__path__[0]).parent / "docs/cli.md").read_text()
+    (line,) = re.findall(r'^\{"assistant":.*$', page, re.MULTILINE)
+    await import_text(module_cluster, line)
+    record = json.loads(line)
+    results = client.search_memories(record["assistant"], record["text"]).results
+    assert [memory.id for memory in results] == [record["id"]]
