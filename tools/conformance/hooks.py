@@ -66,7 +66,8 @@ def substitute_values(request, *, is_stateful, is_valid):
         headers.pop("Recall-First-Attempt", None)
     # A hidden write would undo the deletes whose effect the stateful phase checks.
     if headers.get("If-Match", "*") != "*" and not is_stateful:
-        response = send_request("PUT", request.url, json={"text": "", "embedding": None})
+        method = "POST" if urlsplit(request.url).path.endswith("/put") else "PUT"
+        response = send_request(method, request.url, json={"text": "", "embedding": None})
         headers["If-Match"] = response.headers.get("ETag", '"0"')
     return request
 

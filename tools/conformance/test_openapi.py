@@ -79,7 +79,8 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     document = await fetch_document(cluster)
     # A replica would dial generated addresses, and generated names could remove its peers.
     del document["paths"][MEMBERS], document["paths"][REMOVAL]
-    # Schemathesis would not see that this form of the PUT creates a deleted memory again.
+    # The stateful phase would not see that this route creates a deleted memory again, so the route
+    # has a run of its own.
     del document["paths"][f"{MEMORY}/put"]
     remove_segment_parameters(document)
     await add_backup_example(cluster, document)
@@ -92,6 +93,15 @@ async def test_replica_conforms_to_its_document(cluster, tmp_path):
     # A healthy cluster has no loss to accept.
     operations.remove("POST /v1/losses/accept")
     assert set((tmp_path / "successes.txt").read_text().splitlines()) == operations
+
+
+async def test_post_form_of_put_conforms_to_the_document(cluster, tmp_path):
+    document = await fetch_document(cluster)
+    remove_segment_parameters(document)
+    options = ["--include-operation-id=put_memory_by_post", "--phases=examples,coverage,fuzzing"]
+    exit_code, _ = await run_schemathesis(cluster, tmp_path, document, *options)
+    assert exit_code == 0
+    assert set((tmp_path / "successes.txt").read_text().splitlines()) == {f"POST {MEMORY}/put"}
 
 
 async def test_post_form_of_put_has_the_description_of_the_put(cluster):
