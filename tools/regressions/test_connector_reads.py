@@ -90,3 +90,26 @@ async def test_documented_import_line_is_searchable(module_cluster, client):
     record = json.loads(line)
     results = client.search_memories(record["assistant"], record["text"]).results
     assert [memory.id for memory in results] == [record["id"]]
+
+
+@pytest.mark.parametrize("gains_vector", [True, False])
+async def test_langgraph_search_keeps_item_whose_vectors_change(
+    module_cluster, client, gains_vector
+):
+    namespace = ("changed", str(gains_vector))
+    writer = RecallStore(
+        open_python_client(module_cluster, module_cluster.replicas[0]), index=INDEX
+    )
+    writer.put(namespace, "other", {"title": "other"})
+    writer.put(namespace, "key", VALUE, index=False if gains_vector else None)
+    pending_indexes = [None if gains_vector else False]
+
+    def put_before_first_list(send_attempt, attempt):
+        if attempt.target.endswith(b"/list") and pending_indexes:
+            writer.put(namespace, "key", VALUE, index=pending_indexes.pop())
+        return send_attempt(attempt)
+
+    with intercept_attempts(client, put_before_first_list):
+        items = RecallStore(client, index=INDEX).search(namespace, query="note")
+    assert not pending_indexes
+    assert [item.key for item in items] == ["key", "other"]

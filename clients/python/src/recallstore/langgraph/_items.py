@@ -21,7 +21,6 @@ from recallstore.langgraph._value_types import decode_value, encode_types
 
 IS_PRIMARY = {"vector_index": 0}
 IS_SECONDARY = {"vector_index": {"$gt": 0}}
-HAS_NO_VECTOR = {"vector_count": 0}
 
 
 def build_assistant(store_name: str, namespace: tuple[str, ...]) -> str:

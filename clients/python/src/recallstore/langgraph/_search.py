@@ -9,7 +9,12 @@ from recallstore._adapter_reads import create_update_reader, list_newest_memorie
 from recallstore._inputs import JsonObject
 from recallstore._limits import MAX_FILTER_VALUES, MAX_K
 from recallstore.langgraph._filters import translate_filter
-from recallstore.langgraph._items import HAS_NO_VECTOR, IS_PRIMARY, parse_item_fields
+from recallstore.langgraph._items import (
+    IS_PRIMARY,
+    build_primary_id,
+    parse_item_fields,
+    parse_namespace,
+)
 from recallstore.langgraph._orphans import list_primaries, try_delete_orphans
 
 
@@ -22,15 +27,23 @@ def search_items(
     ranked: list[SearchItem] = []
     if query is not None:
         ranked = rank_items(client, scope, query, conditions, count)
-        conditions.append(HAS_NO_VECTOR)
-    memories = list_newest_memories(
-        client, scope, {"$and": [IS_PRIMARY, *conditions]}, count - len(ranked)
-    )
-    # A write between the two requests can have removed the vectors of a ranked item.
-    ranked_keys = {(item.namespace, item.key) for item in ranked}
-    items = (SearchItem(**parse_item_fields(memory)) for memory in memories)
-    unranked = (item for item in items if (item.namespace, item.key) not in ranked_keys)
-    return list(itertools.islice(itertools.chain(ranked, unranked), op.offset, None))
+    if len(ranked) == count:
+        return ranked[op.offset :]
+    # The ranking has run out of items. A write since then can have added or removed vectors.
+    memories = list_newest_memories(client, scope, {"$and": [IS_PRIMARY, *conditions]}, count)
+    unranked = select_unranked(memories, ranked)
+    if query is not None and any(memory.metadata["vector_count"] for memory in unranked):
+        ranked = rank_items(client, scope, query, conditions, count)
+        unranked = select_unranked(memories, ranked)
+    items = (SearchItem(**parse_item_fields(memory)) for memory in unranked)
+    return list(itertools.islice(itertools.chain(ranked, items), op.offset, count))
+
+
+def select_unranked(primaries: list[Memory], ranked: list[SearchItem]) -> list[Memory]:
+    ranked_ids = {(item.namespace, build_primary_id(item.key)) for item in ranked}
+    return [
+        each for each in primaries if (parse_namespace(each.assistant), each.id) not in ranked_ids
+    ]
 
 
 def rank_items(
