@@ -170,10 +170,20 @@ fn is_bare_winner(simulation: &Simulation, id: EntryId) -> bool {
     let Simulation { model, observations, .. } = simulation;
     observations.compacted.bare.contains(&id)
         && model.find_record(id).is_some_and(|record| {
-            let is_intact =
-                |other: &Record| !observations.losses.abandoned.contains(&other.get_id());
+            let is_intact = |other: &Record| {
+                !observations.losses.abandoned.contains(&other.get_id())
+                    && !is_lost_before_replication(simulation, other.entry.as_entry())
+            };
             model.resolve_with(record, is_intact).needs_content(record)
         })
+}
+
+/// Whether `entry` never had a second holder, and is now in no process and on no disk.
+fn is_lost_before_replication(simulation: &Simulation, entry: Entry<'_>) -> bool {
+    let mut processes = simulation.nodes.iter().filter_map(|node| node.process.as_ref());
+    simulation.nodes.iter().filter(|node| holds_entry(&node.ever_held, entry)).count() < 2
+        && !processes.any(|process| holds_entry(&process.logged, entry))
+        && !is_stored_whole(simulation, entry)
 }
 
 fn check_declared_loss(simulation: &mut Simulation, node: usize, loss: &Loss) {

@@ -192,6 +192,32 @@ fn a_purged_version_is_replaced_after_the_loss_of_its_successor() {
     }
 }
 
+/// The checker took the put that was never replicated for the winner, and refused the second loss.
+#[test]
+fn a_purged_version_is_lost_although_an_unreplicated_put_had_replaced_it() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    for text in ["tea", "coffee"] {
+        cluster.put_memory(0, "drink", text).unwrap();
+    }
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[1], UNTIL_HEALED);
+    let write = cluster.begin_put("drink", "milk");
+    assert_eq!(send_attempt(&mut cluster, write, 1).err(), Some(ErrorCode::ReplicationTimeout));
+    cluster.crash_process(1, Crash::Kill);
+    cluster.wipe_disk(1);
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    cluster.compact_nodes(0..2);
+    for node in 0..2 {
+        for file_index in 0..cluster.list_files(node, Directory::Rows).len() {
+            cluster.flip_bit(node, Directory::Rows, file_index, -1);
+        }
+    }
+    let fault = LastCopyFault { wipes_others: false, ..WIPE_AND_RESTART };
+    assert_eq!(cluster.destroy_entry(0, get_latest_entry(&cluster), fault), 2);
+    assert_eq!(cluster.get_text(1, "drink"), Err(ErrorCode::NotFound));
+}
+
 #[test]
 fn a_requested_purge_removes_a_quarantined_file_only_after_the_acceptance() {
     for restarts in [false, true] {
