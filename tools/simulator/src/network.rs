@@ -43,7 +43,8 @@ pub struct Endpoint {
     pub peer_unreadable_origins: Vec<Incarnation>,
     /// What the peer reported up to its first heartbeat as a ready replica.
     pub reported_when_ready: Option<VersionVector>,
-    reported: VersionVector,
+    /// What the peer has reported in all heartbeats that this end received.
+    pub reported: VersionVector,
     pub incarnation: Incarnation,
     is_closed: bool,
     /// The packets on their way to this end, by channel.

@@ -2,6 +2,8 @@
 //!
 //! A retry with a timestamped key may stay below a held version that its token does not cover.
 
+use std::time::Duration;
+
 use recallstore_model::{Entry, OperationKind, Sequence, Timestamp};
 
 use super::commit::{Change, Commit};
@@ -9,6 +11,9 @@ use super::e1_retention::is_held_by_all;
 use crate::Simulation;
 use crate::faults::list_recoverable_frames;
 use crate::model::{EntryId, Record, holds_entry};
+
+/// The documented age from which a version that was only read can count as lost.
+const MIN_LOST_READ_AGE: Duration = Duration::from_secs(10);
 
 pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
     let first = &changes[0].record;
@@ -32,9 +37,13 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
                 && !model.dropped.contains(&seen.entry_id())
             {
                 let seen = get_record(commit, seen.entry_id());
+                let is_released = || {
+                    !must_follow_session(commit, seen)
+                        || record.is_update() && is_reported_as_lost(commit, seen)
+                };
                 require!(
                     "C2",
-                    supersedes_record(record, seen) || !must_follow_session(commit, seen),
+                    supersedes_record(record, seen) || is_released(),
                     "{record:?} loses to {seen:?}, which its session saw"
                 );
                 // A token omits what every member has held, which a replica with an old disk lacks.
@@ -43,7 +52,7 @@ pub fn check_commit(commit: &Commit<'_>, changes: &[Change]) {
                     !record.is_update()
                         || holds_entry(commit.held, seen.entry.as_entry())
                         || is_held_by_all(commit.simulation, commit.node, seen.get_id())
-                        || !must_follow_session(commit, seen),
+                        || is_released(),
                     "{record:?} did not wait for {seen:?}, which its session saw"
                 );
             }
@@ -105,6 +114,22 @@ fn must_follow_session(commit: &Commit<'_>, seen: &Record) -> bool {
     };
     commit.attempts.iter().all(|attempt| attempt.follows_session)
         && simulation.list_nodes().any(holds_version)
+}
+
+/// Whether a fault has destroyed the last copy of `seen`, and every other member reports to the
+/// committing replica that it lacks it. An old disk can return it before the next report.
+fn is_reported_as_lost(commit: &Commit<'_>, seen: &Record) -> bool {
+    let (simulation, entry) = (commit.simulation, seen.entry.as_entry());
+    let links = simulation.get_process(commit.node).links.iter();
+    let reports = (links.map(|&link| simulation.network.get_endpoints(commit.node, link)))
+        .filter(|(own, _)| own.peer_state.is_some())
+        .map(|(own, peer)| (peer.node, holds_entry(&own.reported, entry)));
+    let reports = Vec::from_iter(reports);
+    let mut peers = simulation.list_nodes().filter(|node| *node != commit.node);
+    simulation.observations.losses.unrecoverable.contains(&seen.get_id())
+        && entry.timestamp() + MIN_LOST_READ_AGE <= commit.window.max_time
+        && !holds_entry(commit.held, entry)
+        && peers.all(|node| reports.contains(&(node, false)) && !reports.contains(&(node, true)))
 }
 
 /// Whether the disk has the frame of the entry, and all earlier frames of its origin.

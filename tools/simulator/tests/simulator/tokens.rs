@@ -262,6 +262,31 @@ fn an_update_waits_for_a_read_version_whose_holders_are_stopped() {
     assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Err(BehindToken));
 }
 
+/// The checker required a wait for an old disk that no replica could know of yet.
+#[test]
+fn an_update_does_not_wait_for_a_read_version_that_all_members_report_as_missing() {
+    let mut cluster = Simulation::start_cluster(&[3]);
+    let session = cluster.create_session();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2], UNTIL_HEALED);
+    let write = cluster.begin_put("drink", "coffee");
+    let attempt = cluster.create_attempt(write, 2);
+    cluster.deliver_attempt(attempt, 2);
+    cluster.run_for(SECOND / 5);
+    assert_eq!(cluster.get_text_in_session(session, 2, "drink").unwrap(), "coffee");
+    let backup = cluster.copy_disk(2);
+    cluster.crash_process(2, Crash::Kill);
+    cluster.wipe_disk(2);
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    cluster.run_for(11 * SECOND);
+    cluster.crash_process(2, Crash::PowerLoss);
+    cluster.restore_directories(2, &backup, &Directory::ALL);
+    assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Ok(()));
+    cluster.check_recovery();
+}
+
 /// A token omitted every version that all members had held.
 #[test]
 fn an_update_on_reverted_disks_waits_for_the_newest_version_that_its_session_read() {
