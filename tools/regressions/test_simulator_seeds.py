@@ -18,7 +18,6 @@ VIOLATIONS = {
     6_017_321: "E1: two unreadable ages files shorten the retention",
     6_020_727: "E1: a restart shortens the retention if no ages were ever written",
     30_013_516: "R1: a replaced update is copied again after a loss",
-    30_017_310: "E1: the checker forgets a removal that is in a salvage file",
 }
 
 

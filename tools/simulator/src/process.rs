@@ -204,6 +204,8 @@ impl Simulation {
         self.nodes[node].may_have_rows_from_skips = true;
         if let Some(process) = self.nodes[node].process.take() {
             self.nodes[node].logged_at_exit = process.logged.clone();
+            let held = process.watermark.iter();
+            self.nodes[node].disk.lock().image.held_by_earlier_processes.extend(held);
             self.nodes[node]
                 .watermarks_at_exit
                 .insert(process.incarnation, process.watermark.clone());

@@ -143,10 +143,13 @@ pub fn allows_removal(
 
 fn may_remove_entry(simulation: &Simulation, node: usize, id: EntryId) -> bool {
     let (record, held) = (get_record(simulation, id), &simulation.get_process(node).logged);
+    // The stored ages keep the effect of a removal that corruption has moved into a salvage file.
+    let held_earlier = simulation.nodes[node].disk.lock().image.held_by_earlier_processes.clone();
     let was_long_held_by_all = |record: &Record| {
         (0..simulation.nodes.len()).all(|other| {
             has_arrived_before_retention(simulation, other, record.get_id())
                 || may_ignore_member(simulation, node, other, record)
+                || super::holds_removal(simulation, &held_earlier, other)
         })
     };
     is_aged(simulation, node, id)

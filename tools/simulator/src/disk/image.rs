@@ -46,6 +46,8 @@ pub struct Image {
     directories: [DirectoryState; 3],
     /// For the R4 checker: whether a process found this log empty, and none has been ready on it since.
     pub(crate) is_filling: bool,
+    /// For the E1 checker: the entries that the ended processes on this log have held.
+    pub(crate) held_by_earlier_processes: VersionVector,
     /// For the E1 checker: `Node::held_at_addition` at the time of this copy, if it is one.
     pub(crate) held_at_addition: BTreeMap<usize, VersionVector>,
 }
@@ -128,6 +130,7 @@ impl Image {
     pub(crate) fn replace_directories(&mut self, source: &Self, directories: &[Directory]) {
         if directories.contains(&Directory::Log) {
             self.is_filling = source.is_filling;
+            self.held_by_earlier_processes.clone_from(&source.held_by_earlier_processes);
         }
         for &directory in directories {
             self.directories[directory as usize] = DirectoryState::default();

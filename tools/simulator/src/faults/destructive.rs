@@ -37,6 +37,9 @@ impl Simulation {
         copy.replace_directories(&self.nodes[node].disk.lock().image, &Directory::ALL);
         copy.lose_power(&mut self.rng);
         copy.held_at_addition.clone_from(&self.nodes[node].held_at_addition);
+        if let Some(process) = &self.nodes[node].process {
+            copy.held_by_earlier_processes.extend(process.watermark.iter());
+        }
         copy
     }
 

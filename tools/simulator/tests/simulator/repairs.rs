@@ -30,6 +30,32 @@ fn a_loss_does_not_wait_for_a_member_whose_removal_is_salvaged() {
     assert_eq!(cluster.destroy_entry(0, id, WIPE_AND_RESTART), 1);
 }
 
+/// The checker required the removed member to hold the superseder.
+#[test]
+fn compaction_does_not_wait_for_a_member_whose_removal_is_salvaged() {
+    let mut parameters = Parameters::for_script(&[3, 1]);
+    parameters.settings.history_retention = 2 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    for worker in [Worker::Compact, Worker::Flush] {
+        [0, 1, 3].into_iter().for_each(|node| cluster.starve_worker(node, worker, UNTIL_HEALED));
+    }
+    cluster.retire_node(2);
+    cluster.run_for(3 * SECOND);
+    for (id, text) in [("drink", "tea"), ("drink", "coffee"), ("seat", "window")] {
+        cluster.put_memory(0, id, text).unwrap();
+    }
+    let id = get_latest_entry(&cluster);
+    execute_request(&mut cluster, RemoveUnreachable, 2, 0).unwrap();
+    cluster.run_for(6 * SECOND);
+    // The removal stays in the salvage file while the decision on the loss waits for node 3.
+    cluster.partition_nodes(&[3], UNTIL_HEALED);
+    cluster.corrupt_all_copies(0, id, LastCopyFault { wipes_others: false, ..WIPE_AND_RESTART });
+    assert!(cluster.run_until(40 * SECOND, |_| get_count("compaction: removed an entry") > 0));
+    assert_eq!(cluster.get_replica(0).list_members().len(), 4);
+    cluster.check_recovery();
+}
+
 /// The entry was declared lost, because the addition of its only intact holder was corrupt too.
 #[test]
 fn a_loss_waits_for_a_member_whose_addition_is_corrupt() {
