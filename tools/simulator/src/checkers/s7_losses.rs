@@ -34,6 +34,8 @@ pub struct Losses {
     declared_without_history: BTreeSet<EntryId>,
     /// The updates that repairs wrote.
     repair_updates: BTreeSet<EntryId>,
+    /// For each delete that a repair wrote, the watermark of its replica.
+    watermarks_at_delete: BTreeMap<EntryId, VersionVector>,
 }
 
 impl Losses {
@@ -85,6 +87,12 @@ pub fn observe_repair_frame(simulation: &mut Simulation, node: usize, frame: &En
             }
             _ => Record::from_header(entry),
         };
+        if entry.operation() == OperationKind::Delete
+            && simulation.model.successors.contains(&record.get_id())
+        {
+            let watermark = simulation.get_process(node).watermark.clone();
+            simulation.observations.losses.watermarks_at_delete.insert(record.get_id(), watermark);
+        }
         simulation.model.insert_record(record);
         simulation.observations.written.advance_to(entry.origin(), entry.sequence());
     }
@@ -121,13 +129,22 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
         ids.contains(&record.get_id()) && !is_stored_whole(simulation, record.entry.as_entry())
     };
     for watermark in window.watermarks.iter().rev() {
-        // An update that waited behind a lost entry returns above the delete of its repair.
-        let versions = (model.iter_versions(successor.assistant(), successor.id(), watermark))
-            .filter(|record| {
-                record.get_operation().has_content() || !model.successors.contains(&record.get_id())
-            });
+        let watermarks_at_delete = &observations.losses.watermarks_at_delete;
+        let (repair_deletes, versions): (Vec<_>, Vec<_>) = model
+            .iter_versions(successor.assistant(), successor.id(), watermark)
+            .partition(|record| watermarks_at_delete.contains_key(&record.get_id()));
+        // Only an update that a repair lacked, as behind the lost entry, returns above its delete.
+        let is_deleted = |memory: &Memory<'_>| {
+            repair_deletes.iter().any(|delete| {
+                let held = &watermarks_at_delete[&delete.get_id()];
+                delete.get_rank() > memory.winner.get_rank()
+                    && memory.iter_content_sources().all(|source| {
+                        !source.is_update() || holds_entry(held, source.entry.as_entry())
+                    })
+            })
+        };
         let versions = Vec::from_iter(
-            (versions.take_while(|record| record.get_operation().has_content()))
+            (versions.into_iter().take_while(|record| record.get_operation().has_content()))
                 .filter(|record| !is_gone(record, &observations.losses.abandoned)),
         );
         // This replica may or may not have compacted what another one has.
@@ -139,7 +156,8 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
                     && (includes_compacted || !observations.is_compacted(other.entry.as_entry()))
                     && !is_gone(other, &observations.losses.unrecoverable)
             };
-            let state = model.resolve_with(versions[index], is_included).to_record();
+            let memory = model.resolve_with(versions[index], is_included);
+            let state = memory.to_record();
             // Two states can have equal values that different writes have set.
             let has_same_patches = KEY_FIELDS.into_iter().all(|field| {
                 let id = FieldId::for_metadata_key(get_key_name(field));
@@ -147,7 +165,7 @@ fn find_restored_state(simulation: &Simulation, node: usize, successor: Entry<'_
                 state.fields.find_present_member(field).is_none()
                     || state.fields.is_patched(field) == is_patched
             });
-            if has_same_patches && state.fields.matches_entry(successor) {
+            if has_same_patches && state.fields.matches_entry(successor) && !is_deleted(&memory) {
                 return state;
             }
         }
