@@ -435,7 +435,7 @@ A review found four of these checker changes too wide, and one report that could
 | 18,005,793 (E1) | Checker | It [forgot](bugs/checker-forgot-ages-of-old-disk.md) which members an old disk had waited for. |
 | 20,000,103, 21,000,387 and 3,105,521 (C5) | Product | Two [incomplete versions of a fix](bugs/late-delete-of-erased-put.md) for late deletes. |
 | 21,004,297 and 22,000,899 (E1) | Checker | The first [fix for 5,009,289](bugs/checker-kept-stored-entry-as-lost.md) was too strict. |
-| 3,100,716 (E1) | Product, open | [Both `ages` files](bugs/lost-ages-shorten-retention.md) were corrupt. |
+| 3,100,716 (E1) | Product | [Both `ages` files](bugs/lost-ages-shorten-retention.md) were corrupt. |
 | 24,001,057 (C5) | Product | A report [ended early](bugs/kept-update-report-ends-early.md). |
 
 ## 50,000 seeds on 6ef77af
@@ -447,7 +447,7 @@ Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership chan
 | 6,012,656 (R3) | Product | A [repair and a salvage wait for each other](bugs/repair-and-salvage-deadlock.md). | See that file. |
 | 6,016,551 (S7) | Product | A repair [restored an older version](bugs/repair-restores-unflushed-older-version.md). | See that file. |
 | 6,016,918 (R3) | Product | A [lost acceptance](bugs/lost-acceptance-is-not-rewritten.md) stayed in force on only one replica. | See that file. |
-| 6,017,321 (E1) | Product | The [open bug](bugs/lost-ages-shorten-retention.md) of seed 3,100,716, with read errors. | Date the estimated checkpoint at the current running time, and check that against E2. |
+| 6,017,321 (E1) | Product | Both `ages` files [were unreadable](bugs/lost-ages-shorten-retention.md), as in seed 3,100,716. | See that file. |
 | 6,020,727 (E1) | Product | No `ages` file [could ever be written](bugs/unwritten-ages-shorten-retention.md). | See that file. |
 | 30,013,516 (R1) | Both | A replica [copied a replaced update](bugs/replaced-update-is-copied-again.md) under an origin that the checker does not model. | See that file. |
 | 6,012,141 and 6,029,908 (S7) | Checker | `is_bare_winner` takes an entry for the winner that was never replicated and disappeared with its disk. The declared loss was right. | Exclude the unrecoverable records outside the declaring node's watermark. |

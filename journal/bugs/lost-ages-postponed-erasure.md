@@ -6,8 +6,8 @@
 
 **Cause.** The checkpoints had one copy, and the fallback was safe only for the history retention.
 
-**Fix.** A second copy keeps both the retention and the deadline. If both are lost, purges count each entry from the first start of the disk, so the deadline takes precedence.
+**Fix.** A second copy keeps both the retention and the deadline. If both are lost, the ages [start again](lost-ages-shorten-retention.md), within a limit that keeps the deadline.
 
-**Cost.** Two more syncs every 2 s. After the loss of both files, one periodic purge can remove dead content before its retention has passed.
+**Cost.** Two more syncs every 2 s.
 
 **Test.** `test_corrupt_ages_files_do_not_postpone_erasure` in `tools/regressions/test_erasure_deadline.py`.

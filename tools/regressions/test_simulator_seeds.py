@@ -15,8 +15,6 @@ VIOLATIONS = {
     6_012_656: "R3: a repair and a salvage wait for each other",
     6_016_551: "S7: a repair restores an older version that was not flushed",
     6_016_918: "R3: a lost acceptance stays in force on only one replica",
-    6_017_321: "E1: two unreadable ages files shorten the retention",
-    6_020_727: "E1: a restart shortens the retention if no ages were ever written",
     30_013_516: "R1: a replaced update is copied again after a loss",
 }
 

@@ -107,7 +107,8 @@ impl Replica {
         let ReplicaConfig { origin, members, settings, .. } = &config;
         let now = host.get_monotonic_time();
         let maintenance = Maintenance::open(&volume, &config, &snapshot, now)?;
-        let (time_recorder, clock_reading) = TimeRecorder::open(&volume, &snapshot.watermark, now)?;
+        let (time_recorder, clock_reading) =
+            TimeRecorder::open(&volume, &snapshot.watermark, settings, now)?;
         snapshot.aged = Arc::new(time_recorder.to_aged_state());
         let mut max_timestamp = Timestamp(0);
         (snapshot.rows())

@@ -37,8 +37,8 @@ use recallstore_storage::{
     Volume,
 };
 
-pub(crate) use compaction::finish_interrupted_purge;
 pub use compaction::mark_log_restored;
+pub(crate) use compaction::{PURGE_MARKER, finish_interrupted_purge};
 pub(crate) use merge::count_deferrable_runs;
 pub(crate) use rebuild::derive_row_run;
 pub(crate) use repair_request::answer_repair_request;

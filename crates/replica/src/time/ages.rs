@@ -24,6 +24,8 @@ pub(crate) struct AgedState {
     pub held_by_all: VersionVector,
     /// Like `watermark`, but later if the erasure deadline does not allow a whole retention.
     pub erasable: VersionVector,
+    /// Whether `erasable` omits old entries, because their ages were lost.
+    pub is_incomplete: bool,
 }
 
 impl AgedState {
@@ -42,10 +44,18 @@ pub(super) struct AgeCheckpoints {
 }
 
 impl AgeCheckpoints {
-    /// The entries of `watermark` count as new for the retention, and as old as the disk for purges.
-    pub fn for_lost_ages(watermark: &VersionVector) -> Self {
+    /// The entries of `watermark` count as new at `running_time`. But they are erasable at most
+    /// the maximum erasure period after `first_reset_at`, so repeated losses keep the deadline.
+    pub fn for_lost_ages(
+        watermark: &VersionVector,
+        running_time: Duration,
+        first_reset_at: Duration,
+        settings: &Settings,
+    ) -> Self {
+        let slack = compute_max_erasure_period(settings).saturating_sub(settings.history_retention);
+        let time = running_time.min(first_reset_at.saturating_add(slack));
         let mut checkpoints = Self::default();
-        checkpoints.erasable.recent.push_back((Duration::ZERO, watermark.clone()));
+        checkpoints.erasable.recent.push_back((time, watermark.clone()));
         checkpoints
     }
 
@@ -57,19 +67,26 @@ impl AgeCheckpoints {
         settings: &Settings,
     ) {
         let retention = settings.history_retention;
-        let erasure_period = retention.min(settings.erasure_deadline / 3);
+        let erasure_period = retention.min(compute_max_erasure_period(settings));
         self.watermark.record_vector(watermark, running_time, retention);
         self.held_by_all.record_vector(held_by_all, running_time, retention);
         self.erasable.record_vector(watermark, running_time, erasure_period);
     }
 
-    pub fn to_aged_state(&self) -> AgedState {
+    pub fn to_aged_state(&self, has_reset_ages: bool) -> AgedState {
         AgedState {
             watermark: self.watermark.aged.clone(),
             held_by_all: self.held_by_all.aged.clone(),
             erasable: self.erasable.aged.clone(),
+            is_incomplete: has_reset_ages
+                && self.erasable.aged.is_empty()
+                && !self.erasable.recent.is_empty(),
         }
     }
+}
+
+fn compute_max_erasure_period(settings: &Settings) -> Duration {
+    settings.erasure_deadline / 3
 }
 
 type Sequences = Vec<(Origin, Sequence)>;

@@ -1,8 +1,10 @@
 //! C6: one clock orders all writes, and wrong wall clocks affect neither it nor the retention.
 
+use std::time::Duration;
+
 use recallstore_model::ErrorCode::{self, BehindToken, NoPeer, NotFound};
 use recallstore_replica::{Directory, Worker};
-use recallstore_simulator::{Crash, DiskFaults, Parameters, RetryStyle, Simulation};
+use recallstore_simulator::{Corruption, Crash, DiskFaults, Parameters, RetryStyle, Simulation};
 
 use crate::compaction::delete_memory;
 use crate::{
@@ -242,25 +244,105 @@ fn a_crash_before_the_first_ages_file_does_not_shorten_the_retention() {
     assert!(!cluster.is_stored(0, SECRET));
 }
 
-/// A known issue: every entry then counts as old as the disk, so a purge removes content early.
+/// Runs for over one retention. A purge is due every 15 s, and takes what is 20 s old at most.
+fn start_with_retention(history_retention: Duration) -> Simulation {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.history_retention = history_retention;
+    parameters.settings.erasure_deadline = 60 * SECOND;
+    let mut cluster = Simulation::new(parameters);
+    cluster.run_for(25 * SECOND);
+    cluster
+}
+
+fn store_deleted_secret(cluster: &mut Simulation) {
+    cluster.put_memory(0, "code", SECRET).unwrap();
+    delete_memory(cluster, 0, "code");
+}
+
+fn restart_without_ages(cluster: &mut Simulation, corruption: Corruption) {
+    let names = cluster.list_files(0, Directory::Log);
+    let indexes =
+        Vec::from_iter((0..names.len()).filter(|&index| names[index].starts_with("ages")));
+    assert!(indexes.len() >= 2, "{names:?}");
+    for index in indexes.into_iter().take(2) {
+        cluster.corrupt_file(0, Directory::Log, index, -1, corruption);
+    }
+    // The page cache would hide the corruption.
+    cluster.crash_process(0, Crash::PowerLoss);
+    cluster.start_process(0);
+}
+
+/// Every entry counted as old as the disk, so a purge removed content early.
+#[test]
+fn the_retention_outlasts_the_loss_of_both_ages_files() {
+    let mut cluster = start_with_retention(20 * SECOND);
+    // The purge of the first round lets the second loss start the ages again too.
+    for corruption in [Corruption::BitFlip, Corruption::ReadError] {
+        store_deleted_secret(&mut cluster);
+        restart_without_ages(&mut cluster, corruption);
+        cluster.run_for(19 * SECOND);
+        assert!(cluster.is_stored(0, SECRET));
+        cluster.run_for(3 * SECOND);
+        assert!(!cluster.is_stored(0, SECRET), "violation E2: the purge did not wait for the ages");
+    }
+}
+
+#[test]
+fn the_erasure_deadline_outlasts_a_loss_of_the_ages_at_every_start() {
+    for history_retention in [8 * SECOND, 20 * SECOND] {
+        let mut cluster = start_with_retention(history_retention);
+        store_deleted_secret(&mut cluster);
+        for _ in 0..12 {
+            cluster.run_for(5 * SECOND);
+            restart_without_ages(&mut cluster, Corruption::BitFlip);
+        }
+        assert!(!cluster.is_stored(0, SECRET), "violation E2: losses of the ages postpone purges");
+    }
+}
+
+/// A known issue: the deadline of the older entries then takes precedence.
 #[test]
 #[should_panic(expected = "violation E1: node 0 removed the content")]
-fn the_retention_outlasts_the_loss_of_both_ages_files() {
+fn the_retention_outlasts_repeated_losses_of_the_ages() {
+    let mut cluster = start_with_retention(20 * SECOND);
+    for _ in 0..2 {
+        store_deleted_secret(&mut cluster);
+        restart_without_ages(&mut cluster, Corruption::BitFlip);
+        cluster.run_for(15 * SECOND);
+    }
+}
+
+/// Each process records more running time in its clock file, which needs no space.
+#[test]
+fn restarts_before_the_first_ages_file_do_not_shorten_the_retention() {
     let mut parameters = Parameters::for_script(&[2]);
     parameters.settings.history_retention = 20 * SECOND;
     parameters.settings.erasure_deadline = 60 * SECOND;
     let mut cluster = Simulation::new(parameters);
-    cluster.run_for(25 * SECOND);
-    cluster.put_memory(0, "code", SECRET).unwrap();
-    delete_memory(&mut cluster, 0, "code");
-    for (index, name) in cluster.list_files(0, Directory::Log).iter().enumerate() {
-        if name.starts_with("ages") {
-            cluster.flip_bit(0, Directory::Log, index, -1);
+    let list_names = |cluster: &Simulation, suffix| {
+        let names = cluster.list_files(0, Directory::Log).into_iter();
+        Vec::from_iter(names.filter(|name| name.ends_with(suffix)))
+    };
+    for round in 0..3 {
+        cluster.starve_worker(0, Worker::Checkpoint, 12 * SECOND);
+        // A purge would take the delayed sync.
+        cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+        cluster.run_for(10 * SECOND);
+        if round == 2 {
+            store_deleted_secret(&mut cluster);
         }
+        cluster.run_for(SECOND);
+        let previous = list_names(&cluster, ".clock");
+        cluster.set_disk_faults(0, DiskFaults { next_sync_delay: SECOND, ..DiskFaults::default() });
+        assert!(cluster.run_until(5 * SECOND, |this| list_names(this, ".clock") != previous));
+        assert!(list_names(&cluster, "ages").is_empty());
+        cluster.crash_process(0, Crash::Kill);
+        cluster.start_process(0);
     }
-    cluster.crash_process(0, Crash::PowerLoss);
-    (1..=3).for_each(|day| restart_with_purge(&mut cluster, day));
+    cluster.run_for(19 * SECOND);
     assert!(cluster.is_stored(0, SECRET));
+    cluster.run_for(3 * SECOND);
+    assert!(!cluster.is_stored(0, SECRET));
 }
 
 /// The retry was acknowledged below the session's own put, which it took for a later write.

@@ -22,6 +22,7 @@ use recallstore_storage::{StorageResult, Volume};
 use crate::{Progress, ReplicaConfig};
 use compactor::Compactor;
 pub(crate) use index_purge::finish_interrupted_purge;
+pub(crate) use schedule::PURGE_MARKER;
 pub use schedule::mark_log_restored;
 
 pub(super) struct Compaction {

@@ -112,6 +112,8 @@ impl Replica {
             {
                 Some(PurgeCause::Restore)
             }
+            // It would remove nothing, and the next one could be too late for the deadline.
+            None if self.snapshot.load().aged.is_incomplete => None,
             None => (compactor.schedule.is_purge_due(self.read_version_clock()))
                 .then_some(PurgeCause::Schedule),
         };

@@ -23,7 +23,7 @@ const MIN_REWRITE_BYTES_PER_SECOND: f64 = (64 << 20) as f64;
 /// A shorter pause is not worth waiting for the worker's next wake-up.
 const MIN_REWRITE_PAUSE: Duration = Duration::from_millis(50);
 /// When the last complete purge started, or else when the replica first served from this disk.
-pub(super) const PURGE_MARKER: Marker<1> = Marker { suffix: ".erased" };
+pub(crate) const PURGE_MARKER: Marker<1> = Marker { suffix: ".erased" };
 /// One while the log may have content that was purged after its backup was taken.
 const RESTORE_MARKER: Marker<1> = Marker { suffix: ".restored" };
 
