@@ -366,6 +366,20 @@ impl<'a> History<'a> {
         })
     }
 
+    /// Whether a read returns a text that only the add or import `attempt` has written. This follows from
+    /// the values alone, so it also checks the order that `find_protection` assumes.
+    fn has_live_imported_text(&self, attempt: Attempt<'a>) -> bool {
+        let model = &self.simulation.model;
+        let entry = attempt.record.entry.as_entry();
+        let has_text = |record: &Record| record.entry.as_entry().text() == entry.text();
+        matches!(attempt.provenance.write, WriteId::Add(_) | WriteId::ImportedUpdate(_))
+            && !self.has_removed_entry
+            && self.repaired_generations.is_empty()
+            && self.iter_writers(TEXT_ALONE).filter(|each| has_text(each.record)).count() == 1
+            && (model.find_live(entry.assistant(), entry.id(), self.watermark))
+                .is_some_and(|live| has_text(live.field_sources[TEXT]))
+    }
+
     fn is_removed(&self, record: &Record) -> bool {
         self.simulation.observations.compacted.is_removed(record.entry.as_entry())
     }
@@ -549,6 +563,8 @@ impl<'a> History<'a> {
                     || self.is_affected_by_repair(lost, *field)
                         && (!lost.is_late(*field) || provenance.is_none() && winner.get_operation() == OperationKind::Erase));
             require!("C5", is_right, "{:?} did not lose field {field} to {winner:?}", lost.record);
+            let is_live = *field == TEXT_ALONE && self.has_live_imported_text(lost);
+            require!("C5", !is_live, "the text of {:?} is live, but reported as lost", lost.record);
             let is_kept = !lost.is_late(*field)
                 && self.iter_keeping_merges(lost.record, *field).any(|merge| {
                     !self.is_removed(merge.record) && !self.is_affected_by_repair(merge, *field)
