@@ -440,9 +440,9 @@ A review found four of these checker changes too wide, and one report that could
 
 ## 50,000 seeds on 6ef77af
 
-Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership changes from 30,000,000, two. Models diagnosed them from the logs and the code. No repair was built, so no diagnosis is confirmed by a passing seed.
+Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership changes from 30,000,000, two. Models diagnosed them from the logs and the code. Each linked file says whether its bug was fixed.
 
-| Seed | Wrong part | Cause | Repair to try |
+| Seed | Wrong part | Cause | Repair |
 |---|---|---|---|
 | 6,012,656 (R3) | Product | A [repair and a salvage wait for each other](bugs/repair-and-salvage-deadlock.md). | See that file. |
 | 6,016,551 (S7) | Product | A repair [restored an older version](bugs/repair-restores-unflushed-older-version.md). | See that file. |
@@ -450,6 +450,9 @@ Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership chan
 | 6,017,321 (E1) | Product | Both `ages` files [were unreadable](bugs/lost-ages-shorten-retention.md), as in seed 3,100,716. | See that file. |
 | 6,020,727 (E1) | Product | No `ages` file [could ever be written](bugs/unwritten-ages-shorten-retention.md). | See that file. |
 | 30,013,516 (R1) | Both | A replica [copied a replaced update](bugs/replaced-update-is-copied-again.md) under an origin that the checker does not model. | See that file. |
-| 6,012,141 and 6,029,908 (S7) | Checker | `is_bare_winner` takes an entry for the winner that was never replicated and disappeared with its disk. The declared loss was right. | Exclude the unrecoverable records outside the declaring node's watermark. |
-| 6,010,317 (C2) | Checker | The session had read an unacknowledged entry whose only copy was destroyed, and wrong clocks made that read over 10 s old. An old disk returned the entry 0.16 s before the update, on a node that was not running, and `must_follow_session` counted it. | Count such an entry only once the committing replica has heard from that node's new process. |
-| 30,017,310 (E1) | Checker | A read error moved a member's forced removal into a salvage file, and `may_ignore_member` searches only the log of the current process. | Remember the removals that earlier processes held on that disk. |
+| 6,012,141 and 6,029,908 (S7) | Checker | It took an [entry that was never replicated](bugs/checker-took-unreplicated-entry-for-winner.md) for the winner. | See that file. |
+| 6,010,317 (C2) | Checker | It counted an [old disk that no replica could know of](bugs/checker-counted-unreported-old-disk.md). | See that file. |
+| 30,017,310 (E1) | Checker | It forgot a [removal that was in a salvage file](bugs/checker-forgot-salvaged-removal.md). | See that file. |
+
+A review led to two stricter checks. S7 accepts a state above a repair's delete only if it has an update that the repair lacked. C5 refuses a report that an imported text has lost while reads return it.
+The latter compares only values. For a text that is no longer live, `find_protection` still follows the product's order, so it is no independent check of the named winner.
