@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from tools.regressions.support import ApiClient, kill_replicas, run_cluster
+from tools.regressions.support import ApiClient, kill_replicas, run_cli, run_cluster
 from tools.regressions.test_member_changes import MEMBERS_PATH, describe_absent_member
 
 
@@ -91,3 +91,24 @@ async def test_corrupt_members_file_changes_no_member(tmp_path, intact, corrupt)
         regions = {peer["name"]: peer["region"] for peer in status["peers"]}
         assert regions == {"r1-2": "r1", "r1-3": "r1"}
         await cluster.wait_until("rewritten file", lambda: path.read_text() == content)
+
+
+async def test_restore_refuses_backup_that_removes_added_member(tmp_path):
+    backup = tmp_path / "backup"
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        (source, target), client = cluster.replicas, ApiClient(cluster)
+        await client.send_until_ok(source, "POST", MEMBERS_PATH, describe_absent_member("r1-3"))
+        path = target.directory / "replica.members"
+        await cluster.wait_until("file of added members", path.exists)
+        content = path.read_text()
+        await cluster.run_until_success(source, "cluster", "remove", "r1-3", "--mode=force")
+        await cluster.run_until_success(source, "backup", "create", backup)
+        await target.kill()
+        await target.delete_data()
+        # A member beyond a partition would have kept this file.
+        path.write_text(content)
+        arguments = ("restore", "replica", backup, "--config", target.config_path)
+        assert "removes r1-3" in (await run_cli(cluster, None, *arguments)).stderr
+        path.write_text(content.partition("[[members]]")[0] + "members = []")
+        result = await run_cli(cluster, None, *arguments)
+        assert result.returncode == 0, result.stderr

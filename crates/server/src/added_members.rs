@@ -11,7 +11,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use recallstore_model::{Member, hash_parts};
+use recallstore_model::{Member, hash_parts, merge_member_lists};
 use recallstore_replica::Replica;
 use serde::{Deserialize, Serialize};
 
@@ -46,9 +46,14 @@ fn compute_checksum(Member { name, region, url, peer_address }: &Member) -> Stri
     format!("{:032x}", u128::from_le_bytes(hash_parts(&fields.map(str::as_bytes))))
 }
 
+/// Returns the members with which the replica starts: those of `[[members]]`, and the added ones.
+pub fn read_configured_members(config: &ServerConfig) -> Vec<Member> {
+    merge_member_lists(config.members.clone(), &read_added_members(config))
+}
+
 /// Returns no members if the file is of another cluster. The same holds if it is unreadable,
 /// because an intact log needs none of them.
-pub(crate) fn read_added_members(config: &ServerConfig) -> Vec<Member> {
+fn read_added_members(config: &ServerConfig) -> Vec<Member> {
     let path = &config.added_members_file;
     let is_of_this_cluster = |added: &AddedMembers| {
         added.cluster_id == config.cluster_id && added.restored_at == config.restored_at

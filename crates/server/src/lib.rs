@@ -29,6 +29,7 @@ mod tls;
 mod token_waiters;
 mod x509;
 
+pub use added_members::read_configured_members;
 pub use config::{ServerConfig, Tuning, read_file};
 pub use init::{
     ClusterOptions, ClusterPlan, build_member, generate_root_key, init_cluster, init_replica,

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::{Incarnation, Origin, merge_member_lists};
+use recallstore_model::{Incarnation, Origin};
 use recallstore_replica::{Disk, Replica, ReplicaConfig, StorageError, SystemDisk};
 use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{mpsc, watch};
 
 use crate::ServerConfig;
-use crate::added_members::{read_added_members, record_added_members};
+use crate::added_members::{read_configured_members, record_added_members};
 use crate::config::parse_member_url;
 use crate::event_loops::EventLoops;
 use crate::host::ProcessHost;
@@ -165,14 +165,13 @@ fn open_replica(
     remove_staged_restore(&config.data_directory)?;
     let incarnation =
         Incarnation::for_replica(config.name, u64::from_le_bytes(generate_random_bytes()));
-    let added_members = read_added_members(config);
     let replica_config = ReplicaConfig {
         cluster_id: config.parse_cluster_id()?,
         origin: Origin { incarnation, replica: config.name },
         restore_marker: config.parse_restore_marker()?,
         restored_at: config.parse_restored_at()?,
         restored_watermark: config.restored_watermark.as_ref().map(Into::into).unwrap_or_default(),
-        members: merge_member_lists(config.members.clone(), &added_members),
+        members: read_configured_members(config),
         dimension: config.dimension,
         settings: resources.build_settings(config),
     };

@@ -7,12 +7,13 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use recallstore_model::{
-    ClusterId, DateTime, Entries, Incarnation, LogPosition, MemberChange, MemberRecord, Timestamp,
-    VersionVector,
+    ClusterId, DateTime, Entries, Incarnation, LogPosition, Member, MemberChange, MemberRecord,
+    Timestamp, VersionVector,
 };
 use recallstore_replica::mark_log_restored;
 use recallstore_server::{
-    STAGING_NAME, ServerConfig, generate_random_bytes, plan_cluster, remove_staged_restore,
+    STAGING_NAME, ServerConfig, generate_random_bytes, plan_cluster, read_configured_members,
+    remove_staged_restore,
 };
 use recallstore_storage::{
     CachePolicy, Directory, Disk, FillingMarker, LogWriter, SystemDisk, Volume,
@@ -86,8 +87,9 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
     );
     let directory = &config.data_directory;
     let mut log = StagedLog::create(directory, cluster_id, config.parse_restore_marker()?)?;
+    let members = read_configured_members(&config);
     let contents = read_backup(&mut backup, directory, |frames| {
-        check_removals(frames, &config)?;
+        check_removals(frames, &config, &members)?;
         log.append_frames(frames)
     })
     .await?;
@@ -104,14 +106,15 @@ async fn restore_replica(backup_path: &Path, config_path: &Path) -> Result<()> {
 }
 
 /// The other side of a partition may have removed the members that would receive these `frames`.
-fn check_removals(frames: &Entries, config: &ServerConfig) -> Result<()> {
+fn check_removals(frames: &Entries, config: &ServerConfig, members: &[Member]) -> Result<()> {
     for record in frames.iter().filter_map(MemberRecord::from_entry) {
         let MemberChange::RemoveWithForce(name) = record.change else { continue };
         ensure!(
             record.restored_at_micros.map(DateTime) != config.parse_restored_at()?
-                || config.members.iter().all(|member| member.name != name),
+                || members.iter().all(|member| member.name != name),
             "the backup removes {name} with mode force, and every member would apply that; if this \
-             cluster has removed {name} too, delete it from [[members]] and repeat the command"
+             cluster has removed {name} too, delete it from [[members]] in the configuration and in \
+             the `.members` file beside it, and repeat the command"
         );
     }
     Ok(())
