@@ -440,7 +440,7 @@ A review found four of these checker changes too wide, and one report that could
 
 ## 50,000 seeds on 6ef77af
 
-Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership changes from 30,000,000, two. Models diagnosed them from the logs and the code. Each linked file says whether its bug was fixed.
+Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership changes from 30,000,000, two. Models diagnosed them from the logs and the code. Each linked file says whether its bug was fixed. Other changes moved the schedules of the E1, C2 and checker seeds, which now pass even without their repairs, so scenarios that fail without them confirm those diagnoses.
 
 | Seed | Wrong part | Cause | Repair |
 |---|---|---|---|
