@@ -12,6 +12,7 @@ from clients.python.tests.interception import intercept_attempts, redirect_attem
 from recallstore import RefusedError
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions
 from tools.regressions.python_client import open_python_client
 from tools.regressions.support import DIMENSION, run_cli
@@ -113,3 +114,62 @@ async def test_langgraph_search_keeps_item_whose_vectors_change(
         items = RecallStore(client, index=INDEX).search(namespace, query="note")
     assert not pending_indexes
     assert [item.key for item in items] == ["key", "other"]
+
+
+@mark_known_issue(
+    "a put takes `created_at` from a read that does not wait for earlier reads",
+    is_deterministic=False,
+)
+async def test_langgraph_put_keeps_created_at_that_its_session_read(module_cluster, client):
+    local, _, remote, _ = module_cluster.replicas
+    store, lagging_client = RecallStore(client), open_python_client(module_cluster, remote)
+    list_attempts = []
+
+    def redirect_first_list(send_attempt, attempt):
+        if attempt.target.endswith(b"/list"):
+            list_attempts.append(attempt)
+            if len(list_attempts) == 1:
+                attempt = redirect_attempt(attempt, lagging_client)
+        return send_attempt(attempt)
+
+    async with partition_regions(module_cluster):
+        RecallStore(open_python_client(module_cluster, local)).put(("dates",), "key", VALUE)
+        created_at = store.get(("dates",), "key").created_at
+        with intercept_attempts(client, redirect_first_list):
+            store.put(("dates",), "key", VALUE)
+    with check_promise():
+        assert store.get(("dates",), "key").created_at == created_at
+
+
+async def test_langchain_filter_delete_reports_silent_partition(module_cluster):
+    writer, deleter = (
+        RecallVectorStore(
+            EMBEDDER, client=open_python_client(module_cluster, replica), assistant="silent"
+        )
+        for replica in module_cluster.replicas[::2]
+    )
+    await module_cluster.wait_until_connected()
+    module_cluster.network.silence_links(
+        module_cluster.get_boundary_links(module_cluster.replicas[:2])
+    )
+    try:
+        writer.add_texts(["tea"], [{"kind": "drink"}], ids=["match"])
+        is_complete = deleter.delete(filter={"kind": "drink"})
+    finally:
+        module_cluster.network.heal_links()
+    await module_cluster.wait_until_replicated()
+    assert not (is_complete and writer.get_by_ids(["match"]))
+
+
+@mark_known_issue("an export trusts the failure detector", is_deterministic=False)
+async def test_export_reports_silent_partition(module_cluster, client):
+    await module_cluster.wait_until_connected()
+    network, replicas = module_cluster.network, module_cluster.replicas
+    network.silence_links(module_cluster.get_boundary_links(replicas[:2]))
+    try:
+        client.put_memory("unexported", "id", "tea")
+        result = await run_cli(module_cluster, replicas[2], "export", "--assistant=unexported")
+    finally:
+        network.heal_links()
+    with check_promise():
+        assert result.stdout or result.stderr
