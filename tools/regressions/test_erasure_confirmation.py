@@ -7,8 +7,9 @@ from collections import Counter
 
 import pytest
 
+from tools.regressions.entry_loss import lose_unflushed_entry
 from tools.regressions.mock_replica import serve_mock_replica
-from tools.regressions.support import ApiClient, run_cli, run_cluster
+from tools.regressions.support import ApiClient, purge_replicas, run_cli, run_cluster
 
 SECRET = "the door code is 4711"
 
@@ -109,13 +110,14 @@ class MockMembers:
         self.peer_template = status["peers"][0]
         self.names, self.urls = ["r1-1", "r1-2"], {}
         self.compaction_counts = Counter()
+        self.losses = []
         self.has_first_finished = False
         self.after_first_compaction = lambda: None
 
     def build_response(self, name, path):
         if path != "/v1/status":
             self.compaction_counts[name] += path == "/v1/compact"
-            return {"ok": True, "losses": [], "members": [], "removed": []}
+            return {"ok": True, "losses": self.losses, "members": [], "removed": []}
         peers = [self.peer_template | {"name": each, "url": self.urls[each]} for each in self.names]
         status = self.statuses[name] | {"peers": [each for each in peers if each["name"] != name]}
         if self.compaction_counts[name] and not self.has_first_finished:
@@ -164,3 +166,43 @@ async def test_a_member_that_is_added_meanwhile_is_compacted(cluster, members):
     members.after_first_compaction = lambda: members.names.append("r1-3")
     result = await members.run_compact(cluster)
     assert (result.returncode, members.compaction_counts["r1-3"]) == (0, 1), result.stderr
+
+
+async def test_content_that_a_lost_put_had_overwritten_is_not_confirmed(cluster):
+    client, writer = ApiClient(cluster), cluster.replicas[0]
+    await purge_replicas(cluster)
+    for text in (SECRET, "redacted text"):
+        await client.put_memory(writer, "code", text)
+    await lose_unflushed_entry(cluster, "redacted text")
+    result = await run_cli(cluster, writer, "compact", "--wait")
+    assert find_secret(cluster)
+    assert (result.returncode, result.stdout.count("not confirmed")) == (1, 2), result.stderr
+    assert "may have left deleted or overwritten content" in result.stderr
+
+    await client.put_memory(writer, "code", "redacted again")
+    result = await run_cli(cluster, writer, "compact", "--wait")
+    assert (result.returncode, find_secret(cluster)) == (0, []), result.stderr
+
+
+async def test_only_a_loss_that_can_have_left_content_prevents_the_confirmation(cluster, members):
+    loss = {
+        "id": "lost-entry",
+        "origin": members.statuses["r1-1"]["origin"],
+        "first_sequence": 2,
+        "last_sequence": 2,
+        "verified": False,
+        "message": "an entry was lost",
+    }
+    for operation, assistant, memory_id, is_superseded, expected_status in [
+        ("delete", "ada", "code", False, 1),
+        ("erase", "ada", None, False, 1),
+        (None, None, None, False, 1),
+        ("delete", "ada", "code", True, 0),
+        ("add", "ada", "code", False, 0),
+        ("delete", None, None, False, 0),
+    ]:
+        names = {"op": operation, "assistant": assistant, "memory_id": memory_id}
+        members.losses = [loss | names | {"superseded": is_superseded}]
+        result = await members.run_compact(cluster)
+        assert result.returncode == expected_status, (members.losses, result.stderr)
+        assert ("loss lost-entry may have left" in result.stderr) == bool(expected_status)

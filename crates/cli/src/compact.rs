@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::answers::{Answer, query_replicas};
 use crate::connection::ClientArguments;
-use crate::losses::warn_about_losses;
+use crate::losses::{check_lost_overwrites, warn_about_losses};
 use crate::output::{format_progress, print_diagnostic, print_json, print_table};
 use crate::watermarks::{count_missing_entries, merge_watermarks};
 
@@ -58,7 +58,13 @@ pub async fn run_compact(arguments: CompactArguments) -> Result<()> {
     let client = &arguments.client;
     let (results, [success, failure]) = if arguments.wait {
         let timeout = Duration::from_secs(arguments.wait_timeout_seconds.into());
-        (erase_members(client, Instant::now() + timeout).await?, ["confirmed", "not confirmed"])
+        let mut results = erase_members(client, Instant::now() + timeout).await?;
+        if results.values().all(Result::is_ok)
+            && let Err(error) = check_lost_overwrites(&client.create_client()?).await
+        {
+            results.values_mut().for_each(|result| *result = Err(anyhow!("{error:#}")));
+        }
+        (results, ["confirmed", "not confirmed"])
     } else {
         let replicas = client.create_client()?.list_replicas();
         let answers = query_replicas(replicas, async |replica| replica.start_compaction().await);

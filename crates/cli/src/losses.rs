@@ -1,7 +1,8 @@
 //! `losses list` and `losses accept`, and the reports of lost entries in other commands.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use recallstore_client::Client;
+use recallstore_model::OperationKind;
 use serde_json::json;
 
 use crate::connection::ClientArguments;
@@ -44,6 +45,30 @@ pub async fn warn_about_losses(client: &Client) -> usize {
     losses.retain(|loss| !loss.superseded);
     losses.iter().for_each(|loss| print_diagnostic(&format!("warning: {}", loss.message)));
     losses.len()
+}
+
+/// Fails while a lost write may have left the content that it deleted or overwrote.
+pub async fn check_lost_overwrites(client: &Client) -> Result<()> {
+    let losses = client.list_losses().await.context("cannot list the lost entries")?.losses;
+    for loss in losses.iter().filter(|loss| !loss.superseded) {
+        let may_keep_content = match (loss.op, &loss.assistant, &loss.memory_id) {
+            (Some(OperationKind::Add), ..) | (Some(_), None, _) => false,
+            (Some(OperationKind::Put | OperationKind::Update), Some(assistant), Some(id)) => {
+                let memory = client.create_session().get_memory(assistant, id).await;
+                // The memory has its previous version, unless it is absent.
+                !matches!(memory, Ok(None))
+            }
+            _ => true,
+        };
+        ensure!(
+            !may_keep_content,
+            "loss {} may have left deleted or overwritten content; repeat that write and run \
+             `recallstore losses accept`: {}",
+            loss.id,
+            loss.message
+        );
+    }
+    Ok(())
 }
 
 async fn list_losses(arguments: &ClientArguments) -> Result<()> {
