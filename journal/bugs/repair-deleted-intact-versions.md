@@ -8,10 +8,12 @@
 
 **Fix.** A normal pass keeps the header of the greatest dead version while another segment has a lower one whole, so the rows decide for each memory. Concurrent updates are kept in any case. A lost write gets a record unless an intact write of a client supersedes it.
 
-**Limits.** A replica whose rows were derived from skips, as after a refill, keeps the old test, and can treat a previous version that has passed the retention as removed. During a purge, and before the first one after an upgrade, a repair can restore an older version if the previous one was already removed. The loss is reported in both cases.
-`test_repair_on_refilled_replica_keeps_intact_previous_version` reproduces the first case, and is expected to fail. A skip does not name its memory, so without its rows a replica can only risk an absent memory or an older version.
+**Limits.** A replica whose rows were derived from skips, as after a refill, keeps the old test, and can treat a previous version that has passed the retention as removed. The loss is reported.
+`test_repair_on_refilled_replica_keeps_intact_previous_version` reproduces the first case, and is expected to fail. No rule for that replica can be right. Let it hold a put A, a skip that depends on a later entry, and the row of the lost put C.
+If the skip stands for another memory, A is the previous version. If it stands for a put B of this memory, which its source removed after it had shipped A, then A is an older version.
+Both histories leave the same bytes, because a skip does not name its memory. A member with its original rows can tell them apart, and its successor wins against the delete if it writes one before that delete arrives.
 
-Seed 3203532 of the simulator shows another case. Of three concurrent updates before a lost put, compaction had removed one, and the repair restored the merge of the other two. `keep_previous_header` keeps only the greatest dead version, and would have to keep each of its siblings. That was not attempted.
+[Further cases](repair-restores-unflushed-older-version.md) restored an older version.
 
 **Cost.** Up to one header for each overwritten memory stays until a later pass.
 

@@ -11,9 +11,7 @@ from tools.blackbox.tests.scenario import get_binary
 from tools.regressions.known_issues import check_promise, mark_known_issue
 
 VIOLATIONS = {
-    3_203_532: "S7: a repair merges concurrent updates without one that compaction has removed",
     6_012_656: "R3: a repair and a salvage wait for each other",
-    6_016_551: "S7: a repair restores an older version that was not flushed",
     6_016_918: "R3: a lost acceptance stays in force on only one replica",
     30_013_516: "R1: a replaced update is copied again after a loss",
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use recallstore_model::{ErrorCode, VersionVector};
-use recallstore_replica::{AssistantDigest, RequestError, RequestResult};
+use recallstore_replica::{AssistantDigest, Operation, RequestError, RequestResult};
 use recallstore_simulator::{Simulation, get_count};
 
 use crate::compaction::{delete_memory, start_without_history};
@@ -24,6 +24,15 @@ fn compute_digests(
     })
 }
 
+/// A delete or erase from another node can arrive between the read of `id` and this `update`.
+fn update_if_live(cluster: &mut Simulation, node: usize, id: &str, update: Operation) {
+    let write = cluster.begin_batch(vec![update]);
+    if let Err(code) = cluster.complete_write(write, node) {
+        assert_eq!(code, ErrorCode::PreconditionFailed);
+        assert_eq!(cluster.get_text(node, id), Err(ErrorCode::NotFound));
+    }
+}
+
 fn run_random_step(cluster: &mut Simulation, node: usize, rng: &mut fastrand::Rng) {
     let id = format!("m{}", rng.usize(..4));
     let is_live = cluster.get_text(node, &id).is_ok();
@@ -39,8 +48,8 @@ fn run_random_step(cluster: &mut Simulation, node: usize, rng: &mut fastrand::Rn
             cluster.complete_write(erase, node).unwrap();
         }
         5..8 => delete_memory(cluster, node, &id),
-        10..17 if is_live => execute_operation(cluster, node, build_patch(&id, r#"{"level":1}"#)),
-        17.. if is_live => execute_operation(cluster, node, build_text_update(&id, "likes milk")),
+        10..17 if is_live => update_if_live(cluster, node, &id, build_patch(&id, r#"{"level":1}"#)),
+        17.. if is_live => update_if_live(cluster, node, &id, build_text_update(&id, "likes milk")),
         _ => cluster.put_memory(node, &id, "likes tea").unwrap(),
     }
 }

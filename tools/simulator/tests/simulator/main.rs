@@ -15,6 +15,7 @@ mod losses;
 mod membership;
 mod merges;
 mod missing_parents;
+mod previous_versions;
 mod readiness;
 mod repairs;
 mod retries;

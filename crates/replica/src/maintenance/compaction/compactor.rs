@@ -1,8 +1,9 @@
 //! The state machine of a pass. It reads snapshots, and leaves every change to its caller.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
+use itertools::Itertools;
 use recallstore_model::LogPosition;
 use recallstore_storage::{LogRange, StorageResult, Volume};
 
@@ -45,6 +46,11 @@ struct Pass {
     end: LogPosition,
     /// Whether the pass belongs to a purge, and has so far left out nothing that it covers.
     is_complete: bool,
+    /// Whether the latest scan assumed that all its jobs run, in log order.
+    is_ordered: bool,
+    /// The segments with headers that may have to wait for a later job. A complete pass scans them
+    /// once more at its end, during which this is `None`.
+    header_segments: Option<BTreeSet<LogPosition>>,
     /// The selected jobs that need another scan, in log order. `None` until the first scan ends.
     postponed_ranges: Option<Vec<LogRange>>,
     phase: Phase,
@@ -99,6 +105,8 @@ impl Compactor {
             is_complete: purge.is_some(),
             purge,
             end,
+            is_ordered: false,
+            header_segments: Some(BTreeSet::new()),
             postponed_ranges: None,
             phase: Phase::Preparing,
         });
@@ -125,7 +133,7 @@ impl Compactor {
     /// The pass goes on, since its other jobs may have no damage or need less free space. The plan
     /// of a complete one assumed that all its jobs run, so it is made again.
     pub fn handle_failed_job(&mut self) {
-        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.is_complete) {
+        if let Some(pass) = self.pass.as_mut().filter(|pass| pass.is_ordered) {
             (pass.is_complete, pass.postponed_ranges, pass.phase) = (false, None, Phase::Preparing);
         }
     }
@@ -152,6 +160,9 @@ impl Compactor {
             Phase::Scanning(scan) => {
                 *scanned_end = snapshot.layout.flushed_range().end;
                 let result = scan.scan_next_keys(snapshot);
+                if let Some(segments) = &mut pass.header_segments {
+                    segments.extend(std::mem::take(&mut scan.header_segments));
+                }
                 if result.is_err() {
                     (pass.is_complete, pass.phase) = (false, Phase::Preparing);
                 }
@@ -169,6 +180,15 @@ impl Compactor {
                 if pass.postponed_ranges.iter().any(|ranges| !ranges.is_empty()) =>
             {
                 tracing::debug!("scanning again for the garbage that exceeded the plan's limit");
+                pass.phase = Phase::Preparing;
+            }
+            Phase::Rewriting(_)
+                if pass.is_complete && pass.header_segments.iter().flatten().next().is_some() =>
+            {
+                tracing::debug!("scanning again for the headers of previous versions");
+                let starts = pass.header_segments.take().into_iter().flatten();
+                let ranges = starts.map(|start| snapshot.log.get_segment_range(start));
+                pass.postponed_ranges = Some(ranges.dedup().collect());
                 pass.phase = Phase::Preparing;
             }
             Phase::Rewriting(_) if is_purge => {
@@ -213,6 +233,7 @@ impl Pass {
         let jobs = ranges.into_iter().map(|range| RewriteJob::new(log, range)).collect();
         self.is_complete &=
             self.purge.as_ref().is_some_and(|purge| purge.is_covered_by(&policy.held_by_contacts));
+        self.is_ordered = self.is_complete;
         let scan = GarbageScan::new(jobs, policy, self.is_complete, settings.compaction_plan_bytes);
         self.phase = Phase::Scanning(Box::new(scan));
     }
@@ -228,6 +249,11 @@ impl Pass {
             schedule.set_spare_bytes(budget.spare_bytes);
             let min_share = if self.purge.is_some() { 0.0 } else { budget.min_share };
             jobs = select_jobs(jobs, settings, min_share);
+        } else if self.header_segments.is_none() {
+            jobs.retain(|job| job.list_bytes > 0);
+        }
+        if self.is_ordered {
+            jobs.iter_mut().skip_while(|job| job.has_list()).for_each(RewriteJob::evict_list);
         }
         let postponed = jobs.extract_if(.., |job| !job.has_list());
         self.postponed_ranges = Some(postponed.map(|job| job.range).collect());

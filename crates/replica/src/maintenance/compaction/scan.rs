@@ -4,11 +4,12 @@
 //! its limit. It advances by ranges of keys, so it pins no snapshot between two steps.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 use itertools::Itertools;
-use recallstore_model::{Heads, KEY_ASSISTANT, OperationKind};
-use recallstore_storage::{ReadMode, Row, RowKey, RowRun, StorageResult, StoredForm};
+use recallstore_model::{Heads, KEY_ASSISTANT, LogPosition, OperationKind};
+use recallstore_storage::{ReadMode, Row, RowKey, RowRun, RowTable, StorageResult, StoredForm};
 
 use super::job::RewriteJob;
 use crate::maintenance::dead_versions::{GarbagePolicy, Supersession, visit_dead_rows};
@@ -26,6 +27,7 @@ const WINDOW_ROW_COUNT: usize = 1024;
 pub(super) struct GarbageScan {
     policy: GarbagePolicy,
     /// A corrupt sibling may be dead or supersede another one, so a purge waits for its repair.
+    /// Such a pass also runs all its jobs, in log order.
     requires_intact_entries: bool,
     /// In log order.
     jobs: Vec<RewriteJob>,
@@ -34,6 +36,8 @@ pub(super) struct GarbageScan {
     next_key: RowKey,
     /// The current assistant's latest erase that allows content to go.
     erase: Option<Row>,
+    /// The starts of the segments in which `keep_previous_headers` has prevented a skip.
+    pub header_segments: BTreeSet<LogPosition>,
 }
 
 impl GarbageScan {
@@ -52,6 +56,7 @@ impl GarbageScan {
             max_resident_bytes,
             next_key: RowKey::MIN,
             erase: None,
+            header_segments: BTreeSet::new(),
         }
     }
 
@@ -142,15 +147,66 @@ impl GarbageScan {
         if let Some(error) = read_error.take().filter(|_| self.requires_intact_entries) {
             return Err(error);
         }
-        // A purge rewrites every segment, so it leaves no older version whole.
-        if !self.requires_intact_entries {
-            keep_previous_header(snapshot, &mut dead_rows);
-        }
+        self.keep_previous_headers(snapshot, first, &mut dead_rows)?;
         for (row, supersession) in dead_rows.into_iter().filter(|(row, _)| !deferred.contains(row))
         {
             self.add_dead_entry(snapshot, &row, supersession);
         }
         Ok(())
+    }
+
+    /// Keeps the headers of the state before `winner` while another dead version would stay whole.
+    /// After the loss of `winner`, that version would otherwise pass for the previous state.
+    fn keep_previous_headers(
+        &mut self,
+        snapshot: &Snapshot,
+        winner: &Row,
+        dead_rows: &mut [(Row, Supersession)],
+    ) -> StorageResult<()> {
+        let is_stored = |row: &Row| row.has_content() && snapshot.has_entry(row);
+        let is_whole =
+            |row: &Row| row.has_content() && snapshot.log.get_stored_form(row) == StoredForm::Whole;
+        let heads = Heads::from_iter(dead_rows.iter().map(|(row, _)| *row).filter(is_stored));
+        let Some(greatest) = heads.winner() else { return Ok(()) };
+        let is_replaced = |row: &Row| row.version.generation < winner.version.generation;
+        let previous = if is_replaced(greatest) { &heads[..] } else { &heads[..1] };
+        for index in 0..dead_rows.len() {
+            let (row, form) = (dead_rows[index].0, dead_rows[index].1.form);
+            if !previous.contains(&row)
+                || form.min(self.policy.get_aged_form(&row)) != StoredForm::Skip
+                || self.find_job_index(&row).is_none()
+            {
+                continue;
+            }
+            let segment = snapshot.log.get_segment_range(row.position);
+            let is_rewritten_in_time = |other: &Row| {
+                segment.contains(other.position)
+                    || self.requires_intact_entries
+                        && other.position < segment.start
+                        && self.find_job_index(other).is_some()
+            };
+            let stays_whole = |other: &Row| {
+                is_whole(other)
+                    && (self.policy.get_aged_form(other) == StoredForm::Whole
+                        || !is_rewritten_in_time(other))
+            };
+            let is_older = |other: &Row| {
+                is_whole(other) && (other.version < greatest.version || is_replaced(other))
+            };
+            let tails = RowTable { runs: &[], ..snapshot.rows() };
+            if dead_rows.iter().any(|(other, _)| stays_whole(other))
+                || !tails.select_rows(row.key, is_older, 1, ReadMode::Blocking)?.is_empty()
+            {
+                dead_rows[index].1.form = StoredForm::Bare;
+                self.header_segments.insert(segment.start);
+            }
+        }
+        Ok(())
+    }
+
+    fn find_job_index(&self, row: &Row) -> Option<usize> {
+        let index = self.jobs.partition_point(|job| job.range.end <= row.position);
+        self.jobs.get(index)?.range.contains(row.position).then_some(index)
     }
 
     fn add_dead_entry(&mut self, snapshot: &Snapshot, row: &Row, mut supersession: Supersession) {
@@ -161,11 +217,8 @@ impl GarbageScan {
         {
             return;
         }
-        let index = self.jobs.partition_point(|job| job.range.end <= row.position);
-        let Some(job) = self.jobs.get_mut(index).filter(|job| job.range.contains(row.position))
-        else {
-            return;
-        };
+        let Some(index) = self.find_job_index(row) else { return };
+        let job = &mut self.jobs[index];
         let form = snapshot.log.get_stored_form(row);
         if form >= target_form || is_reserved(snapshot, row) {
             return;
@@ -182,13 +235,18 @@ impl GarbageScan {
     }
 
     /// Evicts the lists of the jobs with the least garbage so far, which a pass is least likely to
-    /// select. It frees an eighth of the limit, so that it runs seldom.
+    /// select, or of the last jobs if all run in log order. It frees an eighth of the limit, so
+    /// that it runs seldom.
     fn evict_lists(&mut self) {
         let mut jobs =
             Vec::from_iter(self.jobs.iter_mut().filter(|job| job.count_resident_bytes() > 0));
-        jobs.sort_by(|left, right| {
-            left.compute_garbage_share().total_cmp(&right.compute_garbage_share())
-        });
+        if self.requires_intact_entries {
+            jobs.reverse();
+        } else {
+            jobs.sort_by(|left, right| {
+                left.compute_garbage_share().total_cmp(&right.compute_garbage_share())
+            });
+        }
         jobs.pop();
         for job in jobs {
             if self.resident_bytes > self.max_resident_bytes / 8 * 7 {
@@ -196,20 +254,6 @@ impl GarbageScan {
                 job.evict_list();
             }
         }
-    }
-}
-
-/// Keeps the header of the greatest of `dead_rows` while another segment has a lower one whole.
-/// After the loss of the current version, that one would otherwise pass for the previous version.
-fn keep_previous_header(snapshot: &Snapshot, dead_rows: &mut [(Row, Supersession)]) {
-    let mut stored =
-        dead_rows.iter_mut().filter(|(row, _)| row.has_content() && snapshot.has_entry(row));
-    let Some((greatest, supersession)) = stored.next() else { return };
-    let segment = snapshot.log.get_segment_range(greatest.position);
-    if stored.any(|(row, _)| {
-        !segment.contains(row.position) && snapshot.log.get_stored_form(row) == StoredForm::Whole
-    }) {
-        supersession.form = StoredForm::Bare;
     }
 }
 

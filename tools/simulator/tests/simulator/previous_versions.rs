@@ -1,0 +1,111 @@
+//! S7: after compaction, a repair restores the previous version of a memory or none.
+
+use recallstore_model::{ErrorCode, Incarnation, Sequence};
+use recallstore_replica::Worker;
+use recallstore_simulator::{LastCopyFault, Simulation, WriteIndex};
+
+use crate::compaction::start_without_history;
+use crate::losses::{WIPE_AND_RESTART, get_latest_entry};
+use crate::{
+    SECOND, UNTIL_HEALED, build_patch, build_text_update, execute_operation, put_memories,
+    send_attempt,
+};
+
+const CORRUPT_IN_PLACE: LastCopyFault =
+    LastCopyFault { wipes_others: false, restarts: false, ..WIPE_AND_RESTART };
+
+/// Puts the previous version into a closed segment. Returns an older put whose first attempt is lost.
+fn start_with_previous_version() -> (Simulation, WriteIndex) {
+    let mut cluster = start_without_history(&[2]);
+    let older = cluster.begin_put("drink", "older version");
+    cluster.create_attempt(older, 0);
+    cluster.run_for(SECOND / 10);
+    cluster.put_memory(0, "drink", "previous version").unwrap();
+    put_memories(&mut cluster, 0, 60);
+    cluster.compact_nodes([0, 1]);
+    (cluster, older)
+}
+
+/// Returns the entry of the current version, once it has passed the retention.
+fn put_current_version(cluster: &mut Simulation) -> (Incarnation, Sequence) {
+    cluster.put_memory(0, "drink", "current version").unwrap();
+    cluster.run_for(2 * SECOND);
+    get_latest_entry(cluster)
+}
+
+/// Makes the purge of `nodes` find the loss of entry `id`, after it has rewritten the earlier segments.
+fn lose_entry_during_purge(cluster: &mut Simulation, nodes: &[usize], id: (Incarnation, Sequence)) {
+    cluster.list_nodes().for_each(|node| cluster.starve_worker(node, Worker::Scrub, SECOND));
+    cluster.run_for(SECOND / 10);
+    cluster.corrupt_all_copies(0, id, CORRUPT_IN_PLACE);
+    nodes.iter().for_each(|node| cluster.start_compaction(*node));
+    cluster.run_for(10 * SECOND);
+    cluster.check_recovery();
+}
+
+/// The scan for garbage read only flushed rows, so it kept no header of the previous version.
+#[test]
+fn a_repair_restores_no_older_version_that_was_unflushed_during_a_compaction() {
+    let (mut cluster, older) = start_with_previous_version();
+    let id = put_current_version(&mut cluster);
+    for node in [0, 1] {
+        cluster.starve_worker(node, Worker::Flush, SECOND / 2);
+        cluster.start_compaction(node);
+    }
+    cluster.run_for(SECOND / 4);
+    assert!(cluster.is_stored(0, "previous version"));
+    send_attempt(&mut cluster, older, 0).unwrap();
+    cluster.run_for(SECOND);
+    assert!(cluster.is_stored(0, "older version") && !cluster.is_stored(0, "previous version"));
+    cluster.destroy_entry(0, id, CORRUPT_IN_PLACE);
+    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
+}
+
+/// The purge removed the previous version before it reached the segment of the older one.
+#[test]
+fn a_repair_during_a_purge_restores_no_older_version() {
+    let (mut cluster, older) = start_with_previous_version();
+    send_attempt(&mut cluster, older, 0).unwrap();
+    let id = put_current_version(&mut cluster);
+    lose_entry_during_purge(&mut cluster, &[0, 1], id);
+    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
+}
+
+#[test]
+fn a_purge_removes_the_header_of_a_previous_version_that_precedes_an_older_one() {
+    let (mut cluster, older) = start_with_previous_version();
+    send_attempt(&mut cluster, older, 0).unwrap();
+    put_current_version(&mut cluster);
+    cluster.check_full_compaction();
+}
+
+/// Only the greatest update kept its header, so the memory returned without the patch.
+#[test]
+fn a_repair_restores_no_subset_of_concurrent_updates() {
+    let mut cluster = start_without_history(&[2, 2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    execute_operation(&mut cluster, 0, build_patch("drink", r#"{"level":1}"#));
+    put_memories(&mut cluster, 0, 60);
+    cluster.compact_nodes([0]);
+    execute_operation(&mut cluster, 2, build_text_update("drink", "milk"));
+    cluster.heal_faults();
+    cluster.wait_for_convergence();
+    let id = put_current_version(&mut cluster);
+    (1..4).for_each(|node| cluster.starve_worker(node, Worker::Compact, UNTIL_HEALED));
+    lose_entry_during_purge(&mut cluster, &[0], id);
+    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
+}
+
+/// A known issue: a skip does not name its memory, so nothing shows that a version lay in between.
+#[test]
+#[should_panic(expected = "violation S7")]
+fn a_repair_restores_no_older_version_that_arrived_after_a_compaction() {
+    let (mut cluster, older) = start_with_previous_version();
+    let id = put_current_version(&mut cluster);
+    cluster.compact_nodes([0, 1]);
+    send_attempt(&mut cluster, older, 0).unwrap();
+    cluster.wait_for_convergence();
+    cluster.destroy_entry(0, id, CORRUPT_IN_PLACE);
+}
