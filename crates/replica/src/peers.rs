@@ -122,11 +122,19 @@ impl Replica {
             ShipJob::Stream(read) => {
                 let origin = read.stream.origin.incarnation;
 
-                let result =
-                    self.snapshot.load_full().read_span(origin, read.after, read.max_bytes);
-                let span = result.as_ref().ok().and_then(Option::as_ref);
-                self.update_core(|core, now| core.replicator.handle_log_read(read, span, now));
-                result.map(drop)
+                let snapshot = self.snapshot.load_full();
+                let (span, result) = match snapshot.read_span(origin, read.after, read.max_bytes) {
+                    Ok(span) => (span, Ok(())),
+                    Err(error) => {
+                        let span =
+                            self.read_damaged_span(&snapshot, origin, read.after, read.max_bytes);
+                        (span, Err(error))
+                    }
+                };
+                self.update_core(|core, now| {
+                    core.replicator.handle_log_read(read, span.as_ref(), now)
+                });
+                result
             }
             ShipJob::Repair(link, request) => answer_repair_request(self, request).map(|answer| {
                 if let Some(answer) = answer {

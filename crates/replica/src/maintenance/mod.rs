@@ -4,6 +4,7 @@ mod bare_winners;
 mod compaction;
 mod copy_search;
 mod damage;
+mod damaged_span;
 mod dead_versions;
 mod flush;
 mod found_entries;

@@ -15,6 +15,7 @@ use recallstore_storage::{
 };
 
 use super::copy_search::{REQUEST_INTERVAL, SearchResult};
+use super::damaged_span::DamagedEntries;
 use super::lost_entry::{LostEntry, SearchedEntries};
 use super::repair_origin::SkipDependencies;
 use super::replacement::Replacement;
@@ -170,6 +171,17 @@ impl Replica {
             }
         }
         Ok(did_work)
+    }
+
+    /// Returns `None` during a step of the repairs.
+    pub(super) fn list_damaged_entries(&self) -> Option<DamagedEntries> {
+        let repairs = self.maintenance.repairs.try_lock()?;
+        let entries =
+            repairs.iter().flat_map(|repair| &repair.entries).map(|(position, damaged)| {
+                let entry = damaged.replacement().map(|replacement| replacement.entry.clone());
+                (*position, (damaged.row.location().byte_count as usize, entry))
+            });
+        Some(entries.collect())
     }
 
     /// Finds the unreadable entries of the segment at `position`.

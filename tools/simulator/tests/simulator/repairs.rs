@@ -1,5 +1,7 @@
 //! S6 and S7: repairs and salvage in states that random seeds rarely reach.
 
+use std::time::Duration;
+
 use recallstore_replica::{Directory, MemoryInput, Operation, Worker};
 use recallstore_simulator::MemberRequest::RemoveUnreachable;
 use recallstore_simulator::{Crash, DiskFaults, LastCopyFault, Parameters, Simulation, get_count};
@@ -104,6 +106,58 @@ fn a_repair_accepts_a_header_from_a_peer_that_salvages_its_superseder() {
     assert_eq!(get_count("truncating the log at an unreadable frame"), 1);
     assert!(get_count("replacing a damaged whole entry by a bare one") > 0);
     assert_eq!(cluster.get_text(1, "drink").unwrap(), "coffee");
+}
+
+/// Node 0 has a corrupt version, which node 1 has compacted. The superseder is only in a salvage file
+/// of node 1, behind an entry that node 1 needs from the damaged segment of node 0.
+fn recover_from_repair_and_salvage(history_retention: Duration, is_needed_entry_lost: bool) {
+    let mut parameters = Parameters::for_script(&[2]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    parameters.settings.history_retention = history_retention;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    let empty_disk = cluster.copy_disk(1);
+    cluster.put_memory(0, "seat", "window").unwrap();
+    let dead_offset = get_next_entry_offset(&cluster);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.put_memory(0, "meal", &"x".repeat(400)).unwrap();
+    let needed_id = get_latest_entry(&cluster);
+    cluster.compact_nodes([0]);
+    let old_disk = cluster.copy_disk(0);
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    cluster.run_for(2 * SECOND);
+    cluster.compact_nodes([1]);
+    (0..2).for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.restore_directories(0, &old_disk, &Directory::ALL);
+    cluster.restore_directories(1, &empty_disk, &[Directory::Rows, Directory::Index]);
+    cluster.flip_bit(0, Directory::Log, 0, dead_offset);
+    if is_needed_entry_lost {
+        let fault = LastCopyFault { wipes_others: false, ..WIPE_AND_RESTART };
+        cluster.corrupt_all_copies(0, needed_id, fault);
+    } else {
+        cluster.flip_bit(1, Directory::Log, 0, dead_offset + 300);
+    }
+    cluster.check_recovery();
+    assert_eq!(get_count("disk: kept the last copy of a replicated write"), 0);
+    assert_eq!(get_count("truncating the log at an unreadable frame"), 1);
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+    assert_eq!(cluster.get_text(1, "meal").is_err(), is_needed_entry_lost);
+}
+
+/// The repair waited for the dependencies of the skip, and the salvage for the repair.
+#[test]
+fn a_repair_from_a_skip_and_a_salvage_do_not_wait_for_each_other() {
+    recover_from_repair_and_salvage(Duration::ZERO, false);
+}
+
+#[test]
+fn a_repair_from_a_header_and_a_salvage_do_not_wait_for_each_other() {
+    recover_from_repair_and_salvage(UNTIL_HEALED, false);
+}
+
+#[test]
+fn a_salvage_gets_the_skip_of_a_lost_entry_from_an_unfinished_repair() {
+    recover_from_repair_and_salvage(UNTIL_HEALED, true);
 }
 
 /// Cuts the power during the sync of a batch and a peer's frame, and recovers. Returns whether the
