@@ -1,7 +1,8 @@
-# A lost acceptance stays in force on only one replica
+# A lost acceptance stayed in force on only one replica
 
-- **Found by:** The simulator, with seed 6,016,918 on 6ef77af.
+- **Found by:** The simulator, with seed 6,016,918.
 - **Symptom:** A refilled replica refused an assistant's reads because of a lost delete, while a replica with the same watermark served them.
-- **Cause:** The last copy of a loss record was destroyed, which is inferred to be the acceptance. `commit_successor` writes again only what `find_entry_text` returns, and that omits loss records.
-- **Fix:** None yet. `find_entry_text` could also encode the records of the `LossTable`.
-- **Test:** Only that seed, in `tools/regressions/test_simulator_seeds.py`.
+- **Cause:** The last copy of the acceptance was destroyed. `commit_successor` writes again only what `find_entry_text` returns, and that omitted loss records.
+- **Fix:** The `LossTable` keeps the text of each record, so a repair writes declarations, acceptances and recoveries again. As with a key, a replica that has restarted since the corruption reports the record as lost instead.
+- **Cost:** A few hundred bytes of RAM for each loss record.
+- **Test:** `a_lost_acceptance_is_written_again` in `tools/simulator/tests/simulator/losses.rs`.

@@ -11,7 +11,6 @@ from tools.blackbox.tests.scenario import get_binary
 from tools.regressions.known_issues import check_promise, mark_known_issue
 
 VIOLATIONS = {
-    6_016_918: "R3: a lost acceptance stays in force on only one replica",
     30_013_516: "R1: a replaced update is copied again after a loss",
 }
 

@@ -165,6 +165,8 @@ pub struct LossTable {
     successors: imbl::OrdMap<(Incarnation, Sequence), LossId>,
     /// The unaccepted losses that may have undone a removal.
     removals: imbl::OrdMap<LossId, LostOperation>,
+    /// The text of each record by the id of its entries, from which a repair can write it again.
+    record_texts: imbl::OrdMap<String, String>,
 }
 
 impl LossTable {
@@ -172,6 +174,7 @@ impl LossTable {
     #[inline]
     pub fn apply_entry(&mut self, entry: Entry<'_>) {
         let Some(record) = LossRecord::from_entry(entry) else { return };
+        self.record_texts.insert(entry.id().to_owned(), entry.text().to_owned());
         if let LossRecord::Declared(loss) = &record
             && !entry.ends_frame()
         {
@@ -188,11 +191,17 @@ impl LossTable {
 
     pub fn merge_table(&mut self, other: Self) {
         self.successors.extend(other.successors);
+        self.record_texts.extend(other.record_texts);
         other.states.into_iter().for_each(|(id, state)| self.merge_state(id, state));
     }
 
     pub fn is_empty(&self) -> bool {
         self.states.is_empty()
+    }
+
+    /// Returns the text of the record whose entries have the id `entry_id`.
+    pub fn find_record_text(&self, entry_id: &str) -> Option<&str> {
+        self.record_texts.get(entry_id).map(String::as_str)
     }
 
     /// Returns the id under which `id` was declared. They differ after a partial recovery.

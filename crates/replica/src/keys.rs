@@ -163,8 +163,11 @@ impl KeyTable {
         result
     }
 
-    /// Returns the text of the key or member change whose entries have the id `entry_id`.
+    /// Returns the text of the key, member change or loss record whose entries have the id `entry_id`.
     pub fn find_entry_text(&self, entry_id: &str) -> Option<String> {
+        if let Some(text) = self.losses.find_record_text(entry_id) {
+            return Some(text.to_owned());
+        }
         if let Some(id) = KeyId::parse(entry_id) {
             return Some(self.states.get(&id)?.key.as_ref()?.record.encode());
         }

@@ -103,7 +103,7 @@ impl LostEntry<'_> {
     }
 
     /// A delete, erase or revocation has no content, so its successor repeats it and nothing is
-    /// lost. The same holds for a key or member change that is in the key table. For any other
+    /// lost. The same holds for a key, member change or loss record in the key table. For any other
     /// write the memory returns to its previous version, or is deleted.
     fn commit_successor(
         &self,

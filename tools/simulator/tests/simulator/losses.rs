@@ -4,6 +4,7 @@ use recallstore_model::{ErrorCode, Incarnation, Sequence};
 use recallstore_replica::{Directory, MemoryInput, Operation, ReadMode, Worker};
 use recallstore_simulator::{Corruption, Crash, DiskFaults, LastCopyFault, Simulation, get_count};
 
+use crate::compaction::start_without_history;
 use crate::{
     SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt,
 };
@@ -73,6 +74,19 @@ fn a_lost_delete_or_erase_is_written_again() {
         assert_eq!(count_lost_entries(&cluster), 0);
         cluster.check_full_compaction();
     }
+}
+
+/// The acceptance stayed only in the key table of node 0, so the refilled node reported the loss.
+#[test]
+fn a_lost_acceptance_is_written_again() {
+    let mut cluster = start_without_history(&[2]);
+    put_memories(&mut cluster, 0, 2);
+    cluster.wait_for_convergence();
+    assert_eq!(cluster.destroy_entry(0, get_latest_entry(&cluster), WIPE_AND_RESTART), 1);
+    cluster.accept_losses(|_| true);
+    let fault = LastCopyFault { restarts: false, ..WIPE_AND_RESTART };
+    cluster.destroy_entry(0, get_latest_entry(&cluster), fault);
+    assert_eq!([0, 1].map(|node| cluster.get_replica(node).get_status().lost_entry_count), [0, 0]);
 }
 
 #[test]
