@@ -10,7 +10,7 @@
 
 **Failed attempt.** Following the rows of the successors did not work, because a restored replica gets a skip for the lost one.
 
-**Still open.** A tester, a model, found that the chain of loss records ends at a client's update of the repaired memory. If that update is lost too and the memory is absent, the put does not return. `test_put_is_recovered_after_loss_of_later_update` is expected to fail.
+[A client's update](lost-update-prevented-recovery.md) needed a further fix.
 
 **Cost.** None.
 

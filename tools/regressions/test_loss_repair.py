@@ -290,7 +290,6 @@ async def test_put_is_recovered_after_loss_of_its_successor(tmp_path):
         await assert_text_is_recovered(cluster)
 
 
-@mark_known_issue("no loss record links a client's update to the lost put", is_deterministic=False)
 async def test_put_is_recovered_after_loss_of_later_update(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, (writer, restored) = ApiClient(cluster), cluster.replicas
@@ -299,6 +298,8 @@ async def test_put_is_recovered_after_loss_of_later_update(tmp_path, wait_for_pr
         await lose_entries_with_rows(cluster, LOST_TEXT)
         await client.patch_memory(writer, "drink", {"metadata_patch": {"note": "patched value"}})
         await purge_replicas(cluster)
+        backup_path = backup_path.rename(tmp_path / "first.backup")
+        second_backup_path = await create_backup(cluster)
 
         async def is_absent():
             await lose_entries_with_rows(cluster, "patched value")
@@ -313,6 +314,10 @@ async def test_put_is_recovered_after_loss_of_later_update(tmp_path, wait_for_pr
             assert (await client.get_memory(writer, "drink") or {}).get("text") == LOST_TEXT
 
         await wait_for_promise(assert_put_is_recovered)
+        await cluster.wait_until_replicated()
+        await recover_lost_entries(cluster, restored, second_backup_path)
+        await assert_text_is_recovered(cluster)
+        assert (await client.get_memory(writer, "drink"))["metadata"] == {"note": "patched value"}
 
 
 async def test_exported_deletions_include_delete_before_lost_put(tmp_path):

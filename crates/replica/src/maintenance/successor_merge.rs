@@ -52,17 +52,30 @@ pub(super) fn replace_successor(
             .iter_superseded_losses(head.version.entry_id())
             .any(|loss| loss.id == loss_id)
     });
+    // Each later loss of the memory has started one more, also after a client's update.
+    let losses = snapshot.keys.losses.iter_losses().filter_map(|(loss, _)| loss.operation.as_ref());
+    let repair_count = losses
+        .filter(|lost| (&lost.assistant, &lost.id) == (assistant, id))
+        .filter(|lost| lost.is_verified && lost.timestamp >= *lost_timestamp)
+        .count() as u64;
+    let rows = snapshot.rows().list_rows(memory.key, ReadMode::Blocking)?;
+    let precedes_only_repairs = |lost_generation: Timestamp| {
+        (lost_generation.0 + 1..=lost_generation.0 + repair_count).contains(&generation.0)
+            && (rows.iter())
+                .filter(|row| row.version.generation > lost_generation && snapshot.has_entry(row))
+                .all(|row| snapshot.is_repair_generation(row))
+    };
     let is_hidden_by_repair = |entry: &OwnedEntry| {
         let entry = entry.as_entry();
         !entry.is_bare()
             && memory.erase.is_none_or(|erase| entry.creation() >= erase.timestamp())
             && (entry.version().generation.0 + 1 == generation.0
-                || follows_loss && loss_id.contains(entry.version().entry_id())
+                || loss_id.contains(entry.version().entry_id())
+                    && (follows_loss || precedes_only_repairs(entry.version().generation))
                 || is_live && entry.creation() >= source.creation)
     };
     let found = found.filter(is_hidden_by_repair);
-    let rows = snapshot.rows().list_rows(memory.key, ReadMode::Blocking)?;
-    let hidden = Heads::from_iter(rows.into_iter().filter(|row| {
+    let hidden = Heads::from_iter(rows.iter().copied().filter(|row| {
         row.version.generation < generation
             && snapshot.has_entry(row)
             && (row.has_content() || snapshot.is_exported_delete(row))
@@ -80,12 +93,18 @@ pub(super) fn replace_successor(
     let entries = Vec::from_iter(found.iter().chain(&updates).map(OwnedEntry::as_entry));
     let Some(first) = entries.first() else { return Ok(None) };
     let mut states = Vec::from_iter(entries.iter().map(|entry| build_state(*entry, current_root)));
+    // An update of a repaired memory descends from the restored version, but follows the lost put.
+    let min_root = if found.is_some() && first.version().generation > current_root.timestamp {
+        current_root.min(get_put_revision(&states[0]))
+    } else {
+        current_root
+    };
     // Of equal revisions, the first state wins.
     if let Some(current) = &current {
         states.insert(usize::from(found.is_some()), current.clone());
     }
     states.sort_by_key(|state| Reverse(get_put_revision(state)));
-    states.retain(|state| get_put_revision(state) >= current_root);
+    states.retain(|state| get_put_revision(state) >= min_root);
     let merged = Fields::merge_states(&states);
     if found.is_none()
         && current.as_ref().is_some_and(|current| current.revisions == merged.revisions)
