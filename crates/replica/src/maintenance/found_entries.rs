@@ -3,13 +3,14 @@
 //! The other replicas hold a skip with those sequences, and would never fetch them. Copies under a
 //! new origin reach them, so all replicas converge, and the writes are recovered.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use recallstore_model::{
     Entries, Entry, FrameBuilder, HasLineage, Incarnation, LogPosition, Loss, LossId, LossRecord,
-    Origin, OwnedEntry, Sequence, Stamp,
+    Origin, OwnedEntry, Sequence, Sibling, SiblingRole, Stamp, assign_roles,
 };
 use recallstore_replication::FrameSpan;
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
@@ -175,5 +176,29 @@ pub(super) fn is_obsolete(snapshot: &Snapshot, entry: Entry<'_>) -> StorageResul
         || superseders.any(|head| {
             head.timestamp() == entry.timestamp()
                 || has_content && !snapshot.is_repair_generation(head)
-        }))
+        })
+        || is_replaced_update(snapshot, &memory.heads, entry))
+}
+
+/// Whether the concurrent updates among `heads` have replaced every field of `entry`.
+fn is_replaced_update(snapshot: &Snapshot, heads: &[Row], entry: Entry<'_>) -> bool {
+    let version = entry.version();
+    let is_sibling = |head: &&Row| {
+        version.is_update()
+            && head.version.generation == version.generation
+            && head.version != version
+    };
+    let others =
+        heads.iter().filter(is_sibling).filter_map(|head| snapshot.try_read_row_entry(head));
+    let others = Vec::from_iter(others);
+    let entries = others.iter().map(OwnedEntry::as_entry).chain([entry]);
+    let mut siblings = Vec::from_iter(entries.map(Sibling::from));
+    siblings.sort_by_key(|sibling| Reverse(sibling.lineage.version));
+    let is_replaced = siblings.iter().zip(assign_roles(&siblings)).any(|(sibling, role)| {
+        sibling.lineage.version == version && role == SiblingRole::Superseded
+    });
+    if is_replaced {
+        tracing::debug!("omitting the copy of an update whose fields were all replaced");
+    }
+    is_replaced
 }

@@ -89,6 +89,36 @@ fn a_lost_acceptance_is_written_again() {
     assert_eq!([0, 1].map(|node| cluster.get_replica(node).get_status().lost_entry_count), [0, 0]);
 }
 
+/// The headers did not show that the update was replaced, so the restarted node fetched it again.
+#[test]
+fn a_replaced_update_is_not_copied_after_a_loss() {
+    let mut cluster = start_without_history(&[2, 2]);
+    cluster.put_memory(0, "drink", &"x".repeat(600)).unwrap();
+    let id = get_latest_entry(&cluster);
+    // The skip of the first put will depend on a later sequence than the lost one.
+    for text in ["window", "aisle"] {
+        cluster.put_memory(0, "seat", text).unwrap();
+    }
+    cluster.run_for(SECOND / 10);
+    cluster.destroy_entry(0, id, LastCopyFault { wipes_others: false, ..WIPE_AND_RESTART });
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    execute_operation(&mut cluster, 2, build_text_update("drink", "prefers milk"));
+    execute_operation(&mut cluster, 0, build_text_update("drink", "prefers coffee"));
+    cluster.heal_faults();
+    (1..4).for_each(|node| cluster.starve_worker(node, Worker::Compact, UNTIL_HEALED));
+    cluster.wait_for_convergence();
+    cluster.run_for(2 * SECOND);
+    cluster.compact_nodes([0]);
+    cluster.crash_process(0, Crash::Kill);
+    cluster.start_process(0);
+    cluster.run_for(10 * SECOND);
+    assert!(cluster.is_stored(1, "prefers milk") && !cluster.is_stored(0, "prefers milk"));
+    assert!(get_count("omitting the copy of an update whose fields were all replaced") > 0);
+    cluster.check_recovery();
+}
+
 #[test]
 fn a_lost_put_leaves_the_previous_version_unless_that_was_purged() {
     for (is_purged, expected) in [(false, Ok("tea".to_owned())), (true, Err(ErrorCode::NotFound))] {
