@@ -94,7 +94,7 @@ impl Maintenance {
         snapshot: &Snapshot,
         now: Duration,
     ) -> StorageResult<Self> {
-        let salvage = salvage::SalvageState::open(volume);
+        let salvage = salvage::SalvageState::open(volume, &snapshot.watermark);
         let salvage_catalog = salvage_catalog::SalvageCatalog::open(volume)?;
         let pending_count =
             salvage.count_pending(salvage_catalog.file_count(), &snapshot.watermark);

@@ -30,6 +30,8 @@ pub(super) struct SalvageState {
     incomplete_since: Option<Duration>,
     /// The records of `declare_legible_removals` that are not committed yet.
     pending_records: Dependencies,
+    /// What the start recovered, until that has been compared with `synced`.
+    recovered_watermark: Option<VersionVector>,
 }
 
 #[derive(Default)]
@@ -45,11 +47,17 @@ struct OriginSalvage {
 }
 
 impl SalvageState {
-    pub fn open(volume: &Volume) -> Self {
+    pub fn open(volume: &Volume, watermark: &VersionVector) -> Self {
         let mut synced = VersionVector::default();
         synced.extend(read_synced_sequences(volume));
         let origins = synced.iter().map(|(origin, _)| (origin, OriginSalvage::default())).collect();
-        Self { origins, synced, incomplete_since: None, pending_records: Dependencies::default() }
+        Self {
+            origins,
+            synced,
+            incomplete_since: None,
+            pending_records: Dependencies::default(),
+            recovered_watermark: Some(watermark.clone()),
+        }
     }
 
     /// Counts the repairs that are pending: one for each file, or one if only entries are missing.
@@ -69,6 +77,10 @@ impl SalvageState {
         };
         if catalog.scan_next_file(replica, &mut self.synced, add_origins)? {
             return Ok(true);
+        }
+        // Unlike corruption, a torn write removes no synced entry.
+        if self.recovered_watermark.take().is_some_and(|log| self.count_pending(0, &log) > 0) {
+            replica.update_core(|core, _| core.counters.damage_found_count += 1);
         }
         let snapshot = replica.snapshot.load_full();
         if self.declare_legible_removals(replica, &snapshot) {

@@ -89,7 +89,7 @@ impl MetricsSample {
             ("replication_received_bytes", "Bytes of log entries received from peers.", counters.received_frame_bytes),
             ("conflicts", "Writes that have lost to a concurrent write.", counters.conflict_count),
             ("scrub_passes", "Completed verifications of all stored data.", counters.scrub_pass_count),
-            ("damage_found", "Damage found by the scrub or by reads.", counters.damage_found_count),
+            ("damage_found", "Damage found by a scrub, read or start.", counters.damage_found_count),
         ]
     }
 

@@ -63,6 +63,7 @@ define_faults!(
 
 impl Simulation {
     pub fn set_disk_faults(&mut self, node: usize, faults: DiskFaults) {
+        self.nodes[node].has_had_bit_flip |= faults.fails_reads;
         self.nodes[node].disk.lock().faults = faults;
     }
 
