@@ -120,8 +120,12 @@ pub(crate) fn iter_loss_reports(
     snapshot: &Snapshot,
 ) -> impl Iterator<Item = StorageResult<LossReport>> {
     snapshot.keys.losses.iter_unaccepted().map(|loss| {
-        let operation = loss.operation.as_ref();
-        let is_superseded = operation.map_or(Ok(false), |lost| is_superseded(snapshot, lost))?;
+        let is_superseded = match &loss.operation {
+            Some(lost) => {
+                is_superseded(snapshot, lost)? || is_superseded_in_batch(snapshot, loss.id, lost)?
+            }
+            None => false,
+        };
         Ok(LossReport { loss, is_superseded })
     })
 }
@@ -159,6 +163,23 @@ fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<boo
         }
     }
     Ok(false)
+}
+
+/// Whether a later put or delete of the same batch, which has the same timestamp, replaced `lost`.
+fn is_superseded_in_batch(
+    snapshot: &Snapshot,
+    id: LossId,
+    lost: &LostOperation,
+) -> StorageResult<bool> {
+    let is_superseder = |row: &Row| {
+        let version = row.version;
+        let is_later = version.incarnation == id.origin.incarnation && version.sequence > id.last;
+        // Compaction may have removed the put after a delete, but then an update of it remains.
+        version.generation == lost.timestamp
+            && if version.is_update() { lost.is_removal() } else { is_later }
+    };
+    let key = RowKey::for_memory(&lost.assistant, &lost.id);
+    Ok(!snapshot.rows().select_rows(key, is_superseder, 1, ReadMode::Blocking)?.is_empty())
 }
 
 pub fn push_loss_record(builder: &mut FrameBuilder, record: &LossRecord) {

@@ -1,0 +1,69 @@
+"""The runbook for lost entries must keep the acknowledged writes that were not lost."""
+
+import pytest
+
+from tools.regressions.entry_loss import (
+    accept_losses,
+    list_losses,
+    wait_for_loss,
+)
+from tools.regressions.known_issues import check_promise
+from tools.regressions.support import (
+    ASSISTANT,
+    ApiClient,
+    kill_replicas,
+    purge_replicas,
+    run_cluster,
+)
+
+PREVIOUS_TEXT = "previous version"
+LOST_TEXT = "lost version"
+LATER_TEXT = "later version"
+OPERATION_CODES = {"delete": 4, "erase": 5}
+
+
+def corrupt_removal(replica, operation, byte_count):
+    """Corrupts `byte_count` bytes of the checksum of the only entry with `operation`."""
+    for path in {path for path, _ in replica.find_in_log(ASSISTANT.encode())}:
+        content = path.read_bytes()
+        # The cluster id follows the magic number of a file, and the checksum of an entry.
+        offset = content.find(content[8:16] + bytes([OPERATION_CODES[operation]]), 16)
+        if offset > 0:
+            for index in range(byte_count):
+                replica.flip_bit_at(path, offset - 4 + index)
+
+
+async def lose_unflushed_removal(cluster, operation, byte_count=1):
+    await cluster.wait_until_replicated()
+    await kill_replicas(cluster.replicas)
+    for replica in cluster.replicas:
+        corrupt_removal(replica, operation, byte_count)
+        replica.start()
+    await wait_for_loss(cluster)
+
+
+async def repeat_listed_removals(cluster):
+    """Follows steps 3 and 4 of the runbook."""
+    client, replica = ApiClient(cluster), cluster.replicas[0]
+    for loss in await list_losses(cluster, replica):
+        if loss["op"] == "delete" and not loss["superseded"]:
+            await client.delete_memory(replica, loss["memory_id"])
+        if loss["op"] == "erase" and not loss["superseded"]:
+            await client.erase_assistant(replica)
+    await accept_losses(cluster, replica)
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+async def test_lost_delete_is_superseded_by_following_put(tmp_path, is_batch):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        await client.put_memory(writer, "drink", PREVIOUS_TEXT)
+        delete = {"op": "delete", "id": "drink"}
+        put = {"op": "put", "id": "drink", "text": LATER_TEXT}
+        for operations in [[delete, put]] if is_batch else [[delete], [put]]:
+            await client.commit_batch(writer, operations)
+        await lose_unflushed_removal(cluster, "delete")
+        await repeat_listed_removals(cluster)
+        with check_promise():
+            assert await client.list_ids(writer) == ["drink"]
