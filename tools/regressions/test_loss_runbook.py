@@ -5,6 +5,7 @@ import pytest
 from tools.regressions.entry_loss import (
     accept_losses,
     list_losses,
+    lose_entries_with_rows,
     wait_for_loss,
 )
 from tools.regressions.known_issues import check_promise
@@ -67,3 +68,17 @@ async def test_lost_delete_is_superseded_by_following_put(tmp_path, is_batch):
         await repeat_listed_removals(cluster)
         with check_promise():
             assert await client.list_ids(writer) == ["drink"]
+
+
+async def test_repair_does_not_restore_version_before_lost_delete(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        await client.put_memory(writer, "drink", PREVIOUS_TEXT)
+        await client.delete_memory(writer, "drink")
+        await client.put_memory(writer, "drink", LOST_TEXT)
+        await lose_unflushed_removal(cluster, "delete")
+        await repeat_listed_removals(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        with check_promise():
+            assert await client.list_ids(writer) == []

@@ -102,6 +102,14 @@ impl Snapshot {
         Err(StoreError::new(ErrorCode::Repairing, message))
     }
 
+    /// Returns the timestamp of the latest lost delete or erase of a memory up to `end`, or zero.
+    pub fn find_lost_removal(&self, assistant: &str, id: &str, end: Timestamp) -> Timestamp {
+        (self.keys.losses.iter_losses().filter_map(|(loss, _)| loss.operation.as_ref()))
+            .filter(|lost| lost.is_removal() && lost.timestamp <= end)
+            .filter(|lost| lost.assistant == assistant && [id, ""].contains(&lost.id.as_str()))
+            .fold(Timestamp(0), |latest, lost| latest.max(lost.timestamp))
+    }
+
     /// Whether `row` is a delete that does not stand for a lost write. Only those apply to backups.
     pub fn is_exported_delete(&self, row: &Row) -> bool {
         row.operation() == Some(OperationKind::Delete)

@@ -166,6 +166,8 @@ impl LostEntry<'_> {
             return commit_frame(None, build_successor(OperationKind::Delete));
         }
         let loss = Some(self.build_loss(Some((assistant, id))));
+        // A removal that was lost without its row still hides the versions before it.
+        let erase = erase.max(self.snapshot.find_lost_removal(assistant, id, self.row.creation));
         let previous =
             if assistant == KEY_ASSISTANT { None } else { self.read_previous_state(rows, erase)? };
         let Some((sources, creation)) = previous else {
