@@ -4,8 +4,11 @@ import pytest
 
 from tools.regressions.entry_loss import (
     accept_losses,
+    create_backup,
     list_losses,
     lose_entries_with_rows,
+    lose_unflushed_entry,
+    recover_lost_entries,
     wait_for_loss,
 )
 from tools.regressions.known_issues import check_promise
@@ -52,6 +55,25 @@ async def repeat_listed_removals(cluster):
         if loss["op"] == "erase" and not loss["superseded"]:
             await client.erase_assistant(replica)
     await accept_losses(cluster, replica)
+
+
+@pytest.mark.parametrize("lose_entry", [lose_entries_with_rows, lose_unflushed_entry])
+async def test_recovered_put_keeps_later_update(tmp_path, lose_entry):
+    async with run_cluster(tmp_path) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        for text in (PREVIOUS_TEXT, LOST_TEXT):
+            await client.put_memory(writer, "drink", text)
+        backup_path = await create_backup(cluster)
+        await lose_entry(cluster, LOST_TEXT)
+        etag = (await client.get_memory(writer, "drink"))["etag"]
+        receipt = await client.patch_memory(writer, "drink", {"text": LATER_TEXT}, if_match=etag)
+        await cluster.wait_until_replicated()
+        await recover_lost_entries(cluster, cluster.replicas[-1], backup_path)
+        await cluster.wait_until_replicated()
+        memory = await client.get_memory(writer, "drink", token=receipt["token"])
+        with check_promise():
+            assert memory["text"] == LATER_TEXT
 
 
 @pytest.mark.parametrize("is_batch", [False, True])

@@ -16,7 +16,7 @@ use recallstore_replication::FrameSpan;
 use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::successor_merge::replace_successor;
+use super::successor_merge::{push_merged_copy, replace_successor};
 use crate::snapshot::Snapshot;
 use crate::{Replica, push_loss_record};
 
@@ -42,10 +42,13 @@ impl FoundEntries {
         let snapshot = replica.snapshot.load_full();
         self.pending_updates
             .retain(|_, (origin, last)| !snapshot.watermark.contains(*origin, *last));
-        // Otherwise this replica may lack a delete or erase of the memory.
-        let is_current = !snapshot.keys.losses.is_empty()
-            && replica.load_ready_snapshot().is_ok_and(|ready| Arc::ptr_eq(&ready, &snapshot))
-            && replica.update_core(|core, _| core.replicator.is_in_contact_with_all());
+        // Otherwise this replica may lack an update, delete or erase of the memory.
+        if snapshot.keys.losses.is_empty()
+            || !replica.load_ready_snapshot().is_ok_and(|ready| Arc::ptr_eq(&ready, &snapshot))
+        {
+            return Ok(false);
+        }
+        let is_current = replica.update_core(|core, _| core.replicator.is_in_contact_with_all());
         let unchecked = (snapshot.keys.losses.iter_losses())
             .find(|(loss, _)| self.is_check_due(&snapshot, loss, is_current));
         let Some((loss, last_recovered)) = unchecked else { return Ok(false) };
@@ -142,8 +145,16 @@ fn copy_entries(
     let mut frames = Vec::new();
     for entry in stored {
         if !entry.is_bare() && !is_obsolete(snapshot, *entry)? {
-            frames
-                .push(entry.copy_with_identity(incarnation, Sequence(frames.len() as u64).next()));
+            let first_sequence = Sequence(frames.len() as u64).next();
+            let mut builder = FrameBuilder::new(Origin { incarnation, ..id.origin }, None);
+            frames.push(match push_merged_copy(&mut builder, snapshot, *entry)? {
+                Some(timestamp) => builder.finish_frame(Stamp {
+                    cluster_id: config.cluster_id,
+                    first_sequence,
+                    timestamp,
+                }),
+                None => entry.copy_with_identity(incarnation, first_sequence),
+            });
         }
     }
     tracing::warn!(%id, entry_count = frames.len(), "recovering entries that were declared lost");

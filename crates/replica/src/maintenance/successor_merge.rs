@@ -6,11 +6,11 @@
 use std::cmp::Reverse;
 
 use recallstore_model::{
-    Ancestor, Entry, EntryDraft, EntryHistory, FieldId, Fields, Heads, Incarnation, LossId,
-    LossRecord, LostOperation, OperationKind, OwnedEntry, Revision, Sequence, Timestamp,
+    Ancestor, Entry, EntryDraft, EntryHistory, FieldId, Fields, FrameBuilder, Heads, Incarnation,
+    LossId, LossRecord, LostOperation, OperationKind, OwnedEntry, Revision, Sequence, Timestamp,
     select_content_sources,
 };
-use recallstore_storage::{ReadMode, Row, StorageResult};
+use recallstore_storage::{ReadMode, Row, RowKey, StorageResult};
 
 use super::repair_origin::Successor;
 use crate::Replica;
@@ -136,6 +136,56 @@ pub(super) fn replace_successor(
     };
     let record = found.is_some().then_some(LossRecord::Recovered(loss_id, loss_id.last));
     Ok(Some(replica.maintenance.repair_origin.commit_record(replica, record, Some(copy))))
+}
+
+/// For a `found` entry that was lost without a successor, so that clients went on to update the
+/// previous version: pushes an update of its generation with their fields, and returns the
+/// timestamp for that. Returns `None` if `found` hides no later update.
+pub(super) fn push_merged_copy(
+    builder: &mut FrameBuilder,
+    snapshot: &Snapshot,
+    found: Entry<'_>,
+) -> StorageResult<Option<Timestamp>> {
+    let (assistant, id, generation) = (found.assistant(), found.id(), found.version().generation);
+    let rows = snapshot.rows().list_rows(RowKey::for_memory(assistant, id), ReadMode::Blocking)?;
+    let is_lost = |row: &Row| {
+        snapshot.keys.losses.iter_losses().any(|(loss, _)| loss.id.contains(row.version.entry_id()))
+    };
+    let hidden =
+        Heads::from_iter(rows.into_iter().filter(|row| snapshot.has_entry(row) && !is_lost(row)));
+    let erase = snapshot.find_erase(assistant, ReadMode::Blocking)?;
+    if !found.operation().has_content()
+        || !hidden.is_live(erase.as_ref().map(Row::timestamp).unwrap_or_default())
+        || hidden[0].version.generation >= generation
+        || hidden[0].version.revision_time() <= generation
+    {
+        return Ok(None);
+    }
+    let entries = hidden.iter().map(|row| snapshot.read_row_entry(row, ReadMode::Blocking));
+    let sources = select_content_sources(entries.collect::<StorageResult<_>>()?);
+    if sources.iter().any(|entry| entry.as_entry().is_bare()) {
+        return Ok(None);
+    }
+    let current = Fields::from_entries(sources.iter().map(OwnedEntry::as_entry));
+    let states = [build_state(found, get_put_revision(&current)), current];
+    let merged = Fields::merge_states(&states);
+    let versions = [found.version()].into_iter().chain(hidden.iter().map(|row| row.version));
+    let parents = Vec::from_iter(versions.map(|version| version.entry_id()));
+    builder.push_entry_with_history(
+        EntryDraft {
+            operation: OperationKind::Update,
+            assistant,
+            id,
+            content: merged.as_content(),
+            ancestor: Some(Ancestor { generation, creation: found.creation() }),
+        },
+        &EntryHistory {
+            revisions: merged.revisions.clone(),
+            parents: &parents,
+            ..EntryHistory::default()
+        },
+    );
+    Ok(Some(Timestamp(found.timestamp().max(hidden[0].timestamp()).0 + 1)))
 }
 
 /// Returns the revision of the put that `state` descends from, or zero for an add or import.
