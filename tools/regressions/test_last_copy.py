@@ -177,9 +177,12 @@ async def test_memory_stays_unreadable_after_its_removal_is_lost(tmp_path, reque
                 ("GET", "memories/card"),
                 ("GET", "memories/card/trace"),
                 ("POST", "search", {"text": "card"}),
-                ("PATCH", "memories/card", {"metadata_patch": {"pinned": True}}),
             ]:
                 assert (await client.send_once(replica, *request)).status == 503
+            # An erase with one wrong byte is in force again, so the update finds no memory.
+            patch = ("PATCH", "memories/card", {"metadata_patch": {"pinned": True}})
+            expected_status = 412 if ERASE in requests else 503
+            assert (await client.send_once(replica, *patch)).status == expected_status
         await commit_requests()
         await accept_losses(cluster, writer)
         assert await client.list_ids(writer) == []

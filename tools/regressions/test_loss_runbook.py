@@ -11,7 +11,7 @@ from tools.regressions.entry_loss import (
     recover_lost_entries,
     wait_for_loss,
 )
-from tools.regressions.known_issues import check_promise
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import (
     ASSISTANT,
     ApiClient,
@@ -90,6 +90,48 @@ async def test_lost_delete_is_superseded_by_following_put(tmp_path, is_batch):
         await repeat_listed_removals(cluster)
         with check_promise():
             assert await client.list_ids(writer) == ["drink"]
+
+
+UNCERTAIN_ERASE = mark_known_issue("an operator's repeat of an erase has a new time")
+
+
+@pytest.mark.parametrize("byte_count", [1, pytest.param(2, marks=UNCERTAIN_ERASE)])
+async def test_repeat_of_lost_erase_keeps_later_memories(tmp_path, byte_count):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        await client.put_memory(writer, "erased", PREVIOUS_TEXT)
+        await client.erase_assistant(writer)
+        await client.put_memory(writer, "later", LATER_TEXT)
+        await lose_unflushed_removal(cluster, "erase", byte_count)
+        await repeat_listed_removals(cluster)
+        with check_promise():
+            assert await client.list_ids(writer) == ["later"]
+
+
+LOCAL_REPAIR = mark_known_issue("a repair reads only its own log", is_deterministic=False)
+
+
+@pytest.mark.parametrize("is_purged", [False, pytest.param(True, marks=LOCAL_REPAIR)])
+async def test_repair_keeps_previous_version_that_peers_store(
+    tmp_path, wait_for_promise, is_purged
+):
+    async with run_cluster(tmp_path) as cluster:
+        client, (purged, *others) = ApiClient(cluster), cluster.replicas
+        await purge_replicas(cluster)
+        for text in (PREVIOUS_TEXT, LOST_TEXT):
+            await client.put_memory(purged, "drink", text)
+        await cluster.wait_until_replicated()
+        if is_purged:
+            await cluster.compact_log(purged)
+        # The purge has flushed the row, so only that replica writes a successor.
+        await lose_unflushed_entry(cluster, LOST_TEXT)
+        assert all(replica.find_in_log(PREVIOUS_TEXT.encode()) for replica in others)
+
+        async def assert_previous_version_is_served():
+            assert (await client.get_memory(purged, "drink") or {}).get("text") == PREVIOUS_TEXT
+
+        await wait_for_promise(assert_previous_version_is_served)
 
 
 async def test_repair_does_not_restore_version_before_lost_delete(tmp_path):

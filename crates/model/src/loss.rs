@@ -51,6 +51,9 @@ pub struct LostOperation {
     pub timestamp: Timestamp,
     /// False if the fields were read from the corrupt bytes, so that any of them can be wrong.
     pub is_verified: bool,
+    /// Whether only one of the corrupt bytes was wrong, as the checksum shows. It is not recorded.
+    #[serde(skip)]
+    pub is_corrected: bool,
 }
 
 impl LostOperation {

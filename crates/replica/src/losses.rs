@@ -166,6 +166,7 @@ fn is_superseded(snapshot: &Snapshot, lost: &LostOperation) -> StorageResult<boo
         let winner = snapshot.rows().find_winner(key, ReadMode::Blocking)?;
         if winner.is_some_and(|row| {
             row.version.generation > successor_generation && !snapshot.is_repair_generation(&row)
+                || lost.kind == OperationKind::Erase && row.timestamp() == lost.timestamp
         }) {
             return Ok(true);
         }

@@ -76,8 +76,9 @@ impl LostOperation {
     pub fn copy_corrupt_headers(bytes: &[u8], cluster_id: ClusterId, mut output: &mut [u8]) {
         for entry in split_corrupt_entries(bytes, cluster_id) {
             let copy = output.split_off_mut(..entry.len()).expect("output is as long as bytes");
-            let corrected = Self::from_corrupt_entry(entry).and_then(|_| correct_byte(entry));
-            let Some(corrected) = corrected else {
+            let legible = Self::from_corrupt_entry(entry);
+            let legible = legible.and_then(|(_, lost)| Some((lost, correct_byte(entry)?)));
+            let Some((lost, corrected)) = legible else {
                 // Its cluster id marks the end of the previous entry.
                 if Entry::find_start(entry, cluster_id) == Some(0) {
                     let marker = ..CHECKSUM_BYTES + size_of::<ClusterId>();
@@ -94,21 +95,28 @@ impl LostOperation {
             copy[..HEADER_BYTES].copy_from_slice(bytemuck::bytes_of(&header));
             copy[names.clone()].copy_from_slice(&corrected[names]);
             write_checksum(copy);
-            // The entry must stay corrupt. `correct_byte` undoes this, and so changes no other byte.
-            copy[HEADER_BYTES - 1] ^= 1;
+            if lost.kind == OperationKind::Erase && !lost.is_corrected {
+                // A repair would repeat this erase if its copy had only one wrong byte.
+                copy[..2].iter_mut().for_each(|byte| *byte ^= 1);
+            } else {
+                // The entry must stay corrupt. `correct_byte` undoes this, and so changes no other byte.
+                copy[HEADER_BYTES - 1] ^= 1;
+            }
         }
     }
 
     /// Reads the identity and the names from `bytes`, which start with an entry with a wrong checksum.
     fn from_corrupt_entry(bytes: &[u8]) -> Option<((Incarnation, Sequence), Self)> {
         let bytes = correct_byte(bytes)?;
+        // `correct_byte` leaves a wrong byte of the checksum itself.
+        let syndrome = compute_syndrome(&bytes)?;
         let header: &Header = bytemuck::from_bytes(bytes.get(..HEADER_BYTES)?);
         let mut kind = OperationKind::from_byte(header.operation)?;
         let assistant = bytes.get(header.locate_field(Field::Assistant))?;
         // No other name has this length, and only a revocation has no text.
         let is_key_entry = assistant.len() == KEY_ASSISTANT.len();
         // Unless the checksum confirms a final zero byte, the names were overwritten.
-        if !is_key_entry && assistant.last() == Some(&0) && compute_syndrome(&bytes)? != 0 {
+        if !is_key_entry && assistant.last() == Some(&0) && syndrome != 0 {
             return None;
         }
         if is_key_entry && header.locate_field(Field::Text).is_empty() {
@@ -131,6 +139,7 @@ impl LostOperation {
             id: String::from_utf8_lossy(bytes.get(header.locate_field(Field::Id))?).into(),
             timestamp: header.timestamp,
             is_verified: false,
+            is_corrected: syndrome.to_le_bytes().iter().filter(|byte| **byte != 0).count() <= 1,
         };
         Some(((header.incarnation, header.sequence), operation))
     }

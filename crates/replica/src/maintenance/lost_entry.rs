@@ -97,6 +97,7 @@ impl LostEntry<'_> {
                     id: id.to_owned(),
                     timestamp,
                     is_verified: true,
+                    is_corrected: false,
                 }
             }),
         }

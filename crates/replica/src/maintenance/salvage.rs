@@ -8,13 +8,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use recallstore_model::{
-    Dependencies, Entries, Entry, Loss, LossId, Origin, Sequence, Skip, VersionVector,
+    Content, Dependencies, Entries, Entry, EntryDraft, EntryHistory, Loss, LossId, OperationKind,
+    Origin, Sequence, Skip, VersionVector,
 };
 use recallstore_replication::FrameSpan;
-use recallstore_storage::{SalvageContents, StorageResult, Volume, read_synced_sequences};
+use recallstore_storage::{
+    ReadMode, SalvageContents, StorageResult, Volume, read_synced_sequences,
+};
 
 use super::copy_search::{SearchResult, UNKNOWN_MEMBER_TIMEOUT};
-use super::repair_origin::SkipDependencies;
+use super::repair_origin::{SkipDependencies, Successor};
 use super::salvage_catalog::SalvageLookup;
 use crate::Replica;
 use crate::snapshot::Snapshot;
@@ -28,7 +31,7 @@ pub(super) struct SalvageState {
     synced: VersionVector,
     /// Since when all members have been connected while a dependency was missing.
     incomplete_since: Option<Duration>,
-    /// The records of `declare_legible_removals` that are not committed yet.
+    /// The entries of `declare_legible_removals` and `repeat_lost_erase` that are not committed yet.
     pending_records: Dependencies,
     /// What the start recovered, until that has been compared with `synced`.
     recovered_watermark: Option<VersionVector>,
@@ -83,7 +86,9 @@ impl SalvageState {
             replica.update_core(|core, _| core.counters.damage_found_count += 1);
         }
         let snapshot = replica.snapshot.load_full();
-        if self.declare_legible_removals(replica, &snapshot) {
+        if self.declare_legible_removals(replica, &snapshot)
+            || self.repeat_lost_erase(replica, &snapshot)?
+        {
             return Ok(false);
         }
         let (watermark, is_complete) = (snapshot.watermark.clone(), snapshot.is_complete());
@@ -153,6 +158,34 @@ impl SalvageState {
             }
         }
         self.pending_records.origin_count() > 0
+    }
+
+    /// Writes a lost erase again with its own timestamp, if the checksum confirms its header. An
+    /// operator's repeat would also erase the later memories. Returns whether it has queued one.
+    fn repeat_lost_erase(&mut self, replica: &Replica, snapshot: &Snapshot) -> StorageResult<bool> {
+        for (entry_id, lost) in replica.maintenance.salvage_catalog.list_corrupt_removals() {
+            let (operation, assistant, timestamp) = (lost.kind, &*lost.assistant, lost.timestamp);
+            if operation == OperationKind::Erase
+                && lost.is_corrected
+                && timestamp <= replica.read_version_clock()
+                && snapshot.keys.losses.iter_losses().any(|(loss, _)| loss.id.contains(entry_id))
+                && (snapshot.find_erase(assistant, ReadMode::Blocking)?)
+                    .is_none_or(|erase| erase.timestamp() < timestamp)
+            {
+                tracing::warn!("writing an erase again whose corrupt byte was corrected");
+                let content = Content::default();
+                let draft = EntryDraft { operation, assistant, id: "", content, ancestor: None };
+                let erase = Successor { draft, history: EntryHistory::default(), timestamp };
+                let repair_origin = &replica.maintenance.repair_origin;
+                self.pending_records.extend([repair_origin.commit_frame(
+                    replica,
+                    None,
+                    Some(erase),
+                )]);
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Commits from one file at a time, so that each is removed before the next one is copied.
