@@ -9,7 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use recallstore_client::api::{BackupSource, Watermark};
 use recallstore_model::limits::MAX_FRAME_BYTES;
-use recallstore_model::{BACKUP_FORMAT_VERSION, Entries, EntryError};
+use recallstore_model::{
+    BACKUP_FORMAT_VERSION, Entries, EntryError, LossId, Sequence, VersionVector,
+};
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::Xxh3Default;
@@ -40,6 +42,22 @@ pub struct Header {
     pub source: BackupSource,
     /// For deletions, the watermark of the backup that they follow.
     pub since: Option<Watermark>,
+    /// For the backup of a corrupt log, the entries below its watermark that it lacks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gaps: Vec<LossId>,
+}
+
+impl Header {
+    /// Lowers the watermark to below the first gap of each origin.
+    pub fn compute_gapless_watermark(&self) -> VersionVector {
+        let mut watermark = VersionVector::default();
+        for &(origin, last) in &self.source.watermark.0 {
+            let gaps = self.gaps.iter().filter(|gap| gap.origin == origin);
+            let bounds = gaps.map(|gap| Sequence(gap.first.0.saturating_sub(1)));
+            watermark.advance_to(origin, bounds.fold(last, Ord::min));
+        }
+        watermark
+    }
 }
 
 /// Writes under a temporary name, for the owner only. Dropping it removes the file.
@@ -244,7 +262,9 @@ mod tests {
             active_key_ids: vec!["0".repeat(MAX_BODY_BYTES)],
         };
         let mut writer = ArchiveWriter::create(&path, false).unwrap();
-        writer.write_header(ArchiveKind::Backup, &Header { source, since: None }).unwrap();
+        writer
+            .write_header(ArchiveKind::Backup, &Header { source, since: None, gaps: Vec::new() })
+            .unwrap();
         writer.publish_file().unwrap();
         assert_eq!(ArchiveReader::open(&path, ArchiveKind::Backup).unwrap().frame_bytes, 0);
     }

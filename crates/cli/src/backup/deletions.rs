@@ -233,7 +233,7 @@ fn is_same_cluster(left: &BackupSource, right: &BackupSource) -> bool {
 /// Fails unless the file at `path` has the deletions since `backup`.
 pub fn open_deletions(path: &std::path::Path, backup: &ArchiveReader) -> Result<ArchiveReader> {
     let deletions = ArchiveReader::open(path, ArchiveKind::Deletions)?;
-    let (Header { source, since }, expected) = (&deletions.header, &backup.header.source);
+    let (Header { source, since, .. }, expected) = (&deletions.header, &backup.header.source);
     ensure!(
         is_same_cluster(source, expected) && since.as_ref() == Some(&expected.watermark),
         "{} was exported for another backup than {}",
@@ -251,9 +251,8 @@ pub async fn export_deletions(
     let previous = arguments.file.exists().then(|| open_deletions(&arguments.file, &backup));
     let previous = previous.transpose()?;
     let mut writer = ArchiveWriter::create(&arguments.file, previous.is_some())?;
-    let backup_watermark = VersionVector::from(&backup.header.source.watermark);
-    let exported =
-        VersionVector::from(&previous.as_ref().unwrap_or(&backup).header.source.watermark);
+    let backup_watermark = backup.header.compute_gapless_watermark();
+    let exported = previous.as_ref().unwrap_or(&backup).header.compute_gapless_watermark();
 
     let is_corrupt = corrupt.is_some();
     let download = Download::open(&arguments.source, exported.iter().collect(), corrupt).await?;
@@ -279,7 +278,7 @@ pub async fn export_deletions(
     let mut encoder = DeletionEncoder::new(source.format_version);
     let (start, end) = (backup.header.source.created_at, source.created_at);
     let since = Some(backup.header.source.watermark);
-    writer.write_header(ArchiveKind::Deletions, &Header { source, since })?;
+    writer.write_header(ArchiveKind::Deletions, &Header { source, since, gaps: Vec::new() })?;
 
     let (mut old_erases, mut new_erases) = (LatestErases::default(), LatestErases::default());
     if let Some(mut previous) = previous {

@@ -92,7 +92,9 @@ async fn create_backup(
     let download = Download::open(arguments, Watermark::default(), corrupt).await?;
     let source = &download.backup.source;
     let mut verifier = Verifier::new(download.backup.byte_count, writer.directory())?;
-    writer.write_header(ArchiveKind::Backup, &Header { source: source.clone(), since: None })?;
+    let gaps = download.losses.iter().map(|loss| loss.id).collect();
+    writer
+        .write_header(ArchiveKind::Backup, &Header { source: source.clone(), since: None, gaps })?;
     download
         .read_frames(|frames| verifier.add_frames_during(frames, || writer.write_frames(frames)))
         .await?;
