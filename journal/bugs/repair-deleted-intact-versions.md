@@ -11,7 +11,7 @@
 **Limits.** A replica whose rows were derived from skips, as after a refill, keeps the old test, and can treat a previous version that has passed the retention as removed. The loss is reported.
 `test_repair_on_refilled_replica_keeps_intact_previous_version` reproduces the first case, and is expected to fail. No rule for that replica can be right. Let it hold a put A, a skip that depends on a later entry, and the row of the lost put C.
 If the skip stands for another memory, A is the previous version. If it stands for a put B of this memory, which its source removed after it had shipped A, then A is an older version.
-Both histories leave the same bytes, because a skip does not name its memory. A member with its original rows can tell them apart, and its successor wins against the delete if it writes one before that delete arrives.
+Both histories leave the same bytes, because a skip does not name its memory. A member with its original rows can tell them apart, and its successor wins against the delete if it writes one [before that delete arrives](repair-ignores-versions-of-peers.md).
 
 [Further cases](repair-restores-unflushed-older-version.md) restored an older version.
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.entry_loss import (
     accept_losses,
     create_backup,
@@ -146,3 +147,54 @@ async def test_repair_does_not_restore_version_before_lost_delete(tmp_path):
         await lose_entries_with_rows(cluster, LOST_TEXT)
         with check_promise():
             assert await client.list_ids(writer) == []
+
+
+@pytest.mark.parametrize("has_update", [False, True])
+async def test_lost_delete_is_not_superseded_by_earlier_update(tmp_path, has_update):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        put = {"op": "put", "id": "drink", "text": PREVIOUS_TEXT}
+        updates = [{"op": "update", "id": "drink", "text": LATER_TEXT}] if has_update else []
+        await client.commit_batch(writer, [put, *updates, {"op": "delete", "id": "drink"}])
+        await lose_unflushed_removal(cluster, "delete")
+        await repeat_listed_removals(cluster)
+        with check_promise():
+            assert await client.list_ids(writer) == []
+
+
+@mark_known_issue("a loss without a row has no successor", is_deterministic=False)
+async def test_unflushed_loss_does_not_return_version_before_lost_delete(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, writer = ApiClient(cluster), cluster.replicas[0]
+        await purge_replicas(cluster)
+        await client.put_memory(writer, "drink", PREVIOUS_TEXT)
+        await client.delete_memory(writer, "drink")
+        await client.put_memory(writer, "drink", LOST_TEXT)
+        await lose_unflushed_removal(cluster, "delete")
+        await repeat_listed_removals(cluster)
+        await lose_unflushed_entry(cluster, LOST_TEXT)
+        with check_promise():
+            assert await client.list_ids(writer) == []
+
+
+@mark_known_issue("a put without a successor is merged only once", is_deterministic=False)
+async def test_recovered_put_keeps_update_of_absent_region(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (writer, restored, updater, _) = ApiClient(cluster), cluster.replicas
+        await purge_replicas(cluster)
+        for text in (PREVIOUS_TEXT, LOST_TEXT):
+            await client.put_memory(writer, "drink", text)
+        backup_path = await create_backup(cluster)
+        await lose_unflushed_entry(cluster, LOST_TEXT)
+        with isolate_region(cluster, "r2"):
+            await client.commit_batch(
+                updater, [{"op": "update", "id": "drink", "text": LATER_TEXT}]
+            )
+            await recover_lost_entries(cluster, restored, backup_path)
+        await cluster.wait_until_replicated()
+
+        async def assert_update_survives():
+            assert (await client.get_memory(updater, "drink"))["text"] == LATER_TEXT
+
+        await wait_for_promise(assert_update_survives)
