@@ -179,3 +179,26 @@ async def test_updated_import_keeps_created_at_against_different_import(module_c
         [each] = (await client.send_until_ok(replica, "POST", "list", query))["memories"]
         assert (each["created_at"], each["etag"]) == (memory["created_at"], memory["etag"])
         assert (await client.send_until_ok(replica, "POST", "/v1/audit"))["ok"]
+
+
+@mark_known_issue("a merging update stores the date of an earlier attempt", is_deterministic=False)
+async def test_erasure_keeps_created_at_of_repeated_import_after_different_one(module_cluster):
+    client, (first, second, third) = (
+        ApiClient(module_cluster, "three"),
+        module_cluster.replicas[::2],
+    )
+    async with partition_regions(module_cluster):
+        await import_memory(client, third, text="coffee")
+        for previous, replica in [(third, first), (first, second)]:
+            await wait_for_later_time(module_cluster, replica, previous)
+            await import_memory(client, replica, text="tea")
+            await client.patch_memory(replica, "drink", {"metadata_patch": {replica.name: True}})
+        await connect_regions(module_cluster, "r1", "r2")
+        cut_off_regions(module_cluster, "r1")
+        await connect_regions(module_cluster, "r2", "r3")
+        # r3 now holds every write of a client.
+        expected = await client.get_memory(third, "drink")
+        await module_cluster.compact_log(first)
+    actual = await client.get_memory(third, "drink")
+    with check_promise():
+        assert (actual["created_at"], actual["etag"]) == (expected["created_at"], expected["etag"])
