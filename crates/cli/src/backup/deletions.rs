@@ -37,6 +37,8 @@ type Deletion<'a> = (Entry<'a>, Timestamp, Incarnation);
 /// Encodes deletions as entries of new origins, because their own origins would have gaps.
 pub struct DeletionEncoder {
     last_sequences: VersionVector,
+    /// An earlier restore can have given the backup the origin of a copy.
+    backup_watermark: VersionVector,
     format_version: u32,
     /// The losses whose declaration it has encoded, each with its `is_superseder_lost`.
     losses: BTreeMap<LossId, bool>,
@@ -47,6 +49,7 @@ impl DeletionEncoder {
     pub fn new(format_version: u32) -> Self {
         Self {
             last_sequences: VersionVector::default(),
+            backup_watermark: VersionVector::default(),
             format_version,
             losses: BTreeMap::new(),
             loss_record_count: 0,
@@ -145,8 +148,11 @@ impl DeletionEncoder {
         draft: EntryDraft<'_>,
         cluster_id: ClusterId,
         timestamp: Timestamp,
-        incarnation: Incarnation,
+        mut incarnation: Incarnation,
     ) -> Entries {
+        while self.backup_watermark.find_origin(incarnation).is_some() {
+            incarnation.0 = incarnation.0.wrapping_add(1);
+        }
         let origin = Origin { incarnation, replica: "restore".parse().expect("the name is valid") };
         let mut builder = FrameBuilder::new(origin, None);
         builder.push_entry(draft);
@@ -276,6 +282,7 @@ pub async fn export_deletions(
     // A rollback restores both files with the release that wrote the backup.
     source.format_version = backup.header.source.format_version;
     let mut encoder = DeletionEncoder::new(source.format_version);
+    encoder.backup_watermark = VersionVector::from(&backup.header.source.watermark);
     let (start, end) = (backup.header.source.created_at, source.created_at);
     let since = Some(backup.header.source.watermark);
     writer.write_header(ArchiveKind::Deletions, &Header { source, since, gaps: Vec::new() })?;
