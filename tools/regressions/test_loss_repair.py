@@ -290,6 +290,35 @@ async def test_put_is_recovered_after_loss_of_its_successor(tmp_path):
         await assert_text_is_recovered(cluster)
 
 
+@mark_known_issue("a rewritten declaration names no successor", is_deterministic=False)
+async def test_put_is_recovered_after_loss_of_its_loss_record(tmp_path, wait_for_promise):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, (writer, restored) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(writer, "drink", LOST_TEXT)
+        await purge_replicas(cluster)
+        backup_path = await create_backup(cluster)
+        await lose_entries_with_rows(cluster, LOST_TEXT)
+        await purge_replicas(cluster)
+        with writer.pause_process(), restored.pause_process():
+            corrupt_entries(cluster.replicas, '"declared"')
+
+        async def is_rewritten():
+            for replica in cluster.replicas:
+                await client.send_once(replica, "POST", "/v1/audit")
+            return all(replica.find_in_log(b'"declared"') for replica in cluster.replicas)
+
+        await cluster.wait_until("rewrite of the loss record", is_rewritten)
+        await wait_for_loss(cluster)
+        await restore_replica(cluster, restored, backup_path)
+        restored.start()
+        await cluster.wait_until_replicated()
+
+        async def assert_put_is_recovered():
+            assert (await client.get_memory(writer, "drink") or {}).get("text") == LOST_TEXT
+
+        await wait_for_promise(assert_put_is_recovered)
+
+
 async def test_put_is_recovered_after_loss_of_later_update(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
         client, (writer, restored) = ApiClient(cluster), cluster.replicas
