@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from tools.regressions.entry_loss import lose_unflushed_entry
+from tools.regressions.entry_loss import lose_entries_with_rows, lose_unflushed_entry
 from tools.regressions.mock_replica import serve_mock_replica
 from tools.regressions.support import ApiClient, purge_replicas, run_cli, run_cluster
 
@@ -168,12 +168,13 @@ async def test_a_member_that_is_added_meanwhile_is_compacted(cluster, members):
     assert (result.returncode, members.compaction_counts["r1-3"]) == (0, 1), result.stderr
 
 
-async def test_content_that_a_lost_put_had_overwritten_is_not_confirmed(cluster):
+@pytest.mark.parametrize("lose_entry", [lose_entries_with_rows, lose_unflushed_entry])
+async def test_content_that_a_lost_put_had_overwritten_is_not_confirmed(cluster, lose_entry):
     client, writer = ApiClient(cluster), cluster.replicas[0]
     await purge_replicas(cluster)
     for text in (SECRET, "redacted text"):
         await client.put_memory(writer, "code", text)
-    await lose_unflushed_entry(cluster, "redacted text")
+    await lose_entry(cluster, "redacted text")
     result = await run_cli(cluster, writer, "compact", "--wait")
     assert find_secret(cluster)
     assert (result.returncode, result.stdout.count("not confirmed")) == (1, 2), result.stderr
@@ -190,19 +191,19 @@ async def test_only_a_loss_that_can_have_left_content_prevents_the_confirmation(
         "origin": members.statuses["r1-1"]["origin"],
         "first_sequence": 2,
         "last_sequence": 2,
-        "verified": False,
         "message": "an entry was lost",
     }
-    for operation, assistant, memory_id, is_superseded, expected_status in [
-        ("delete", "ada", "code", False, 1),
-        ("erase", "ada", None, False, 1),
-        (None, None, None, False, 1),
-        ("delete", "ada", "code", True, 0),
-        ("add", "ada", "code", False, 0),
-        ("delete", None, None, False, 0),
+    for operation, assistant, memory_id, is_verified, is_superseded, expected_status in [
+        ("delete", "ada", "code", True, False, 1),
+        ("erase", "ada", None, True, False, 1),
+        (None, None, None, False, False, 1),
+        ("delete", "ada", "code", False, True, 0),
+        ("add", "ada", "code", True, False, 0),
+        ("add", "ada", "code", False, False, 1),
+        ("delete", None, None, True, False, 0),
     ]:
         names = {"op": operation, "assistant": assistant, "memory_id": memory_id}
-        members.losses = [loss | names | {"superseded": is_superseded}]
+        members.losses = [loss | names | {"verified": is_verified, "superseded": is_superseded}]
         result = await members.run_compact(cluster)
         assert result.returncode == expected_status, (members.losses, result.stderr)
         assert ("loss lost-entry may have left" in result.stderr) == bool(expected_status)

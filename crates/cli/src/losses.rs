@@ -52,6 +52,8 @@ pub async fn check_lost_overwrites(client: &Client) -> Result<()> {
     let losses = client.list_losses().await.context("cannot list the lost entries")?.losses;
     for loss in losses.iter().filter(|loss| !loss.superseded) {
         let may_keep_content = match (loss.op, &loss.assistant, &loss.memory_id) {
+            // Each of the three fields can be corrupt.
+            _ if !loss.verified => true,
             (Some(OperationKind::Add), ..) | (Some(_), None, _) => false,
             (Some(OperationKind::Put | OperationKind::Update), Some(assistant), Some(id)) => {
                 let memory = client.create_session().get_memory(assistant, id).await;
