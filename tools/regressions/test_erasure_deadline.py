@@ -2,6 +2,7 @@
 
 import time
 
+from tools.regressions.known_issues import mark_known_issue
 from tools.regressions.support import (
     ApiClient,
     kill_replicas,
@@ -62,6 +63,23 @@ async def test_corrupt_ages_files_do_not_postpone_erasure(tmp_path, wait_for_pro
 
         await ApiClient(cluster).put_memory(replica, "card", SECRET)
         await check_erasure_with_restarts(cluster, wait_for_promise, corrupt_files)
+
+
+@mark_known_issue("each start counts as the first loss of the ages", is_deterministic=False)
+async def test_unwritable_ages_files_do_not_postpone_erasure(tmp_path, wait_for_promise):
+    tuning = TUNING | {"history_retention_seconds": DEADLINE_S // 3}
+    async with run_cluster(tmp_path, replicas_per_region=2, tuning=tuning) as cluster:
+        replica = cluster.replicas[0]
+
+        def replace_files_with_directories():
+            for name in ("ages", "ages-copy"):
+                path = replica.data_directory / "log" / name
+                if not path.is_dir():
+                    path.unlink(missing_ok=True)
+                    path.mkdir()
+
+        await ApiClient(cluster).put_memory(replica, "card", SECRET)
+        await check_erasure_with_restarts(cluster, wait_for_promise, replace_files_with_directories)
 
 
 async def test_start_takes_the_latest_of_several_clock_files(tmp_path):
