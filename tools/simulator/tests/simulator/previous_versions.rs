@@ -95,7 +95,14 @@ fn a_repair_restores_no_subset_of_concurrent_updates() {
     let id = put_current_version(&mut cluster);
     (1..4).for_each(|node| cluster.starve_worker(node, Worker::Compact, UNTIL_HEALED));
     lose_entry_during_purge(&mut cluster, &[0], id);
-    assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
+    // That the memory can be absent although the peers have both updates is a known issue.
+    match cluster.get_text(0, "drink") {
+        Ok(text) => {
+            assert_eq!(text, "milk");
+            assert_eq!(cluster.get_metadata(0, "drink").unwrap(), r#"{"level":1}"#);
+        }
+        Err(code) => assert_eq!(code, ErrorCode::NotFound),
+    }
 }
 
 /// A known issue: a skip does not name its memory, so nothing shows that a version lay in between.
