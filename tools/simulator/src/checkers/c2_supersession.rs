@@ -116,8 +116,8 @@ fn must_follow_session(commit: &Commit<'_>, seen: &Record) -> bool {
         && simulation.list_nodes().any(holds_version)
 }
 
-/// Whether a fault has destroyed the last copy of `seen`, and every other member reports to the
-/// committing replica that it lacks it. An old disk can return it before the next report.
+/// Whether a fault has destroyed the last copy of `seen`, which the session only read, and every
+/// other member reports that it lacks it. An old disk can return it before the next report.
 fn is_reported_as_lost(commit: &Commit<'_>, seen: &Record) -> bool {
     let (simulation, entry) = (commit.simulation, seen.entry.as_entry());
     let links = simulation.get_process(commit.node).links.iter();
@@ -127,6 +127,7 @@ fn is_reported_as_lost(commit: &Commit<'_>, seen: &Record) -> bool {
     let reports = Vec::from_iter(reports);
     let mut peers = simulation.list_nodes().filter(|node| *node != commit.node);
     simulation.observations.losses.unrecoverable.contains(&seen.get_id())
+        && !commit.write.session.acknowledged_entries.contains(&seen.get_id())
         && entry.timestamp() + MIN_LOST_READ_AGE <= commit.window.max_time
         && !holds_entry(commit.held, entry)
         && peers.all(|node| reports.contains(&(node, false)) && !reports.contains(&(node, true)))
