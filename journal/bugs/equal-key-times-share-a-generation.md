@@ -21,6 +21,8 @@ That version must be above every update of a put 1 ns earlier, below a put 1 ns 
 - In the next generation, below its put. A client whose token is ahead of its clock makes its next key 1 ns later, so an ordinary delete and put would share a generation. The delete's creation then either lowers the put's, which `is_repair_generation` takes for a repair, or makes the put's time invalid.
 - In its own generation, below the put. The revision is the entry's timestamp, so every delete's receipt, token and trace would have a time below its key. A batch that puts and then deletes an id cannot use it.
 
+That argument does not exclude a new format that starts once all members are upgraded, which was not tried.
+
 **No bug.** An erase that overlaps a put with the same time can leave that memory. The two calls are concurrent, and this is the result of the erase followed by the put. C2 covers only what the replica held when the erase arrived, and then the erase is refused.
 
 **Cost.** A retry is refused if its time equals another request's to the nanosecond.
