@@ -10,6 +10,7 @@
 
 **Open.** An update of one import's embedding protects that text, while the metadata can come from another import. The reports [follow that](protected-import-text-misreported.md). Choosing one import for all fields would select entries that 0.3.0 has compacted.
 An update of an added memory's embedding does not protect its text from an import with `replaces`. That protection would misorder the embedding updates of all added memories during the upgrade. Neither change was built.
+The text of an add mixes with an import [in the same way](added-text-misreported-against-import.md).
 
 **Cost.** The timestamp of a merging update no longer shows when the purge ran.
 

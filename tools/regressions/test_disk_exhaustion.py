@@ -6,7 +6,7 @@ import os
 import pytest
 
 from tools.blackbox.tests.scenario import KIB, MIB, isolate_region, require_loop_mounts
-from tools.regressions.known_issues import mark_known_issue
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ApiClient, poll_until, purge_replicas, run_cluster
 
 RESERVED_BYTES = MIB
@@ -182,6 +182,21 @@ async def test_batch_with_region_durability_needs_space_in_another_region(tmp_pa
         await cluster.wait_until("refusal of the batch", is_batch_refused)
         await client.put_memory(writer, "seat", "window", durability="region")
         await client.delete_memory(writer, "drink", durability="region")
+
+
+@mark_known_issue("the delete waits behind a batch that does not fit", is_deterministic=False)
+async def test_default_batch_blocks_no_delete_with_region_durability(tmp_path):
+    async with run_cluster_on_small_disks(tmp_path, region_count=2) as cluster:
+        client, writer, remote = ApiClient(cluster), cluster.replicas[0], cluster.get_region("r2")
+        await client.put_memory(writer, "drink", "tea")
+        await purge_replicas(cluster)
+        limit_free_space(remote, RESERVED_BYTES + MIB)
+        await wait_for_space_reports(cluster, writer, remote[0])
+        await client.commit_write(writer, "POST", "batch", LARGE_BATCH)
+        request = writer, "DELETE", "memories/drink"
+        codes = [(await client.send_once(*request, durability="region")).code for _ in range(2)]
+        with check_promise():
+            assert "ok" in codes
         await client.commit_write(writer, *request)
 
 

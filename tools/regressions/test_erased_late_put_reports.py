@@ -2,6 +2,7 @@
 
 import pytest
 
+from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cluster
 
 PUT = {"op": "put", "id": "m", "text": "late"}
@@ -26,6 +27,19 @@ async def test_erased_put_of_late_batch_is_reported(tmp_path, has_delete):
         receipt = response["receipts"][-1]
         assert receipt["superseded"]
         assert await list_lost_sequences(cluster) == [receipt["sequence"]]
+
+
+@mark_known_issue("the delete stands for its batch, and has lost nothing")
+async def test_erased_put_before_delete_of_its_batch_is_reported_if_superseded(tmp_path):
+    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
+        client, replica = ApiClient(cluster), cluster.replicas[0]
+        key = await client.create_timestamped_key(replica)
+        await client.erase_assistant(replica)
+        response = await client.commit_batch(replica, [PUT, DELETE], idempotency_key=key)
+        expected = [each["sequence"] for each in response["receipts"] if each.get("superseded")]
+        actual = await list_lost_sequences(cluster)
+        with check_promise():
+            assert actual == expected
 
 
 async def test_erased_late_add_is_reported_after_an_earlier_erase_arrives(tmp_path):
