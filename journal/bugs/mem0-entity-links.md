@@ -7,4 +7,5 @@
   To remove a link, mem0 passes a new `dict` that does not show what it has read. A wrapper of that private method records the memory's id, and the store patches only that link. It deletes the entity only if a new read shows no other link.
 - **Cost:** An entity holds about 1,400 links instead of 1,600, and clients of 0.3.0 ignore the new links.
 - **Open:** The delete of an entity with its last link wins over a concurrent add's patch. Keeping such entities would leave words of deleted memories stored, and an add that puts the whole entity would drop other adds' links.
-- **Test:** The last four tests of `tools/regressions/test_mem0_concurrency.py`, of which the last is expected to fail.
+  A second tester found that concurrent deletes of all linked memories leave the entity without a link, because each sees another link. No fix was attempted.
+- **Test:** The last five tests of `tools/regressions/test_mem0_concurrency.py`, of which the last two are expected to fail.

@@ -84,6 +84,30 @@ async def test_langchain_search_refuses_to_skip_a_match(module_cluster, client):
     assert [document.id for document in store.similarity_search("tea")] == ["imported", "added"]
 
 
+@mark_known_issue("the search for skipped documents is refused once none is left")
+async def test_langchain_search_outlasts_delete_of_skipped_document(module_cluster, client):
+    store = RecallVectorStore(EMBEDDER, client=client, assistant="deleted-document")
+    store.add_texts(["coffee"], [{"kind": "embedded"}], ids=["added"])
+    writer, attempts = open_python_client(module_cluster, module_cluster.replicas[0]), []
+    writer.put_memory("deleted-document", "skipped", "tea")
+
+    def delete_before_second_request(send_attempt, attempt):
+        attempts.append(attempt)
+        if len(attempts) == 2:
+            writer.delete_memory("deleted-document", "skipped")
+        return send_attempt(attempt)
+
+    with intercept_attempts(client, delete_before_second_request):
+        try:
+            documents = store.similarity_search("tea", filter={"kind": "embedded"})
+            outcome = [document.id for document in documents]
+        except RefusedError as error:
+            outcome = error.code
+    assert outcome in (["added"], "embedding_mismatch")
+    with check_promise():
+        assert outcome == ["added"]
+
+
 async def test_documented_import_line_is_searchable(module_cluster, client):
     page = (Path(tools.__path__[0]).parent / "docs/cli.md").read_text()
     (line,) = re.findall(r'^\{"assistant":.*$', page, re.MULTILINE)

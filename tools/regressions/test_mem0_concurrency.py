@@ -194,6 +194,20 @@ async def test_removal_of_last_link_keeps_entity_of_add_after_its_list(
     assert list_links(memory) == added_ids
 
 
+@mark_known_issue("each delete sees another link, so neither deletes the entity")
+async def test_concurrent_deletes_of_all_links_remove_entity(module_cluster, memories, add_fact):
+    memory_ids = [add_fact(memories[0], text) for text in ("In Oslo", "From Oslo")]
+    # mem0 removes links only once it has opened the store of its entities.
+    assert memories[1].entity_store
+    async with partition_regions(module_cluster):
+        for memory, memory_id in zip(memories, memory_ids, strict=True):
+            memory.delete(memory_id)
+    [entities] = memories[0].entity_store.list(SCOPE)
+    assert not any(entity.payload["linked_memory_ids"] for entity in entities)
+    with check_promise():
+        assert entities == []
+
+
 @mark_known_issue("the delete of an entity wins over the update that adds a link")
 async def test_removal_of_last_link_keeps_link_of_concurrent_add(
     module_cluster, memories, add_fact
