@@ -456,3 +456,18 @@ Of 30,000 seeds from 6,000,000, eight failed, and of 20,000 with membership chan
 
 A review led to two stricter checks. S7 accepts a state above a repair's delete only if it has an update that the repair lacked. C5 refuses a report that an imported text has lost while reads return it.
 The latter compares only values. For a text that is no longer live, `find_protection` still follows the product's order, so it is no independent check of the named winner.
+
+## The last run of 50,000 seeds
+
+This run used the product code of release 0.4.0, and new seeds. Of 30,000 from 7,200,000, two failed, and of 20,000 with membership changes from 32,000,000, two.
+A model diagnosed them from the logs and the code, and reproduced all but the last in a direct scenario.
+
+| Seed | Wrong part | Cause |
+|---|---|---|
+| 32,010,270 (S6) | Product | A [torn write on a full disk](bugs/torn-write-counted-as-damage.md) is counted as damage, which raises a false alert. |
+| 7,205,878 (R4) | Checker | It [reads a replica's links after the tick](bugs/checker-reads-links-after-tick.md) in which that replica became ready and closed the last one. |
+| 32,005,626 (C4) | Checker | Its model [keeps a patch](bugs/checker-keeps-patch-after-recovered-put.md) that a recovered put has replaced. |
+| 7,228,830 (C5) | Checker | It [refuses a winner](bugs/checker-refuses-tie-with-removed-erase.md) that has the timestamp of a removed erase. |
+
+A fix after the previous run added the product's bug. The three faults of the checkers are in older code.
+None is repaired, so these seeds still fail, and their tests are expected to fail. A seed ends at its first violation, so the remainder of each was not checked.

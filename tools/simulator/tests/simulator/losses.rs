@@ -6,7 +6,8 @@ use recallstore_simulator::{Corruption, Crash, DiskFaults, LastCopyFault, Simula
 
 use crate::compaction::start_without_history;
 use crate::{
-    SECOND, UNTIL_HEALED, build_text_update, execute_operation, put_memories, send_attempt,
+    SECOND, UNTIL_HEALED, build_patch, build_text_update, execute_operation, put_memories,
+    send_attempt,
 };
 
 pub const WIPE_AND_RESTART: LastCopyFault =
@@ -483,5 +484,30 @@ fn the_repeat_of_a_batch_below_the_repair_of_its_last_entry_is_superseded() {
 
     let response = send_attempt(&mut cluster, write, 1).unwrap();
     assert!(!response.is_replay && response.receipts.iter().all(|receipt| receipt.is_superseded));
+    cluster.check_recovery();
+}
+
+/// A known issue of the checker: its model keeps the patch that the recovered put has replaced.
+#[test]
+#[should_panic(expected = "violation C4: the trace of")]
+fn a_recovered_put_replaces_a_patch_of_the_restored_version() {
+    let mut cluster = Simulation::start_cluster(&[1, 1]);
+    (0..60).for_each(|_| cluster.put_memory(0, "food", "rice").unwrap());
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    execute_operation(&mut cluster, 0, build_patch("drink", r#"{"level":1}"#));
+    cluster.put_memory(0, "drink", "coffee").unwrap();
+    let id = get_latest_entry(&cluster);
+    (0..30).for_each(|_| cluster.put_memory(0, "food", "rice").unwrap());
+    cluster.wait_for_convergence();
+    // Node 0 declares the loss, and then ships the put from its memory to the refilling node.
+    cluster.corrupt_all_copies(0, id, LastCopyFault { restarts: false, ..WIPE_AND_RESTART });
+    cluster.wait_for_convergence();
+    cluster.run_for(2 * SECOND);
+    assert!(get_count("returning a memory to the version before a lost entry") > 0);
+    assert!(get_count("recovering a write that was declared lost") > 0);
+    for node in cluster.list_nodes() {
+        assert_eq!(cluster.get_text(node, "drink").unwrap(), "coffee");
+        assert_eq!(cluster.get_metadata(node, "drink").unwrap(), "{}");
+    }
     cluster.check_recovery();
 }

@@ -3,8 +3,9 @@
 use recallstore_model::ErrorCode::{CatchingUp, NoPeer};
 use recallstore_model::KeyId;
 use recallstore_replica::{Directory, Worker};
-use recallstore_simulator::{Crash, Parameters, Simulation};
+use recallstore_simulator::{Crash, LastCopyFault, Parameters, Simulation};
 
+use crate::losses::{WIPE_AND_RESTART, get_latest_entry};
 use crate::{SECOND, UNTIL_HEALED, build_patch, execute_operation, put_memories};
 
 #[test]
@@ -218,4 +219,44 @@ fn an_update_waits_for_its_parent_only_until_all_members_have_lacked_it() {
     cluster.crash_process(0, Crash::Kill);
     cluster.run_for(SECOND);
     assert_eq!(cluster.get_text(2, "drink").unwrap(), "coffee");
+}
+
+/// Nodes 1 and 2 wait for an entry that is corrupt on node 0, which is ready and repairs nothing.
+fn start_catch_up_from_corrupt_source() -> Simulation {
+    let mut parameters = Parameters::for_script(&[3]);
+    parameters.settings.protocol.recent_frame_bytes = 0;
+    let mut cluster = Simulation::new(parameters);
+    cluster.wait_for_convergence();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    cluster.wait_for_convergence();
+    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    let fault = LastCopyFault { restarts: false, ..WIPE_AND_RESTART };
+    cluster.corrupt_all_copies(0, get_latest_entry(&cluster), fault);
+    assert!(cluster.run_until(5 * SECOND, is_connected_to_source));
+    cluster
+}
+
+fn is_connected_to_source(cluster: &Simulation) -> bool {
+    cluster.get_replica(1).get_status().peers[0].state.is_some()
+}
+
+/// A known issue of the checker: it reads the links after the tick, which has closed the last one.
+#[test]
+#[should_panic(expected = "violation R4: node 1 is ready with the contacts {}")]
+fn a_replica_may_become_ready_in_the_tick_that_closes_its_last_link() {
+    let step = SECOND / 200;
+    let mut cluster = start_catch_up_from_corrupt_source();
+    let stall_step_count = (1..2000).find(|_| {
+        cluster.run_for(step);
+        !is_connected_to_source(&cluster)
+    });
+    let stall_step_count = stall_step_count.expect("node 1 closes the link of its stalled source");
+
+    // Without node 2 the entry is unobtainable, so the next tick makes node 1 ready.
+    for step_count in stall_step_count - 4..stall_step_count {
+        let mut cluster = start_catch_up_from_corrupt_source();
+        cluster.run_for(step * step_count);
+        cluster.crash_process(2, Crash::Kill);
+        cluster.run_for(SECOND);
+    }
 }

@@ -160,9 +160,9 @@ fn a_salvage_gets_the_skip_of_a_lost_entry_from_an_unfinished_repair() {
     recover_from_repair_and_salvage(UNTIL_HEALED, true);
 }
 
-/// Cuts the power during the sync of a batch and a peer's frame, and recovers. Returns whether the
-/// start of a torn frame was discarded. `seed` decides which sectors survive.
-fn recover_from_torn_commit(seed: u64) -> bool {
+/// Cuts the power of node 0 during the sync of a batch and a peer's frame. `seed` decides which
+/// sectors survive.
+fn start_with_torn_commit(seed: u64) -> Simulation {
     let mut parameters = Parameters::for_script(&[2]);
     parameters.seed = seed;
     let mut cluster = Simulation::new(parameters);
@@ -183,6 +183,12 @@ fn recover_from_torn_commit(seed: u64) -> bool {
     cluster.set_disk_faults(0, DiskFaults { next_sync_delay: SECOND, ..DiskFaults::default() });
     cluster.run_for(SECOND / 5);
     cluster.crash_process(0, Crash::PowerLoss);
+    cluster
+}
+
+/// Returns whether the start of a torn frame was discarded.
+fn recover_from_torn_commit(seed: u64) -> bool {
+    let mut cluster = start_with_torn_commit(seed);
     cluster.heal_faults();
     cluster.wait_for_convergence();
     get_count("discarding the entries after a torn write") > 0
@@ -192,6 +198,20 @@ fn recover_from_torn_commit(seed: u64) -> bool {
 #[test]
 fn a_torn_frame_before_an_intact_one_of_another_origin_is_discarded() {
     assert_eq!((0..1000).filter(|seed| recover_from_torn_commit(*seed)).take(3).count(), 3);
+}
+
+/// A known issue: the whole segment is salvaged, and its synced entries count as damage.
+#[test]
+#[should_panic(expected = "violation S6: node 0 found damage that no fault caused")]
+fn a_torn_write_on_a_full_disk_is_not_counted_as_damage() {
+    for seed in 0..1000 {
+        let mut cluster = start_with_torn_commit(seed);
+        cluster.fill_disk(0, 0);
+        cluster.start_process(0);
+        cluster.run_for(SECOND);
+        cluster.heal_faults();
+        cluster.wait_for_convergence();
+    }
 }
 
 /// The checker took the patch for lost as well, once compaction had removed it.
