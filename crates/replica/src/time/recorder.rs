@@ -2,7 +2,7 @@
 //!
 //! Losing any file is safe: an older reading is followed by a longer downtime, and without
 //! checkpoints all ages start again. The next periodic purge waits for them, but for at most a third
-//! of the erasure deadline, however often they are lost, provided that they can be written.
+//! of the erasure deadline, however often they are lost.
 
 use std::time::Duration;
 
