@@ -20,9 +20,15 @@ recallstore-bench run --replicas-per-region 4 --rate 40000 --seconds 20 --warmup
 | 2 | 6ef77af | 4,165 | 0.96 / 1,114 | 18.1 / 1,466 | 1,114 | 0.39 |
 | 2 | a001039 | 4,028 | 0.79 / 5.7 | 12.5 / 44 | 1.8 | 1.37 |
 | 2 | 6ef77af | 3,564 | 1.40 / 11 | 19.6 / 57 | 3.8 | 4.05 |
+| 3 | a001039 | 3,226 | 3.73 / 2,277 | 47.1 / 2,589 | 2,261 | 5.38 |
+| 3 | a2d876d | 3,509 | 1.32 / 24 | 18.9 / 78 | 8.0 | 3.40 |
+| 3 | a001039 | 4,340 | 0.90 / 1,008 | 15.2 / 1,352 | 1,004 | 0.37 |
+| 3 | a2d876d | 4,051 | 0.68 / 4.0 | 13.4 / 49 | 1.0 | 0.03 |
+| 3 | a001039 | 4,819 | 0.73 / 545 | 13.8 / 909 | 541 | 0.02 |
+| 3 | a2d876d | 4,109 | 0.67 / 3.4 | 13.3 / 48 | 0.9 | 0.04 |
 
 No run had a wrong answer, a refusal or an unknown outcome.
 
-In both series the median throughput per core fell by 9%, and the ranges overlap. The four runs on a quiet host, the last ones of series 1, show 6% to 9% less throughput, and up to 2.3 ms more for the median write. The second sync of each commit is the likely cause of that latency, but it was not measured alone.
+The median throughput per core fell by 9% in the first two series and by 7% in the third, and the ranges overlap. The last four runs of series 1 and 3 had a quiet host. They show 6% to 15% less throughput, and in series 1 up to 2.3 ms more for the median write. The second sync of each commit is the likely cause of that latency, but it was not measured alone.
 
-Half of the runs of each build had a stall that also delayed the generator. Its cause was not traced, so the tails do not separate the builds.
+In the first two series, half of the runs of each build had a stall that also delayed the generator. In the third, all runs of a001039 had it, and no other. Its cause was not traced, so the tails do not separate the builds.
