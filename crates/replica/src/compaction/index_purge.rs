@@ -51,7 +51,7 @@ impl Replica {
             return Ok(false);
         }
         self.update_index_purge_marker(0)?;
-        if !self.remove_orphaned_runs(Directory::Index, covered)? {
+        if !self.store.remove_orphaned_runs(&self.volume, Directory::Index, covered)? {
             return Ok(false);
         }
         // Only this worker rewrites segments, so each staged one belongs to a job that has failed.
@@ -68,12 +68,13 @@ impl Replica {
 
     /// Returns an empty range if the index starts with a gap.
     fn get_first_index_range(&self) -> LogRange {
-        let range = self.snapshot.load().layout.index_runs.first().map(|run| run.file().range());
+        let range =
+            self.store.borrow_snapshot().layout.index_runs.first().map(|run| run.file().range());
         range.filter(|range| range.start == LogPosition(0)).unwrap_or_default()
     }
 
     fn count_index_bytes(&self, end: LogPosition) -> u64 {
-        let snapshot = self.snapshot.load();
+        let snapshot = self.store.borrow_snapshot();
         let files = snapshot.layout.index_runs.iter().map(|run| run.file());
         files.filter(|file| file.range().start < end).map(|file| file.byte_count()).sum()
     }

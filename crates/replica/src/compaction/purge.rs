@@ -43,7 +43,7 @@ impl PendingPurge {
     /// Call after each `Action::FinishPurgePass`.
     pub fn record_pass_end(&mut self, replica: &Replica, is_complete: bool) {
         let now = replica.host.get_monotonic_time();
-        self.next_pass_at = now + compute_min_pass_interval(&replica.snapshot.load());
+        self.next_pass_at = now + compute_min_pass_interval(&replica.store.borrow_snapshot());
         match &self.stage {
             Stage::Rewriting(purge, _) if is_complete => {
                 self.enter_stage(Stage::Confirming(purge.started_at));
@@ -113,7 +113,7 @@ impl Replica {
                 Some(PurgeCause::Restore)
             }
             // It would remove nothing, and the next one could be too late for the deadline.
-            None if self.snapshot.load().aged.is_incomplete => None,
+            None if self.store.borrow_snapshot().aged.is_incomplete => None,
             None => (compactor.schedule.is_purge_due(self.read_version_clock()))
                 .then_some(PurgeCause::Schedule),
         };
@@ -151,7 +151,7 @@ impl Replica {
         pending.is_confirmable &= self.may_confirm_purge();
         // The flush may need the space that the pass frees.
         if self.maintenance.has_failed_flush.load(Ordering::Relaxed)
-            && compactor.exclude_unflushed_segments(&self.snapshot.load())
+            && compactor.exclude_unflushed_segments(&self.store.borrow_snapshot())
         {
             pending.sealed_end = None;
         }
@@ -218,7 +218,7 @@ impl Replica {
 
     /// Call it after taking the request, so that the purge covers every write that preceded that.
     fn enter_rewriting_stage(&self, pending: &mut PendingPurge) {
-        let snapshot = self.snapshot.load_full();
+        let snapshot = self.store.load_snapshot();
         let purged_generation = self.maintenance.compaction.report.lock().purged_generation;
         self.maintenance.min_pinned_generation.store(purged_generation, Ordering::SeqCst);
         self.request_seal(snapshot.log.end());
@@ -234,7 +234,7 @@ impl Replica {
         pending: &mut PendingPurge,
         now: Duration,
     ) {
-        let snapshot = self.snapshot.load_full();
+        let snapshot = self.store.load_snapshot();
         let has_new_garbage = |end| self.disk_space.is_full() && end < snapshot.log.end();
         if pending.is_blocked_for(Duration::ZERO, now)
             && now >= pending.next_pass_at
@@ -256,7 +256,7 @@ impl Replica {
         pending: &mut PendingPurge,
         purge: Purge,
     ) {
-        let snapshot = self.snapshot.load_full();
+        let snapshot = self.store.load_snapshot();
         // Otherwise each repeat would leave a small segment and two small runs.
         pending.sealed_end.take_if(|_| self.disk_space.is_full());
         let end = *pending.sealed_end.get_or_insert(snapshot.log.end());

@@ -34,7 +34,7 @@ impl Replica {
         let salvage_pages = SalvageFile::split_into_pages(&self.volume, &files, PAGE_BYTES)
             .map_err(|error| build_error(format!("cannot open a salvage file: {error}")))?;
         // Loaded last, because entries move from the salvage files into the log.
-        let snapshot = self.snapshot.load_full();
+        let snapshot = self.store.load_snapshot();
         let mut watermark = snapshot.watermark.clone();
         watermark.extend(read_synced_sequences(&self.volume));
         watermark.extend(files.iter().flat_map(|(_, contents)| contents.synced.iter()));
@@ -61,7 +61,7 @@ impl Replica {
             let message = "a corrupt entry keeps later ones out of the log; set allow_corrupt";
             return Err(StoreError::new(ErrorCode::Repairing, message));
         }
-        let stale = Some(self.snapshot.load_full()).filter(|any| allow_stale && any.is_complete());
+        let stale = Some(self.store.load_snapshot()).filter(|any| allow_stale && any.is_complete());
         let snapshot = stale.map_or_else(|| self.load_ready_snapshot(), Ok)?;
         if !allow_stale {
             snapshot.check_readable()?;
