@@ -20,6 +20,7 @@ mod record;
 mod render;
 pub mod schema;
 mod serde_adapters;
+mod shards;
 mod status;
 mod transfer;
 mod url;
@@ -50,6 +51,7 @@ pub use recallstore_model::ImportOutcome;
 pub use record::MemoryRecord;
 pub use render::MemoryRenderer;
 pub use serde_adapters::deserialize_optional_integer;
+pub use shards::{ShardDescription, ShardMember, ShardPhase, ShardsResponse};
 pub use status::{
     AuditResponse, Counters, IndexStatus, OkResponse, PeerState, PeerStatus, Progress,
     ReplicaState, StatusResponse,

@@ -33,6 +33,8 @@ pub enum ErrorCode {
     SessionWriteLost,
     PreconditionFailed,
     BodyTooLarge,
+    /// The replica does not serve an assistant of the request. Another shard does.
+    WrongShard,
     EmbeddingMismatch,
     PreconditionRequired,
     IndexBacklog,
@@ -63,6 +65,7 @@ impl ErrorCode {
             Self::SessionWriteLost => 410,
             Self::PreconditionFailed => 412,
             Self::BodyTooLarge => 413,
+            Self::WrongShard => 421,
             Self::EmbeddingMismatch => 422,
             Self::PreconditionRequired => 428,
             Self::IndexBacklog | Self::Overloaded | Self::RateLimited => 429,
@@ -78,7 +81,7 @@ impl ErrorCode {
 
     /// Whether the same request can succeed later or on another replica.
     pub fn is_retryable(self) -> bool {
-        matches!(self.to_http_status(), 429 | 503 | 504)
+        matches!(self.to_http_status(), 421 | 429 | 503 | 504)
     }
 
     /// Whether the request is certain to have written nothing.

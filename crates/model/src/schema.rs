@@ -3,7 +3,9 @@
 use utoipa::openapi::{KnownFormat, ObjectBuilder, RefOr, Schema, SchemaFormat, Type};
 use utoipa::{PartialSchema, ToSchema};
 
-use crate::{DateTime, EntityTag, KeyId, Origin, ReplicaName, Sequence, Timestamp, VectorId};
+use crate::{
+    DateTime, EntityTag, KeyId, Origin, ReplicaName, Sequence, ShardId, Timestamp, VectorId,
+};
 
 macro_rules! implement_schema {
     ($name:ty: $json_type:ident, $description:literal $(, $keyword:ident = $value:expr)*) => {
@@ -31,5 +33,6 @@ implement_schema!(
 );
 implement_schema!(ReplicaName: String, "The name of a replica.");
 implement_schema!(Sequence: Integer, "An entry's number in its origin.", format = INT64, minimum = 0);
+implement_schema!(ShardId: String, "The id of a shard.", pattern = "^s[01]{0,32}$");
 implement_schema!(Timestamp: String, "Nanoseconds since the Unix epoch.", pattern = "^[0-9]+$");
 implement_schema!(VectorId: String, "Equal on all replicas.", pattern = "^[0-9a-f]{32}$");
