@@ -45,6 +45,11 @@ pub fn charge_memory(byte_count: usize) -> StorageResult<()> {
     })
 }
 
+/// Returns the bytes that the current call is charged for, or 0 if it is not metered.
+pub fn get_memory_charge() -> usize {
+    METER.with_borrow(|meter| meter.as_ref().map_or(0, |meter| meter.usage.byte_count))
+}
+
 /// Records that the current call has dropped all but `retained_bytes` of what it has read.
 /// A scan calls it between reads, so that the entries which it passes over do not add up.
 pub fn reduce_memory_charge(retained_bytes: usize) {

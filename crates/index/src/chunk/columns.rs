@@ -10,10 +10,17 @@ use xxhash_rust::xxh3::xxh3_64;
 /// The table slot, the reference count and the name.
 const COLUMN_OVERHEAD_BYTES: usize = 96;
 
+#[derive(Clone)]
+pub(crate) struct CachedColumn {
+    pub column: Arc<Column>,
+    /// Whether the log entries have supplied the values that the chunk's summaries omit.
+    pub is_completed: bool,
+}
+
 #[derive(Default)]
 pub(super) struct ColumnCache {
     /// Its order does not depend on the random seed.
-    columns: IndexMap<ColumnName, Arc<Column>, RandomState>,
+    columns: IndexMap<ColumnName, CachedColumn, RandomState>,
     byte_count: usize,
     eviction_count: u64,
 }
@@ -23,15 +30,19 @@ impl ColumnCache {
         self.byte_count
     }
 
-    pub fn find_column(&self, name: &ColumnName) -> Option<Arc<Column>> {
+    pub fn find_column(&self, name: &ColumnName) -> Option<CachedColumn> {
         self.columns.get(name).cloned()
     }
 
     /// Evicts random columns beyond `max_bytes`. Evicting the oldest would make a filter that
-    /// needs one column too many build all of them again in each search.
-    pub fn insert_column(&mut self, name: &ColumnName, column: Arc<Column>, max_bytes: usize) {
-        if self.columns.contains_key(name) {
+    /// needs one column too many build all of them again in each search. Only a completed column
+    /// replaces one of the same name.
+    pub fn insert_column(&mut self, name: &ColumnName, column: CachedColumn, max_bytes: usize) {
+        if self.columns.contains_key(name) && !column.is_completed {
             return;
+        }
+        if let Some(replaced) = self.columns.swap_remove(name) {
+            self.byte_count -= count_column_bytes(name, &replaced);
         }
         self.byte_count += count_column_bytes(name, &column);
         while self.byte_count > max_bytes && !self.columns.is_empty() {
@@ -44,9 +55,9 @@ impl ColumnCache {
     }
 }
 
-fn count_column_bytes(name: &ColumnName, column: &Column) -> usize {
+fn count_column_bytes(name: &ColumnName, cached: &CachedColumn) -> usize {
     let path_bytes = if let ColumnName::Metadata(path) = name { path.len() } else { 0 };
-    COLUMN_OVERHEAD_BYTES + path_bytes + column.byte_count()
+    COLUMN_OVERHEAD_BYTES + path_bytes + cached.column.byte_count()
 }
 
 #[cfg(test)]
@@ -56,6 +67,7 @@ mod tests {
     #[test]
     fn a_filter_with_one_column_too_many_builds_few_of_them_again() {
         let column = Arc::new(Column::from_dates(std::iter::empty()));
+        let column = CachedColumn { column, is_completed: false };
         let names =
             Vec::from_iter((100..141).map(|key| ColumnName::Metadata(key.to_string().into())));
         let max_bytes = 40 * count_column_bytes(&names[0], &column);

@@ -155,7 +155,7 @@ impl<'a> ChunkData<'a> {
         &self.heap[extent.heap_offset as usize..][..extent.id_bytes.into()]
     }
 
-    /// Returns `None` if the metadata is not in the index.
+    /// Returns the summary of the metadata, or `None` if the record is a tombstone or merged.
     #[inline]
     pub fn get_metadata(&self, index: usize) -> Option<&'a [u8]> {
         let extent = self.extents[index];

@@ -4,10 +4,12 @@ mod builder;
 mod columns;
 mod layout;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 pub(crate) use builder::{ChunkBuilder, build_chunks};
+pub(crate) use columns::CachedColumn;
 use columns::ColumnCache;
 use layout::ChunkTrailer;
 pub(crate) use layout::{BlockBuffer, ChunkData};
@@ -25,13 +27,16 @@ pub(crate) struct Chunk {
     columns: RwLock<ColumnCache>,
     /// A copy that needs no lock.
     column_bytes: AtomicUsize,
+    /// The entries that filters have read and rejected since columns were last completed.
+    rejected_entry_count: AtomicUsize,
 }
 
 impl Chunk {
     /// Returns `None` if the length of `buffer` does not match its trailer.
     pub fn from_block(buffer: BlockBuffer) -> Option<Self> {
         let trailer = ChunkTrailer::parse(buffer.as_bytes())?;
-        Some(Self { buffer, trailer, columns: RwLock::default(), column_bytes: 0.into() })
+        let (columns, column_bytes, rejected_entry_count) = Default::default();
+        Some(Self { buffer, trailer, columns, column_bytes, rejected_entry_count })
     }
 
     #[inline]
@@ -43,12 +48,20 @@ impl Chunk {
         size_of::<Self>() + self.buffer.as_bytes().len() + self.column_bytes.load(Ordering::Relaxed)
     }
 
-    pub fn find_column(&self, name: &ColumnName) -> Option<Arc<Column>> {
+    pub fn find_column(&self, name: &ColumnName) -> Option<CachedColumn> {
         self.columns.read().find_column(name)
     }
 
-    /// Builds and caches a column. It holds no lock while building.
-    pub fn build_column(&self, name: &ColumnName) -> Arc<Column> {
+    pub fn record_rejected_entry(&self) {
+        self.rejected_entry_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn get_rejected_entry_count(&self) -> usize {
+        self.rejected_entry_count.load(Ordering::Relaxed)
+    }
+
+    /// Builds and caches a column from the chunk's records. It holds no lock while building.
+    pub fn build_column(&self, name: &ColumnName) -> CachedColumn {
         let data = self.data();
         let slots = data.slots.iter();
         let column = Arc::new(match name {
@@ -58,10 +71,27 @@ impl Chunk {
             ColumnName::CreatedAt => Column::from_dates(slots.map(|slot| slot.created_at)),
             ColumnName::UpdatedAt => Column::from_dates(slots.map(|slot| slot.updated_at)),
         });
+        let cached = CachedColumn { column, is_completed: false };
+        self.insert_column(name, cached.clone());
+        cached
+    }
+
+    /// Replaces the column of the metadata `path` by one that takes the summaries of some slots
+    /// from `summaries`.
+    pub fn complete_column(&self, path: &Arc<str>, summaries: &BTreeMap<usize, Vec<u8>>) {
+        let data = self.data();
+        let rows = (0..data.slots.len())
+            .map(|index| summaries.get(&index).map(Vec::as_slice).or(data.get_metadata(index)));
+        let column = Arc::new(Column::from_metadata(path, rows));
+        self.rejected_entry_count.store(0, Ordering::Relaxed);
+        let name = ColumnName::Metadata(path.clone());
+        self.insert_column(&name, CachedColumn { column, is_completed: true });
+    }
+
+    fn insert_column(&self, name: &ColumnName, column: CachedColumn) {
         let mut columns = self.columns.write();
         let max_bytes = BASE_COLUMN_BYTES + 2 * self.buffer.as_bytes().len();
-        columns.insert_column(name, column.clone(), max_bytes);
+        columns.insert_column(name, column, max_bytes);
         self.column_bytes.store(columns.byte_count(), Ordering::Relaxed);
-        column
     }
 }

@@ -7,7 +7,7 @@ use std::collections::binary_heap::PeekMut;
 use recallstore_model::filter::Bitmap;
 use recallstore_vector::Query;
 
-use crate::chunk::ChunkData;
+use crate::chunk::{Chunk, ChunkData};
 use crate::record::Slot;
 
 const GROUP_LENGTH: usize = 32;
@@ -16,26 +16,30 @@ const NO_BOUND: f32 = f32::NEG_INFINITY;
 
 /// The slots of one chunk to scan. Each has a code, and there is at least one.
 pub(super) struct Selection<'a> {
+    pub chunk: &'a Chunk,
     pub data: ChunkData<'a>,
     pub slots: Bitmap,
+    /// The subset of `slots` on whose entries the filter must be evaluated.
+    pub undecided_slots: Bitmap,
     pub slot_count: usize,
 }
 
 #[derive(Clone, Copy)]
 pub(super) struct Candidate<'a> {
-    pub data: &'a ChunkData<'a>,
+    pub selection: &'a Selection<'a>,
     pub slot_index: usize,
     pub bound: f32,
 }
 
 impl<'a> Candidate<'a> {
     pub fn get_slot(self) -> &'a Slot {
-        &self.data.slots[self.slot_index]
+        &self.selection.data.slots[self.slot_index]
     }
 
     pub fn estimate_score(self) -> f32 {
-        let code_index = self.data.extents[self.slot_index].code_index;
-        self.data.factors[usize::from(code_index)].estimate_score(self.bound)
+        let data = &self.selection.data;
+        let code_index = data.extents[self.slot_index].code_index;
+        data.factors[usize::from(code_index)].estimate_score(self.bound)
     }
 }
 
@@ -84,14 +88,14 @@ impl<'a> CandidateQueue<'a> {
         let mut group = self.heap.peek_mut().filter(|top| f64::from(top.max_bound) >= threshold)?;
         let (bound, bounds) = (group.max_bound, &mut self.bounds[group.index as usize]);
         let offset = bounds.iter().position(|other| *other == bound).expect("it is the maximum");
-        let Selection { data, slots, .. } = &self.selections[group.selection_index as usize];
-        let slot_index = slots.find_by_rank(group.first_rank as usize + offset);
+        let selection = &self.selections[group.selection_index as usize];
+        let slot_index = selection.slots.find_by_rank(group.first_rank as usize + offset);
         bounds[offset] = NO_BOUND;
         group.max_bound = find_max_bound(bounds);
         if group.max_bound == NO_BOUND {
             PeekMut::pop(group);
         }
-        Some(Candidate { data, slot_index: slot_index.expect("each bound has a slot"), bound })
+        Some(Candidate { selection, slot_index: slot_index.expect("each bound has a slot"), bound })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Tests of the index against a plain model.
 
+mod filter_work;
 mod model;
 mod properties;
 mod scenarios;

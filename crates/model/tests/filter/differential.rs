@@ -1,11 +1,15 @@
 //! Random filters on random metadata, compared with the reference evaluator.
 
 use fastrand::Rng;
-use recallstore_model::filter::{Bitmap, Filter};
+use recallstore_model::filter::{
+    Bitmap, Filter, MAX_SUMMARY_BYTES, MAX_VERBATIM_METADATA_BYTES, RowSelection,
+    summarize_metadata, summarize_path,
+};
 use recallstore_model::metadata::validate_metadata;
 use recallstore_model::{Content, DateTime, OwnedEntry};
 use serde_json::Value;
 
+use crate::summaries::PathRows;
 use crate::{Rows, build_entry, evaluate_filter, reference};
 
 const KEYS: [&str; 10] = ["a", "b", "c", r"\u0061", "é", "a.b", r"b\u002ea", "a.c", "a-", ""];
@@ -155,10 +159,69 @@ fn entries_and_columns_agree_with_the_reference() {
 
             let unknown_rows = Bitmap::from_count(entries.len()).filter(|_| rng.bool());
             let superset = Rows { entries: &entries, unknown_rows }.select_rows(&filter);
-            assert!((selected - superset).is_empty(), "{json}");
-            assert!(filter.has_text_condition() || (superset - selected - unknown_rows).is_empty());
+            assert_eq!(superset.rows - (superset.undecided_rows - selected), selected, "{json}");
+            let is_verbatim = |row: usize| {
+                entries[row].as_entry().metadata().len() <= MAX_VERBATIM_METADATA_BYTES
+            };
+            let undecided_rows = (superset.undecided_rows - unknown_rows).filter(is_verbatim);
+            assert!(filter.has_text_condition() || undecided_rows.is_empty(), "{json}");
         }
     }
+}
+
+/// Replaces some strings of `json` by long ones, of which a summary hashes all but the timestamp.
+fn lengthen_strings(json: &str) -> String {
+    json.replace(r#""x""#, &format!(r#""{}""#, "x".repeat(257)))
+        .replace(r#""xy""#, &format!(r#""{}""#, "x".repeat(256)))
+        .replace(r#""XY""#, &format!(r#""{}""#, r"\u0078".repeat(257)))
+        .replace(":00.5Z", &format!(":00.{}Z", "0".repeat(300)))
+}
+
+/// Inserts a long array or many members at the start of some objects of `metadata`.
+fn inflate_metadata(metadata: &str, rng: &mut Rng) -> String {
+    let mut parts = metadata.split('{');
+    let mut inflated = parts.next().unwrap().to_owned();
+    for part in parts {
+        let mut members = match rng.usize(..6) {
+            0 => vec![format!(r#""c":[{}0]"#, "1,".repeat(rng.usize(..1200)))],
+            1 => (0..rng.usize(..400)).map(|index| format!(r#""{index}":0"#)).collect(),
+            2 => (0..rng.usize(..300)).map(|index| format!(r#""a.{index}":{index}"#)).collect(),
+            _ => Vec::new(),
+        };
+        if !members.is_empty() && !part.trim_start().starts_with('}') {
+            members.push(String::new());
+        }
+        inflated += &format!("{{{}{part}", members.join(","));
+    }
+    lengthen_strings(&inflated)
+}
+
+#[test]
+fn summaries_of_large_metadata_agree_with_the_entries() {
+    let mut undecided_count = 0;
+    for seed in 0..25 {
+        let rng = &mut Rng::with_seed(seed);
+        let texts =
+            Vec::from_iter((0..20).map(|_| inflate_metadata(&generate_object(rng, 3), rng)));
+        for metadata in &texts {
+            serde_json::from_str::<Value>(metadata).unwrap();
+            assert!(summarize_metadata(metadata).len() <= MAX_SUMMARY_BYTES, "{metadata}");
+            assert!(summarize_path(metadata, "a").len() <= MAX_SUMMARY_BYTES, "{metadata}");
+        }
+        let entries = Vec::from_iter(
+            texts.iter().map(|metadata| build_entry(Content { metadata, ..Content::default() })),
+        );
+        for _ in 0..40 {
+            let filter = Filter::parse(&lengthen_strings(&generate_filter(rng, 1))).unwrap();
+            let matching = evaluate_filter(&filter, &entries);
+            let RowSelection { rows, undecided_rows } = filter
+                .select_rows(Bitmap::from_count(texts.len()), &mut PathRows(&entries))
+                .unwrap();
+            assert_eq!(rows - (undecided_rows - matching), matching, "{}", filter.as_json());
+            undecided_count += if filter.has_text_condition() { 0 } else { undecided_rows.len() };
+        }
+    }
+    assert!(undecided_count > 0);
 }
 
 #[test]

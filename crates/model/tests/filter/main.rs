@@ -3,12 +3,16 @@
 mod differential;
 mod reference;
 mod semantics;
+mod summaries;
 mod validation;
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
+use recallstore_model::filter::{
+    Bitmap, Column, ColumnName, Filter, MAX_VERBATIM_METADATA_BYTES, RowGroup, RowSelection,
+    summarize_metadata,
+};
 use recallstore_model::{
     ClusterId, Content, EntryDraft, FrameBuilder, Incarnation, OperationKind, Origin, OwnedEntry,
     Sequence, Stamp, Timestamp,
@@ -34,7 +38,7 @@ struct Rows<'a> {
 }
 
 impl Rows<'_> {
-    fn select_rows(mut self, filter: &Filter) -> Bitmap {
+    fn select_rows(mut self, filter: &Filter) -> RowSelection {
         filter.select_rows(Bitmap::from_count(self.entries.len()), &mut self).unwrap()
     }
 }
@@ -44,9 +48,10 @@ impl RowGroup for Rows<'_> {
 
     fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
         let entries = self.entries.iter().map(OwnedEntry::as_entry);
-        let rows = entries.clone().enumerate().map(|(row, entry)| {
-            (!self.unknown_rows.contains(row)).then(|| entry.metadata().as_bytes())
-        });
+        let summaries =
+            Vec::from_iter(entries.clone().map(|entry| summarize_metadata(entry.metadata())));
+        let rows = (summaries.iter().enumerate())
+            .map(|(row, summary)| (!self.unknown_rows.contains(row)).then_some(&**summary));
         Ok(Arc::new(match name {
             ColumnName::Metadata(path) => Column::from_metadata(path, rows),
             ColumnName::CreatedAt => Column::from_dates(entries.map(|entry| entry.created_at())),
@@ -63,8 +68,11 @@ impl RowGroup for Rows<'_> {
 fn evaluate_filter(filter: &Filter, entries: &[OwnedEntry]) -> Bitmap {
     let all_rows = Bitmap::from_count(entries.len());
     let matching = all_rows.filter(|row| filter.matches_entry(entries[row].as_entry()));
-    let selected = Rows { entries, unknown_rows: Bitmap::default() }.select_rows(filter);
-    let decided = if filter.has_text_condition() { selected & matching } else { selected };
-    assert_eq!(decided, matching, "{}", filter.as_json());
+    let RowSelection { rows, undecided_rows } =
+        Rows { entries, unknown_rows: Bitmap::default() }.select_rows(filter);
+    assert_eq!(rows - (undecided_rows - matching), matching, "{}", filter.as_json());
+    let is_verbatim =
+        |row: usize| entries[row].as_entry().metadata().len() <= MAX_VERBATIM_METADATA_BYTES;
+    assert!(filter.has_text_condition() || undecided_rows.filter(is_verbatim).is_empty());
     matching
 }
