@@ -146,15 +146,6 @@ async def members(cluster):
     return MockMembers(await cluster.wait_until_ready(cluster.replicas[0]))
 
 
-async def test_a_release_without_merging_updates_is_not_confirmed(cluster, members):
-    del members.statuses["r1-2"]["version"]
-    result = await members.run_compact(cluster)
-    assert result.returncode == 1
-    assert "r1-2: it runs a release before 0.3.0" in result.stderr
-    assert result.stdout.count("not confirmed") == 2
-    assert members.compaction_counts == {"r1-1": 1, "r1-2": 1}
-
-
 async def test_a_member_that_restarts_after_its_compaction_compacts_again(cluster, members):
     status = members.statuses["r1-1"]
     members.after_first_compaction = lambda: status.update(origin=f"r1-1.{2:016x}")

@@ -32,14 +32,13 @@ pub struct MemberStatus {
 pub struct MemberReport {
     #[serde(with = "text")]
     pub origin: Origin,
-    /// The release that the replica runs. Null for releases before 0.3.0.
-    pub version: Option<String>,
+    /// The release that the replica runs.
+    pub version: String,
     pub state: ReplicaState,
     pub uptime_seconds: f64,
     #[serde(with = "text")]
     pub certificate_expires_at: DateTime,
-    /// Null for releases before 0.4.0.
-    pub watermark: Option<Watermark>,
+    pub watermark: Watermark,
     /// The sum of the watermark.
     pub entry_count: u64,
     pub lag: u64,

@@ -11,8 +11,8 @@ use crate::serde_adapters::{optional_text, text};
 pub struct StatusResponse {
     pub name: ReplicaName,
     pub region: String,
-    /// The release that the replica runs. Null for releases before 0.3.0.
-    pub version: Option<String>,
+    /// The release that the replica runs.
+    pub version: String,
     pub state: ReplicaState,
     #[serde(with = "text")]
     pub origin: Origin,

@@ -123,20 +123,8 @@ async fn connect_and_send<B: FromBody>(
             attempts.lock().start_attempt(cluster.estimate_server_time(), token_timestamp)
         });
         let sent_at = Instant::now();
-        let mut result = cluster
-            .send_attempt(endpoint_index, connection, request, attempt.clone(), is_displaced)
-            .await;
-        let fallback = result.as_ref().err().and_then(|failure| request.build_fallback(failure));
-        if let Some(fallback) = fallback {
-            // It is part of the same attempt, so it keeps a timestamp that the replica has required.
-            result = Box::pin(async {
-                let connection = endpoint.acquire_connection(request.class).await?;
-                cluster
-                    .send_attempt(endpoint_index, connection, &fallback, attempt, is_displaced)
-                    .await
-            })
-            .await;
-        }
+        let result =
+            cluster.send_attempt(endpoint_index, connection, request, attempt, is_displaced).await;
         match (&result, &request.attempts) {
             (Ok(_), _) => endpoint.lock_health(request.class).record_latency(sent_at.elapsed()),
             (Err(failure), Some(attempts)) => attempts.lock().record_failure(failure),

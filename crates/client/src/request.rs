@@ -5,7 +5,7 @@ use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use parking_lot::Mutex;
 use recallstore_api::headers;
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
-use recallstore_model::{EntityTag, ErrorCode, Timestamp};
+use recallstore_model::{EntityTag, Timestamp};
 use serde::Serialize;
 
 use crate::attempts::{Attempt, WriteAttempts};
@@ -42,8 +42,6 @@ pub struct WriteOptions<'a> {
 pub(crate) struct Request {
     method: Method,
     uri: Uri,
-    /// The same operation for a replica that lacks the route of `uri`.
-    fallback_route: Option<Box<(Method, Uri)>>,
     pub body: Bytes,
     pub class: RequestClass,
     /// Selects the replica within a region. Zero unless the request is for one assistant.
@@ -71,7 +69,6 @@ impl Request {
         Ok(Self {
             method,
             uri,
-            fallback_route: None,
             body: Bytes::new(),
             class: RequestClass::Read,
             assistant_hash: 0,
@@ -123,25 +120,11 @@ impl Request {
         Self { write_set, ..self }
     }
 
-    /// Takes only the method and the URI of `fallback`.
-    pub fn with_fallback(self, fallback: Self) -> Self {
-        Self { fallback_route: Some(Box::new((fallback.method, fallback.uri))), ..self }
-    }
-
-    /// Returns the request that replaces this one within an attempt that has met `failure`.
-    pub fn build_fallback(&self, failure: &Failure) -> Option<Box<Self>> {
-        let (method, uri) = self.fallback_route.as_deref()?.clone();
-        (failure.error_code() == Some(ErrorCode::NotFound)).then(|| {
-            Box::new(Self { method, uri, durability: self.durability.clone(), ..self.to_repeat() })
-        })
-    }
-
     /// Returns the same write, with its key, timestamp and token, for another call.
     pub fn to_repeat(&self) -> Self {
         Self {
             method: self.method.clone(),
             uri: self.uri.clone(),
-            fallback_route: self.fallback_route.clone(),
             body: Bytes::copy_from_slice(&self.body),
             token: self.token.clone(),
             session_token: self.session_token.clone(),
@@ -187,7 +170,7 @@ impl Request {
         }
         let is_cross_region = options.durability == Durability::Region;
         self.durability = is_cross_region.then(|| HeaderValue::from_static("region"));
-        // Replicas before 0.4.0 ignore the time of an opaque key, so a stall must not copy its write.
+        // The attempts of an opaque key have different ETags, so a short stall must not hedge it.
         Ok(self.mark_long_if(is_cross_region || is_opaque))
     }
 

@@ -97,10 +97,9 @@ impl Session {
         memory: &MemoryBody,
         options: WriteOptions<'_>,
     ) -> Result<Receipt<'static>, Error> {
-        // A proxy may repeat a PUT, so only replicas before 0.4.0, which lack this route, get one.
+        // A proxy may repeat a PUT on another replica, so this uses the equivalent POST route.
         let target = build_memory_target(assistant, id)?.with_path("/put");
         let request = build_request(Method::POST, assistant, target)?.with_body(memory)?;
-        let request = request.with_fallback(build_memory_request(Method::PUT, assistant, id)?);
         let request = request.with_write_set(WriteSet::for_update(assistant, id));
         self.send_request(request.with_precondition(precondition).into_write(options)?).await
     }

@@ -98,8 +98,6 @@ class Dispatch:
         """The endpoint and the start of each attempt in flight, oldest first."""
         self._failed: set[Endpoint] = set()
         """The endpoints that failed in the current round."""
-        self._fallback_routes: dict[Endpoint, tuple[bytes, str]] = {}
-        """The method and the target for each endpoint that lacks the request's own route."""
         self._has_met_overload = False
         self._is_last_round = False
         self._next_attempt_at = -math.inf
@@ -187,11 +185,10 @@ class Dispatch:
             headers += request.write.start_attempt(timestamp)
         if is_displaced:
             headers.append((b"Recall-Displaced", b"true"))
-        method, target = self._fallback_routes.get(endpoint, (request.method, request.target))
         attempt = Attempt(
             endpoint.address,
-            method,
-            target.encode(),
+            request.method,
+            request.target.encode(),
             headers,
             request.body,
             min(self._socket_timeout_s, self._deadline - now),
@@ -268,12 +265,7 @@ class Dispatch:
             self._socket_timeout_s *= 2
         if write and outcome.outcome == "refused":
             write.in_doubt_count -= 1
-        route = self._request.fallback_route
-        if route and outcome.code == "not_found" and endpoint not in self._fallback_routes:
-            self._fallback_routes[endpoint] = route
-            if now < self._deadline:
-                self._start_attempt(endpoint, False, now)
-        elif write and outcome.timestamp and write.can_change_key() and now < self._deadline:
+        if write and outcome.timestamp and write.can_change_key() and now < self._deadline:
             self._start_attempt(endpoint, False, now, outcome.timestamp)
         else:
             self._handle_error(endpoint, started_at, outcome)

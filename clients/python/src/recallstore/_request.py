@@ -38,8 +38,6 @@ class Request(msgspec.Struct):
     """Whether it has been recorded as an unresolved write."""
     min_watermark: dict[str, int] | None = None
     """A successful response without one of these entries counts as a refusal."""
-    fallback_route: tuple[bytes, str] | None = None
-    """The method and the target for a replica that lacks the route of `target`."""
 
     def build_repeat(self) -> "Request":
         """Returns the same write, with its key, timestamp and token, for another call."""
@@ -49,7 +47,7 @@ class Request(msgspec.Struct):
         return msgspec.structs.replace(self, headers=headers, write=self.write.build_repeat())
 
     def get_class(self) -> RequestClass:
-        # Replicas before 0.4.0 ignore the time of an opaque key, so a stall must not copy it.
+        # The attempts of an opaque key have different ETags, so a short stall must not hedge it.
         if self.is_long or (self.write and self.write.has_opaque_key()):
             return RequestClass.LONG
         return RequestClass.WRITE if self.write else RequestClass.READ

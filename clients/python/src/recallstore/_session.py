@@ -140,9 +140,8 @@ class Session:
             return (yield from self._send_operation(assistant, operation, **options))
         body = encode_fields(operation)
         body.pop("id", None)
-        # A proxy may repeat a PUT, so only replicas before 0.4.0, which lack this route, get one.
+        # A proxy may repeat a PUT on another replica, so this uses the equivalent POST route.
         request = build_request(b"POST", assistant, MEMORY_PATH + "/put", body, id)
-        request.fallback_route = b"PUT", build_request(b"PUT", assistant, MEMORY_PATH, id=id).target
         request.updated_ids = [id]
         request.headers.append((b"If-Match", encode_header("if_match", if_match)))
         return (yield from self._send_write(request, Receipt, **options))

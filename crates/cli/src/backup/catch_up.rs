@@ -38,8 +38,8 @@ impl PeerWatermarks {
     async fn fetch_through_source(&mut self, source: &ReplicaClient) {
         let Ok(overview) = source.get_cluster_overview().await else { return };
         for member in overview.members {
-            if let Some(watermark) = member.report.and_then(|report| report.watermark) {
-                self.0.entry(member.name).or_insert_with(|| VersionVector::from(&watermark));
+            if let Some(report) = member.report {
+                self.0.entry(member.name).or_insert_with(|| VersionVector::from(&report.watermark));
             }
         }
     }
