@@ -8,6 +8,6 @@
 
 **Fix.** `current` has the merged values for every key. An admin key gets the entry's own values in `stored`, because they can be the content of a lost write. A first fix only added the merged values in a new field, which left `current` wrong for every existing program. A query clears its panels first, and a poll that takes 3 s ends the claim of health.
 
-**Cost.** A trace that is open in the console stays until the next query.
+**Cost.** A trace that was open in the console stayed until the next query, which [a later fix](console-kept-erased-text.md) changed.
 
 **Test.** `tools/console/tests/test_misleading_views.py`, and `test_current_version_in_trace_equals_merged_memory` in `tools/regressions/test_conflict_reports.py`.

@@ -75,7 +75,7 @@ function showSelectedView() {
     link.ariaCurrent = link.hash === selected ? "page" : null;
     getElement(`${link.hash.slice(1)}-view`).hidden = link.hash !== selected;
   }
-  if (selected === "#memories") memoryBrowser.showAssistants();
+  memoryBrowser.setVisible(selected === "#memories");
 }
 
 getElement("sign-out").onclick = () => signOut();

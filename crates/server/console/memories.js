@@ -4,72 +4,16 @@
 import { parseJson, sendRequest } from "./api.js";
 import { createBadge, createHtml, createPlaceholder, getElement, getInput } from "./dom.js";
 import { formatCount, formatDateTime, formatError } from "./format.js";
+import { Panel } from "./panel.js";
 import { createContent, loadTrace } from "./trace.js";
 
-/** @typedef {{nodes: Node[], nextCursor?: string | null}} Page */
-/** @typedef {(signal: AbortSignal, cursor?: string) => Promise<Page>} PageLoader */
-
 const PAGE_SIZE = 50;
-const LOAD_TIMEOUT_MS = 60_000;
 
-/** Shows the pages of its latest query. A new query cancels the previous one. */
-class Panel {
-  #controller = new AbortController();
-
-  /**
-   * @param {string} id
-   * @param {string} emptyText
-   */
-  constructor(id, emptyText) {
-    this.element = getElement(id);
-    this.emptyText = emptyText;
-  }
-
-  /**
-   * Replaces the content, or appends to it if there is a `cursor`.
-   * @param {PageLoader} loadPage
-   * @param {string} [cursor]
-   */
-  async showPage(loadPage, cursor) {
-    this.#controller.abort();
-    this.#controller = new AbortController();
-    const { signal } = this.#controller;
-    this.element.inert = true;
-    if (!cursor) this.element.replaceChildren();
-    const loadSignal = AbortSignal.any([signal, AbortSignal.timeout(LOAD_TIMEOUT_MS)]);
-    /** @type {Page} */
-    const { nodes, nextCursor } = await loadPage(loadSignal, cursor).catch((error) => ({
-      nodes: [createHtml("p", { class: "error", role: "alert" }, formatError(error))],
-      nextCursor: cursor,
-    }));
-    if (signal.aborted) return;
-    this.element.inert = false;
-    this.element.append(...nodes);
-    if (nextCursor) {
-      const button = createHtml("button", { type: "button", class: "more" }, "Load more");
-      button.onclick = () => this.showPage(loadPage, nextCursor).then(() => button.remove());
-      this.element.append(button);
-    }
-    if (!this.element.hasChildNodes()) this.element.append(createPlaceholder(this.emptyText));
-  }
-
-  /**
-   * @param {() => void} handleSelection
-   * @param {Node[]} children
-   */
-  createItem(handleSelection, ...children) {
-    const item = createHtml("button", { type: "button", class: "item" }, ...children);
-    item.onclick = () => {
-      for (const sibling of this.element.children) sibling.ariaCurrent = String(sibling === item);
-      handleSelection();
-    };
-    return item;
-  }
-}
-
-/** @returns {object | undefined} */
-function readFilter() {
-  const text = getInput("query-filter").value.trim();
+/**
+ * @param {string} text
+ * @returns {object | undefined}
+ */
+function parseFilter(text) {
   try {
     return text ? parseJson(text) : undefined;
   } catch (error) {
@@ -82,19 +26,30 @@ export class MemoryBrowser {
   #results = new Panel("results", "No memory matches.");
   #trace = new Panel("trace", "Select a memory.");
   #assistant = "";
+  /** @type {string | null} */
+  #tracedId = null;
 
   constructor() {
-    getElement("assistant-prefix").oninput = () => this.showAssistants();
+    getElement("assistant-prefix").oninput = () => this.#showAssistants();
     getElement("query").onsubmit = (event) => {
       event.preventDefault();
       this.#runQuery();
     };
+    this.#showAssistants();
     this.#showTrace(null);
   }
 
-  showAssistants() {
+  /**
+   * A hidden browser sends no request and holds no memory.
+   * @param {boolean} isVisible
+   */
+  setVisible(isVisible) {
+    for (const panel of [this.#assistants, this.#results, this.#trace]) panel.setVisible(isVisible);
+  }
+
+  #showAssistants() {
     const prefix = getInput("assistant-prefix").value;
-    this.#assistants.showPage(async (signal, cursor = "") => {
+    this.#assistants.showQuery(async (signal, cursor = "") => {
       const query = new URLSearchParams({ prefix, cursor, limit: String(PAGE_SIZE) });
       /** @type {{assistants: string[], next_cursor: string | null}} */
       const page = await sendRequest(`/v1/assistants?${query}`, signal);
@@ -114,12 +69,11 @@ export class MemoryBrowser {
       getInput("query-text").value = "";
       this.#runQuery();
     };
-    const item = this.#assistants.createItem(
+    return this.#assistants.createItem(
+      name === this.#assistant,
       selectAssistant,
       createHtml("span", { class: "user-text" }, name),
     );
-    item.ariaCurrent = String(name === this.#assistant);
-    return item;
   }
 
   #runQuery() {
@@ -127,10 +81,9 @@ export class MemoryBrowser {
     if (text && mode === "id") return this.#showTrace(text);
     this.#showTrace(null);
     const assistants = [this.#assistant];
-    /** @type {object | undefined} */
-    let filter;
-    this.#results.showPage(async (signal, cursor) => {
-      if (!cursor) filter = readFilter();
+    const filterText = getInput("query-filter").value.trim();
+    this.#results.showQuery(async (signal, cursor) => {
+      const filter = parseFilter(filterText);
       if (text && mode === "similar") {
         return this.#searchMemories({ assistants, text, filter, k: PAGE_SIZE }, signal);
       }
@@ -176,6 +129,7 @@ export class MemoryBrowser {
       heading.append(createBadge("neutral", `score ${memory.score.toFixed(3)}`));
     heading.append(createHtml("time", {}, formatDateTime(memory.updated_at)));
     return this.#results.createItem(
+      memory.id === this.#tracedId,
       () => this.#showTrace(memory.id),
       ...createContent(memory),
       heading,
@@ -184,7 +138,8 @@ export class MemoryBrowser {
 
   /** @param {string | null} id */
   #showTrace(id) {
-    this.#trace.showPage(async (signal) => ({
+    this.#tracedId = id;
+    this.#trace.showQuery(async (signal) => ({
       nodes: id === null ? [] : await loadTrace(this.#assistant, id, signal),
     }));
   }

@@ -7,7 +7,7 @@ from playwright.async_api import expect
 
 from tools.console.browser import submit_key
 from tools.console.tests.support import build_put, run_query, select_assistant, write_batch
-from tools.regressions.support import run_cli
+from tools.regressions.support import purge_replicas, run_cli
 
 pytestmark = pytest.mark.asyncio(loop_scope="session")
 
@@ -34,6 +34,43 @@ async def test_query_removes_erased_text_from_trace(cluster, page):
     await expect(page.locator("#results")).to_have_text("No memory matches.")
     current = page.locator(".version:first-child", has_text="Card number")
     await expect(current).to_have_count(0)
+
+
+async def test_open_views_follow_an_update_and_a_delete(cluster, page):
+    await open_trace(cluster, page, "followed")
+    current = page.locator(".version", has=page.get_by_text("Current", exact=True))
+    await write_batch(cluster, "followed", [{"op": "update", "id": "card", "text": "Replaced"}])
+    await expect(current.locator(".memory-text")).to_have_text("Replaced")
+    selected = page.locator("#results [aria-current=true] .memory-text")
+    await expect(selected).to_have_text("Replaced")
+    await write_batch(cluster, "followed", [{"op": "delete", "id": "card"}])
+    await expect(current.locator("b")).to_have_text("delete")
+    await expect(page.locator("#results")).to_have_text("No memory matches.")
+
+
+async def test_erased_text_leaves_the_page_without_a_query(cluster, page):
+    await open_trace(cluster, page, "erased")
+    replica, body = cluster.replicas[0], {"assistant": "erased"}
+    await cluster.send_until_accepted(replica, "POST", "/v1/assistants/erased/erase", body)
+    await expect(page.locator(".version:first-child b")).to_have_text("erase")
+    await purge_replicas(cluster)
+    await expect(page.locator("body")).not_to_contain_text("Card number")
+
+
+async def test_text_leaves_the_page_while_the_replica_does_not_answer(cluster, page):
+    await open_trace(cluster, page, "unanswered")
+    await page.evaluate("() => { window.fetch = () => new Promise(() => {}); }")
+    await expect(page.locator("body")).not_to_contain_text("Card number")
+
+
+async def test_refresh_keeps_loaded_pages_and_ignores_an_unsubmitted_filter(cluster, page):
+    await write_batch(cluster, "paged", [build_put(f"n{index}", "Note") for index in range(60)])
+    await select_assistant(page, "paged")
+    await page.locator("#results").get_by_role("button", name="Load more").click()
+    await expect(page.locator("#results .item")).to_have_count(60)
+    await page.get_by_label("Filter").fill("{incomplete")
+    await write_batch(cluster, "paged", [{"op": "delete", "id": "n0"}])
+    await expect(page.locator("#results .item")).to_have_count(59)
 
 
 async def test_selected_assistant_hides_memories_of_previous_one(cluster, page):
