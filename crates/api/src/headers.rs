@@ -21,3 +21,9 @@ pub const TIME: &str = "recall-time";
 pub const DISPLACED: &str = "recall-displaced";
 /// Response: the percentage of its assistants that the replica asks for while it warms its cache.
 pub const WARMUP: &str = "recall-warmup";
+/// Response: the id of the shard that answered. It is absent if several did.
+pub const SHARD: &str = "recall-shard";
+/// Request: `true` if the replica must answer `wrong_shard` instead of forwarding to another shard.
+pub const DIRECT: &str = "recall-direct";
+/// Response: `true` if it concerns other replicas than the one that received the request.
+pub const FORWARDED: &str = "recall-forwarded";

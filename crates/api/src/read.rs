@@ -1,9 +1,10 @@
 //! Bodies of the routes that read.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use recallstore_model::limits::MAX_NAMED_ASSISTANTS;
-use recallstore_model::{Origin, ReplicaName, Sequence, VersionVector};
+use recallstore_model::{Origin, ReplicaName, Sequence, ShardId, VersionVector};
 use serde::de::value::SeqAccessDeserializer;
 use serde::de::{Error, MapAccess, SeqAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -42,6 +43,9 @@ pub struct SearchRequest {
     pub assistants: Option<AssistantSelection>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assistant_prefix: Option<String>,
+    /// Merged with `Recall-Token`. It has room for the parts of all shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 /// The body of `POST A/list` and `POST /v1/list`.
@@ -68,6 +72,9 @@ pub struct ListRequest {
     pub assistants: Option<AssistantSelection>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assistant_prefix: Option<String>,
+    /// Merged with `Recall-Token`. It has room for the parts of all shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -118,7 +125,7 @@ impl<'de> Visitor<'de> for SelectionVisitor {
 
 /// A JSON object from origin to sequence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, ToSchema)]
-#[schema(value_type = std::collections::BTreeMap<String, u64>)]
+#[schema(value_type = BTreeMap<String, u64>)]
 pub struct Watermark(pub Vec<(Origin, Sequence)>);
 
 impl Watermark {
@@ -179,7 +186,11 @@ impl<'de> Visitor<'de> for WatermarkVisitor {
 pub struct ReadFields {
     pub replica: ReplicaName,
     pub token: String,
+    /// It is empty if several shards answered.
     pub watermark: Watermark,
+    /// The watermark of each shard, if several answered.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shard_watermarks: BTreeMap<ShardId, Watermark>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreached_replicas: Vec<ReplicaName>,
 }

@@ -130,7 +130,7 @@ impl MemoryRenderer {
     }
 
     fn finish_response(mut self, read: &ReadFields) -> Vec<u8> {
-        let ReadFields { replica, token, watermark, unreached_replicas } = read;
+        let ReadFields { replica, token, watermark, shard_watermarks, unreached_replicas } = read;
         self.write_string(r#","replica":"#, replica.as_str());
         self.write_string(r#","token":"#, token);
         self.write_raw(r#","watermark":{"#);
@@ -140,6 +140,9 @@ impl MemoryRenderer {
             self.write_raw(",");
         }
         self.close_container("}");
+        if !shard_watermarks.is_empty() {
+            self.write_value(r#","shard_watermarks":"#, shard_watermarks);
+        }
         if !unreached_replicas.is_empty() {
             self.write_value(r#","unreached_replicas":"#, unreached_replicas);
         }
@@ -242,6 +245,7 @@ mod tests {
                 replica: origin.replica,
                 token: "token".to_owned(),
                 watermark: std::iter::repeat_n((origin, Sequence(7)), count.min(2)).collect(),
+                shard_watermarks: (count > 2).then(Default::default).into_iter().collect(),
                 unreached_replicas: vec![origin.replica; count.min(2)],
             };
             let (renderer, entries) = (

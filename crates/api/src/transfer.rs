@@ -69,6 +69,9 @@ pub struct ExportRequest {
     pub assistant_prefix: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
+    /// Merged with `Recall-Token`. It has room for the parts of all shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 /// The first line of the response of `POST /v1/export`. Each further line is one memory.

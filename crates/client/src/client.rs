@@ -246,7 +246,7 @@ impl Cluster {
             return B::from_body(self, OpenBody { endpoint_index, frames }).await;
         }
         let body = endpoint.pool.read_body(frames).await?;
-        let ErrorResponse { error, read } = parse_body(head.status, &body)?;
+        let ErrorResponse { error, read, .. } = parse_body(head.status, &body)?;
         if let Some((session_token, read)) = request.session_token.as_ref().zip(read) {
             session_token.merge_response(request.token.as_ref(), &read.token);
         }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Sequence, Timestamp};
+use crate::{Incarnation, Sequence, ShardId, Timestamp};
 
 /// Machine-readable cause of a failed request.
 #[derive(
@@ -29,6 +29,8 @@ pub enum ErrorCode {
     IdempotencyConflict,
     /// The time in the idempotency key is too early or too late. The error suggests another.
     InvalidTimestamp,
+    /// The token has only a placeholder for a shard that the request needs. The error lists those.
+    TokenPartRequired,
     /// No member holds an acknowledged write of the session. The response has a token without it.
     SessionWriteLost,
     PreconditionFailed,
@@ -61,7 +63,7 @@ impl ErrorCode {
             Self::Forbidden => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
-            Self::IdempotencyConflict | Self::InvalidTimestamp => 409,
+            Self::IdempotencyConflict | Self::InvalidTimestamp | Self::TokenPartRequired => 409,
             Self::SessionWriteLost => 410,
             Self::PreconditionFailed => 412,
             Self::BodyTooLarge => 413,
@@ -102,6 +104,8 @@ pub struct StoreError {
     pub missing_entry: Option<(Incarnation, Sequence)>,
     /// With `Overloaded`, whether the write only needs to be prepared again.
     pub is_plan_outdated: bool,
+    /// With `TokenPartRequired`, the shards whose parts the request must send.
+    pub shard_ids: Box<[ShardId]>,
 }
 
 impl StoreError {
@@ -112,6 +116,7 @@ impl StoreError {
             timestamp: None,
             missing_entry: None,
             is_plan_outdated: false,
+            shard_ids: Box::default(),
         }
     }
 

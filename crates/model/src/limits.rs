@@ -18,6 +18,8 @@ pub const MAX_MERGED_PATCHED_KEYS: usize = MAX_MEMBERS * MAX_PATCHED_KEYS;
 /// Parents that one entry records. They serve only to report conflicts.
 pub const MAX_PARENT_COUNT: usize = 1024;
 pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
+/// The `token` field of a body, which can have a part for each shard.
+pub const MAX_TOKEN_BYTES: usize = 1 << 20;
 pub const MAX_BATCH_OPERATIONS: usize = 1000;
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 pub const MAX_K: usize = 1000;

@@ -78,6 +78,11 @@ impl ShardId {
         u64::from(self.digits) + (1 << (32 - self.depth)) == u64::from(next.digits)
     }
 
+    /// Returns bytes that differ for each id.
+    pub(crate) fn to_bytes(self) -> [u8; 8] {
+        (u64::from(self.digits) << 8 | u64::from(self.depth)).to_le_bytes()
+    }
+
     fn truncate(self, depth: u8) -> Self {
         Self { digits: self.digits & !u32::MAX.unbounded_shr(depth.into()), depth }
     }

@@ -10,47 +10,12 @@ use super::route::{build_value_error, parse_flag};
 use super::{Api, ApiResult};
 
 pub(super) const TIME: HeaderName = HeaderName::from_static(names::TIME);
-const TOKEN: HeaderName = HeaderName::from_static(names::TOKEN);
 
 fn decode_value(value: &HeaderValue) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(value.as_bytes())
 }
 
-pub(super) fn parse_token(headers: &HeaderMap, api: &Api) -> ApiResult<Token> {
-    merge_tokens(headers, api, |text| precedes_restore(text, api))
-}
-
-/// Returns the token for a request that got `invalid_token`. It covers the valid parts.
-pub(super) fn build_replacement_token(headers: &HeaderMap, api: &Api) -> String {
-    merge_tokens(headers, api, |_| true).unwrap_or_default().encode(&api.token_key)
-}
-
-/// Fails at the first invalid part that `is_ignored` rejects.
-fn merge_tokens(
-    headers: &HeaderMap,
-    api: &Api,
-    is_ignored: impl Fn(&str) -> bool,
-) -> ApiResult<Token> {
-    let mut token = Token::default();
-    for value in headers.get_all(TOKEN) {
-        for text in decode_value(value).split(',') {
-            match Token::decode(text, &api.token_key) {
-                Err(_) if is_ignored(text) => {}
-                part => token.merge_token(&part?),
-            }
-        }
-    }
-    Ok(token)
-}
-
-/// Such a token can name writes that the backup lacks, so it counts as a new session. Its
-/// signature needs no check, because any caller may send no token.
-fn precedes_restore(text: &str, api: &Api) -> bool {
-    api.replica.config().restored_at.is_some_and(|restored_at| {
-        Token::decode_unverified_date(text.trim()).is_some_and(|date| restored_at > date)
-    })
-}
-
+/// Leaves `token` empty.
 pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<WriteOptions> {
     // A client of 0.1.0 relies on this header to keep a delayed attempt from undoing a later write.
     if let Some(value) = headers.get("recall-not-after") {
@@ -68,7 +33,7 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
     let idempotency_key = key_header.map(parse_idempotency_key);
     let parse_time = |value| parse_key_time(value, idempotency_key.as_deref());
     Ok(WriteOptions {
-        token: parse_token(headers, api)?,
+        token: Token::default(),
         key_time: headers.get(names::KEY_TIME).map(parse_time).transpose()?,
         has_quoted_key: key_header.map(HeaderValue::as_bytes) != idempotency_key.as_deref(),
         idempotency_key,

@@ -3,20 +3,19 @@
 use std::task::Poll;
 use std::time::Duration;
 
-use http::HeaderMap;
 use tokio::time::{sleep, timeout};
 
 use super::Api;
-use super::headers::parse_token;
 use super::response::{Response, render_error};
+use super::session_token::RequestToken;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A member that does not answer within this time is about to count as unreachable.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the response for a request whose token names a lost write, and otherwise `None`.
-pub(super) async fn report_lost_write(api: &Api, headers: &HeaderMap) -> Option<Response> {
-    let token = parse_token(headers, api).ok()?;
+pub(super) async fn report_lost_write(api: &Api, request_token: &RequestToken) -> Option<Response> {
+    let token = request_token.decode_token(false).ok()?;
     let check = api.replica.start_loss_check(&token)?;
     let wait_for_members = async {
         loop {
@@ -27,7 +26,7 @@ pub(super) async fn report_lost_write(api: &Api, headers: &HeaderMap) -> Option<
         }
     };
     let loss = timeout(CHECK_TIMEOUT, wait_for_members).await.ok()??;
-    let (mut error, read) = (loss.error, api.build_read_fields(&loss.context, false));
+    let (mut error, read) = (loss.error, request_token.build_read_fields(&loss.context, false));
     // The command line prints only the message.
     error.message = format!("{error}: {}", read.token);
     Some(render_error(error, Some(read)))

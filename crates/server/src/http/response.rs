@@ -7,11 +7,10 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{Either, Full};
 use recallstore_api::{ErrorDetail, ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
-use recallstore_replica::{ReadContext, RequestError, RequestResult};
+use recallstore_replica::{RequestError, RequestResult};
 use recallstore_storage::charge_memory;
 use serde::Serialize;
 
-use super::Api;
 use super::execution::MAX_INLINE_BYTES;
 
 /// A complete body, or a stream of unknown length.
@@ -96,7 +95,8 @@ pub(super) fn add_entity_tag(mut response: Response, tag: EntityTag) -> Response
 pub(super) fn render_error(mut error: StoreError, read: Option<ReadFields>) -> Response {
     let code = error.code;
     truncate_middle(&mut error.message);
-    let mut response = render_small_json(&ErrorResponse { error: error.into(), read });
+    let mut response =
+        render_small_json(&ErrorResponse { error: error.into(), shards: Vec::new(), read });
     *response.status_mut() = StatusCode::from_u16(code.to_http_status()).expect("a valid status");
     if code.is_retryable() && code.is_refusal() {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
@@ -120,24 +120,5 @@ fn truncate_middle(message: &mut String) {
         let start = message.floor_char_boundary(MAX_MESSAGE_BYTES / 4);
         let end = message.ceil_char_boundary(message.len() - MAX_MESSAGE_BYTES / 4);
         message.replace_range(start..end, "...");
-    }
-}
-
-impl Api {
-    pub(super) fn build_read_fields(
-        &self,
-        context: &ReadContext,
-        full_watermark: bool,
-    ) -> ReadFields {
-        ReadFields {
-            replica: self.replica.config().origin.replica,
-            token: context.token.encode(&self.token_key),
-            watermark: if full_watermark {
-                context.watermark.iter().collect()
-            } else {
-                context.iter_active_watermark().collect()
-            },
-            unreached_replicas: context.cluster.list_uncovered_members(&context.watermark),
-        }
     }
 }

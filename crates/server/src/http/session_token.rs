@@ -1,0 +1,76 @@
+//! Reads the session token of a request, and writes that of its response.
+
+use http::{HeaderMap, HeaderName};
+use recallstore_api::ReadFields;
+use recallstore_model::limits::{MAX_TOKEN_BYTES, check_range};
+use recallstore_model::{ErrorCode, SentToken, ShardId, StoreError, Token};
+use recallstore_replica::ReadContext;
+
+use super::{Api, ApiResult};
+
+pub(super) const HEADER_NAME: HeaderName = HeaderName::from_static(recallstore_api::headers::TOKEN);
+
+/// The token of one request, from its headers and its body.
+pub(super) struct RequestToken {
+    api: &'static Api,
+    sent: SentToken,
+}
+
+impl RequestToken {
+    pub fn new(api: &'static Api, headers: &HeaderMap) -> Self {
+        let mut sent = SentToken::new(api.replica.config().restored_at);
+        for value in headers.get_all(HEADER_NAME) {
+            sent.add_parts(&String::from_utf8_lossy(value.as_bytes()));
+        }
+        Self { api, sent }
+    }
+
+    pub fn add_body_token(&mut self, token: Option<String>) -> ApiResult<()> {
+        let Some(token) = token else { return Ok(()) };
+        check_range("token length in bytes", token.len(), 0, MAX_TOKEN_BYTES)?;
+        self.sent.add_parts(&token);
+        Ok(())
+    }
+
+    /// Returns the session's state in this replica's shard. A part of a child whose activation
+    /// has not arrived here counts only if this replica holds its writes. Otherwise a request that
+    /// `must_see_writes` is refused, and any other returns that part unchanged.
+    pub fn decode_token(&self, must_see_writes: bool) -> ApiResult<Token> {
+        let accept_descendant = |part: &Token| match self.api.replica.holds_writes(part) {
+            false if must_see_writes => Err(StoreError::new(
+                ErrorCode::BehindToken,
+                "Recall-Token has writes from after a split of this shard, which this replica lacks",
+            )),
+            holds_writes => Ok(holds_writes),
+        };
+        self.sent.decode_token(self.get_shard_id(), &self.api.token_key, accept_descendant)
+    }
+
+    /// Returns the token of the response, given the session's new state in this shard.
+    pub fn encode_response(&self, token: &Token) -> String {
+        self.sent.encode_response(token, self.get_shard_id(), &self.api.token_key)
+    }
+
+    /// Returns the token for a request that got `invalid_token`. It covers the valid parts.
+    pub fn encode_valid_parts(&self) -> String {
+        self.sent.encode_valid_parts(self.get_shard_id(), &self.api.token_key)
+    }
+
+    pub fn build_read_fields(&self, context: &ReadContext, full_watermark: bool) -> ReadFields {
+        ReadFields {
+            replica: self.api.replica.config().origin.replica,
+            token: self.encode_response(&context.token),
+            watermark: if full_watermark {
+                context.watermark.iter().collect()
+            } else {
+                context.iter_active_watermark().collect()
+            },
+            shard_watermarks: Default::default(),
+            unreached_replicas: context.cluster.list_uncovered_members(&context.watermark),
+        }
+    }
+
+    fn get_shard_id(&self) -> ShardId {
+        ShardId::ROOT
+    }
+}
