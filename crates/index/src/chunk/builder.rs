@@ -10,6 +10,7 @@ use super::layout::{BlockBuffer, ChunkData, Extent, NO_CODE};
 use super::{Chunk, MAX_CHUNK_SLOTS};
 use crate::merged_record::visit_winners;
 use crate::record::{Record, Slot};
+use crate::text::{TermHash, TermLists};
 
 /// Reusable buffers for the sections of one chunk.
 #[derive(Default)]
@@ -19,6 +20,8 @@ pub(crate) struct ChunkBuilder {
     factors: Vec<CodeFactors>,
     extents: Vec<Extent>,
     heap: Vec<u8>,
+    term_ends: Vec<u32>,
+    terms: Vec<TermHash>,
 }
 
 impl ChunkBuilder {
@@ -27,8 +30,12 @@ impl ChunkBuilder {
     #[inline]
     pub fn push_record(&mut self, record: Record<'_>, erase: Timestamp) {
         let is_live = record.slot.is_live(erase);
-        // A merged record with a bare source needs its code again once that source is superseded.
-        let has_code = !record.code.is_empty() && (is_live || record.slot.lacks_content(erase));
+        // A merged record with a header-only source needs its code and terms again once that source
+        // is superseded.
+        let may_be_live = is_live || record.slot.lacks_content(erase);
+        let has_code = !record.code.is_empty() && may_be_live;
+        self.terms.extend_from_slice(if may_be_live { record.terms } else { &[] });
+        self.term_ends.push(self.terms.len() as u32);
         self.slots.push(*record.slot);
         self.extents.push(Extent {
             heap_offset: self.heap.len() as u32,
@@ -51,10 +58,15 @@ impl ChunkBuilder {
         self.slots.len() == MAX_CHUNK_SLOTS
     }
 
+    pub fn count_terms(&self) -> usize {
+        self.terms.len()
+    }
+
     pub fn data(&self) -> ChunkData<'_> {
-        let Self { codes, slots, factors, extents, heap } = self;
+        let Self { codes, slots, factors, extents, heap, term_ends, terms } = self;
+        let terms = TermLists { ends: term_ends, terms };
         let code_bytes = codes.len().checked_div(factors.len()).unwrap_or(0);
-        ChunkData { code_bytes, codes, slots, factors, extents, heap }
+        ChunkData { code_bytes, codes, slots, factors, extents, heap, terms }
     }
 
     pub fn clear(&mut self) {
@@ -63,6 +75,8 @@ impl ChunkBuilder {
         self.factors.clear();
         self.extents.clear();
         self.heap.clear();
+        self.term_ends.clear();
+        self.terms.clear();
     }
 
     fn reserve_records(&mut self, records: &[Record<'_>]) {
@@ -70,6 +84,8 @@ impl ChunkBuilder {
         self.slots.reserve(records.len());
         self.factors.reserve(records.len());
         self.extents.reserve(records.len());
+        self.term_ends.reserve(records.len());
+        self.terms.reserve(records.iter().map(|record| record.terms.len()).sum());
         let count_heap_bytes =
             |record: &Record<'_>| record.id.len() + record.history.len() + record.metadata.len();
         self.heap.reserve(records.iter().map(count_heap_bytes).sum());

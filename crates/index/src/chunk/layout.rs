@@ -2,12 +2,14 @@
 //!
 //! The sections are, in order: codes, slots, code factors, extents, heap, zero padding to a
 //! multiple of the cache line size, and the trailer. Codes come first so that they are aligned.
+//! A block can have padded [`TermLists`] in front of all that, and is also valid without them.
 
 use bytemuck::{Pod, Zeroable, cast_slice};
 use recallstore_vector::CodeFactors;
 
 use super::MAX_CHUNK_SLOTS;
 use crate::record::{Record, Slot};
+use crate::text::TermLists;
 
 const CACHE_LINE_BYTES: usize = 64;
 pub(super) const NO_CODE: u16 = u16::MAX;
@@ -72,7 +74,7 @@ impl ChunkTrailer {
     pub fn parse(block: &[u8]) -> Option<Self> {
         let trailer: Self = bytemuck::cast(*block.last_chunk::<{ size_of::<Self>() }>()?);
         let is_valid = (1..=MAX_CHUNK_SLOTS).contains(&trailer.slot_count.into())
-            && trailer.count_unpadded_bytes().next_multiple_of(CACHE_LINE_BYTES) == block.len();
+            && trailer.count_bytes() <= block.len();
         is_valid.then_some(trailer)
     }
 
@@ -88,12 +90,20 @@ impl ChunkTrailer {
         ]
     }
 
+    #[inline]
     fn count_unpadded_bytes(self) -> usize {
         self.measure_sections().iter().sum::<usize>() + size_of::<Self>()
     }
 
+    /// Returns the length of the block without its terms.
+    #[inline]
+    fn count_bytes(self) -> usize {
+        self.count_unpadded_bytes().next_multiple_of(CACHE_LINE_BYTES)
+    }
+
     #[inline]
     pub fn split_block(self, block: &[u8]) -> ChunkData<'_> {
+        let (terms, block) = block.split_at(block.len() - self.count_bytes());
         let section_bytes = self.measure_sections();
         let (codes, block) = block.split_at(section_bytes[0]);
         let (slots, block) = block.split_at(section_bytes[1]);
@@ -106,6 +116,7 @@ impl ChunkTrailer {
             factors: cast_slice(factors),
             extents: cast_slice(extents),
             heap: &block[..section_bytes[4]],
+            terms: TermLists::from_section(terms, self.slot_count.into()),
         }
     }
 }
@@ -120,6 +131,7 @@ pub(crate) struct ChunkData<'a> {
     pub factors: &'a [CodeFactors],
     pub extents: &'a [Extent],
     pub heap: &'a [u8],
+    pub terms: TermLists<'a>,
 }
 
 impl<'a> ChunkData<'a> {
@@ -138,7 +150,12 @@ impl<'a> ChunkData<'a> {
         };
         let unpadded_bytes = trailer.count_unpadded_bytes();
         let padding_bytes = unpadded_bytes.next_multiple_of(CACHE_LINE_BYTES) - unpadded_bytes;
+        let [term_ends, terms] = self.terms.get_section_parts();
+        let term_padding_bytes = self.count_term_bytes() - term_ends.len() - terms.len();
         write_parts(&[
+            term_ends,
+            terms,
+            &[0; CACHE_LINE_BYTES][..term_padding_bytes],
             self.codes,
             cast_slice(self.slots),
             cast_slice(self.factors),
@@ -147,6 +164,12 @@ impl<'a> ChunkData<'a> {
             &[0; CACHE_LINE_BYTES][..padding_bytes],
             bytemuck::bytes_of(&trailer),
         ])
+    }
+
+    /// Returns the length of the part of the block that holds the terms.
+    pub fn count_term_bytes(&self) -> usize {
+        let [term_ends, terms] = self.terms.get_section_parts();
+        (term_ends.len() + terms.len()).next_multiple_of(CACHE_LINE_BYTES)
     }
 
     #[inline]
@@ -181,6 +204,7 @@ impl<'a> ChunkData<'a> {
             metadata,
             factors,
             code,
+            terms: self.terms.get_terms(index),
         }
     }
 }

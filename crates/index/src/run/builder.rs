@@ -4,16 +4,19 @@ use recallstore_model::{LogPosition, Timestamp};
 use recallstore_storage::{BlockHandle, RunWriter, StorageResult};
 
 use super::IndexRun;
-use super::directory::FooterEncoder;
+use super::directory::{BlockSuffix, FooterEncoder};
 use crate::chunk::ChunkBuilder;
 use crate::record::Record;
+
+/// A chunk ends early when it has this many terms, so that long texts do not make blocks huge.
+const MAX_CHUNK_TERM_COUNT: usize = 128 << 10;
 
 pub(crate) struct RunBuilder {
     writer: RunWriter,
     footer: FooterEncoder,
     // The remaining fields belong to the current assistant.
     chunk: ChunkBuilder,
-    blocks: Vec<(BlockHandle, LogPosition)>,
+    blocks: Vec<(BlockHandle, BlockSuffix, LogPosition)>,
     erase: Timestamp,
     may_have_memory: bool,
 }
@@ -29,18 +32,20 @@ impl RunBuilder {
         self.erase = record.get_erase_timestamp().unwrap_or(self.erase);
         self.may_have_memory |= !record.slot.is_tombstone(self.erase);
         self.chunk.push_record(record, self.erase);
-        if self.chunk.is_full() { self.write_chunk() } else { Ok(()) }
+        let is_full = self.chunk.is_full() || self.chunk.count_terms() >= MAX_CHUNK_TERM_COUNT;
+        if is_full { self.write_chunk() } else { Ok(()) }
     }
 
     /// Copies an encoded chunk. One assistant uses either this or `push_record`.
-    pub fn copy_block(
+    pub(super) fn copy_block(
         &mut self,
         block: &[u8],
+        suffix: BlockSuffix,
         last_position: LogPosition,
         may_have_memory: bool,
     ) -> StorageResult<()> {
         self.may_have_memory |= may_have_memory;
-        self.blocks.push((self.writer.append_block(&[block])?, last_position));
+        self.blocks.push((self.writer.append_block(&[block])?, suffix, last_position));
         Ok(())
     }
 
@@ -60,8 +65,10 @@ impl RunBuilder {
     fn write_chunk(&mut self) -> StorageResult<()> {
         let data = self.chunk.data();
         if let Some(last_position) = data.slots.iter().map(|slot| slot.position).max() {
-            let block = data.encode_block(|parts| self.writer.append_block(parts))?;
-            self.blocks.push((block, last_position));
+            let (block, suffix) = data.encode_block(|parts| {
+                (self.writer.append_block(parts), BlockSuffix::new(parts, data.count_term_bytes()))
+            });
+            self.blocks.push((block?, suffix, last_position));
             self.chunk.clear();
         }
         Ok(())

@@ -22,8 +22,37 @@ const ONLY_TOMBSTONES_FLAG: u32 = 1 << 30;
 #[repr(C, packed)]
 struct BlockEntry {
     block: BlockHandle,
+    suffix: BlockSuffix,
     last_position: LogPosition,
     name_bytes: u32,
+}
+
+/// The part of a block that follows its terms. A view without terms reads only this.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct BlockSuffix {
+    byte_count: u32,
+    checksum: u32,
+}
+
+impl BlockSuffix {
+    /// `parts` are the consecutive parts of a block whose first `term_bytes` are its terms.
+    pub fn new(parts: &[&[u8]], mut term_bytes: usize) -> Self {
+        let (mut hasher, mut byte_count) = (crc32fast::Hasher::new(), 0);
+        for part in parts {
+            let (terms, suffix) = part.split_at(term_bytes.min(part.len()));
+            term_bytes -= terms.len();
+            byte_count += suffix.len() as u32;
+            hasher.update(suffix);
+        }
+        Self { byte_count, checksum: hasher.finalize() }
+    }
+
+    pub fn to_handle(self, block: BlockHandle) -> BlockHandle {
+        let Self { byte_count, checksum } = self;
+        let offset = block.offset + u64::from(block.byte_count - byte_count);
+        BlockHandle { offset, byte_count, checksum }
+    }
 }
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
@@ -41,6 +70,7 @@ pub(super) struct RunDirectory {
     /// For each assistant, whether none of its records can be a live memory.
     pub has_only_tombstones: Vec<bool>,
     pub blocks: Vec<BlockHandle>,
+    pub suffixes: Vec<BlockSuffix>,
     /// The greatest log position in each block, so that a cached view skips the blocks it has.
     pub last_positions: Vec<LogPosition>,
 }
@@ -59,16 +89,18 @@ impl RunDirectory {
             block_starts: Vec::with_capacity(assistant_count + 1),
             has_only_tombstones: Vec::with_capacity(assistant_count),
             blocks: Vec::with_capacity(block_count),
+            suffixes: Vec::with_capacity(block_count),
             last_positions: Vec::with_capacity(block_count),
         };
         directory.block_starts.push(0);
         while !remaining.is_empty() {
-            let BlockEntry { block, last_position, name_bytes } =
+            let BlockEntry { block, suffix, last_position, name_bytes } =
                 bytemuck::pod_read_unaligned(remaining.split_off(..size_of::<BlockEntry>())?);
             if !BlockBuffer::is_valid_length(block.byte_count) {
                 return None;
             }
             directory.blocks.push(block);
+            directory.suffixes.push(suffix);
             directory.last_positions.push(last_position);
             if name_bytes != NO_NAME {
                 directory.has_only_tombstones.push(name_bytes & ONLY_TOMBSTONES_FLAG != 0);
@@ -92,18 +124,18 @@ pub(super) struct FooterEncoder {
 }
 
 impl FooterEncoder {
-    /// `blocks` holds each block with its greatest log position, and is not empty.
+    /// `blocks` holds each block with its suffix and its greatest log position, and is not empty.
     pub fn push_assistant(
         &mut self,
         name: &[u8],
-        blocks: &[(BlockHandle, LogPosition)],
+        blocks: &[(BlockHandle, BlockSuffix, LogPosition)],
         has_only_tombstones: bool,
     ) {
         let last_name_bytes =
             name.len() as u32 + u32::from(has_only_tombstones) * ONLY_TOMBSTONES_FLAG;
-        for (index, &(block, last_position)) in blocks.iter().enumerate() {
+        for (index, &(block, suffix, last_position)) in blocks.iter().enumerate() {
             let name_bytes = if index + 1 == blocks.len() { last_name_bytes } else { NO_NAME };
-            let entry = BlockEntry { block, last_position, name_bytes };
+            let entry = BlockEntry { block, suffix, last_position, name_bytes };
             self.bytes.extend_from_slice(bytemuck::bytes_of(&entry));
         }
         self.bytes.extend_from_slice(name);
