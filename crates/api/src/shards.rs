@@ -1,7 +1,7 @@
 //! The shard map as clients see it.
 
 use recallstore_model::{
-    Member, ReplicaName, ShardId, ShardMap, ShardRange, ShardRecord, StoreError,
+    Member, ReplicaName, Shard, ShardId, ShardMap, ShardRange, ShardRecord, StoreError,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -67,6 +67,6 @@ impl From<&ShardRecord> for ShardDescription {
 
 impl From<ShardDescription> for ShardRecord<ShardMember> {
     fn from(ShardDescription { id, start, end, members }: ShardDescription) -> Self {
-        Self { id, range: ShardRange { start, end }, members, removed: Vec::new() }
+        Self::new(Shard { id, range: ShardRange { start, end } }, members)
     }
 }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use recallstore_model::{
-    SYSTEM_ASSISTANT, Shard, ShardId, ShardMap, ShardRange, ShardRecord, build_shards,
+    Member, SYSTEM_ASSISTANT, Shard, ShardId, ShardMap, ShardRange, ShardRecord, build_shards,
     compute_default_boundaries, compute_sampled_boundaries,
 };
 
@@ -111,4 +111,35 @@ fn a_map_with_a_gap_or_an_overlap_is_refused() {
         edit(&mut records);
         assert!(ShardMap::new(records.clone()).is_err(), "{records:?}");
     }
+}
+
+#[test]
+fn records_merge_in_any_order_and_a_removal_is_final() {
+    let build_member = |name: &str, url: &str| Member {
+        name: name.parse().unwrap(),
+        region: "r1".to_owned(),
+        url: url.to_owned(),
+        peer_address: String::new(),
+    };
+    let build_record = |members| ShardRecord::new(Shard::default(), members);
+    let (first, second) = (build_member("r1-1", "old"), build_member("r1-2", "old"));
+    let (moved, added) = (build_member("r1-2", "new"), build_member("r1-10", "old"));
+    let records = [
+        build_record(vec![first.clone(), second.clone()]),
+        build_record(vec![added.clone(), second]),
+        ShardRecord { removed: vec![first.name], ..build_record(Vec::new()) },
+        ShardRecord {
+            address_versions: [(moved.name, 1)].into(),
+            ..build_record(vec![moved.clone()])
+        },
+    ];
+    let empty = ShardMap::with_single_shard(Vec::new());
+    let expected = empty.merge_records(&records).unwrap();
+    assert_eq!(expected.records()[0].members, [moved, added]);
+    for order in records.iter().cloned().permutations(records.len()) {
+        assert_eq!(empty.merge_records(&order).unwrap(), expected);
+        assert_eq!(expected.merge_records(&order).unwrap(), expected);
+    }
+    let other_shard = build_shards(&["m".to_owned()]).unwrap().remove(0);
+    assert!(expected.merge_records(&[ShardRecord::new(other_shard, Vec::new())]).is_err());
 }

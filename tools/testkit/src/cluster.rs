@@ -22,6 +22,7 @@ use crate::{DEFAULT_TIMEOUT, ReplicaProcess, try_wait_until, wait_until};
 pub struct ClusterBuilder {
     binary: PathBuf,
     parent_directory: PathBuf,
+    shard_boundaries: Vec<String>,
     region_count: usize,
     replicas_per_region: usize,
     dimension: usize,
@@ -38,6 +39,7 @@ impl ClusterBuilder {
         Self {
             binary: binary.into(),
             parent_directory: std::env::temp_dir(),
+            shard_boundaries: Vec::new(),
             region_count: 3,
             replicas_per_region: 2,
             dimension: 384,
@@ -51,6 +53,13 @@ impl ClusterBuilder {
 
     pub fn with_topology(self, region_count: usize, replicas_per_region: usize) -> Self {
         Self { region_count, replicas_per_region, ..self }
+    }
+
+    /// Starts a shard at each of `boundaries`, besides the first. Each has the whole topology, and
+    /// replica `REGION-K` belongs to the shard at index `(K - 1) mod N`.
+    pub fn with_shard_boundaries(self, boundaries: &[impl AsRef<str>]) -> Self {
+        let shard_boundaries = boundaries.iter().map(|name| name.as_ref().to_owned()).collect();
+        Self { shard_boundaries, ..self }
     }
 
     pub fn with_dimension(self, dimension: usize) -> Self {
@@ -99,10 +108,17 @@ impl ClusterBuilder {
     /// Runs `cluster init` and edits the configuration files, but starts no replica.
     pub fn create_stopped(&self) -> Result<Cluster> {
         let directory = TempDir::with_prefix_in("recallstore-", &self.parent_directory)?;
-        let ports = PortBlock::reserve(2 * self.region_count * self.replicas_per_region)?;
+        let region_size = (self.shard_boundaries.len() + 1) * self.replicas_per_region;
+        let ports = PortBlock::reserve(2 * self.region_count * region_size)?;
         self.run_init(directory.path(), ports.base_port)?;
         let admin_key = fs::read_to_string(directory.path().join("admin.key"))?.trim().to_owned();
-        let replicas = self.read_members(directory.path(), "r1-1", &admin_key)?;
+        let mut replicas = Vec::new();
+        for region in 1..=self.region_count {
+            for number in 1..=region_size {
+                let name = format!("r{region}-{number}");
+                replicas.push(self.read_replica(directory.path(), &name, &admin_key)?);
+            }
+        }
         let mut proxies = BTreeMap::new();
         for (dialer, replica) in replicas.iter().enumerate() {
             for (key, value) in &self.tuning {
@@ -110,7 +126,7 @@ impl ClusterBuilder {
             }
             for target in (0..replicas.len()).filter(|index| self.has_proxies && *index != dialer) {
                 let proxy = Proxy::start(replicas[target].peer_address)?;
-                replica.set_member_field(target, "peer_address", proxy.address);
+                replica.set_peer_address(&replicas[target].name, proxy.address);
                 proxies.insert((dialer, target), proxy);
             }
         }
@@ -119,8 +135,7 @@ impl ClusterBuilder {
 
     /// Returns the stopped replica that `cluster add` wrote into the directory of `cluster`.
     pub fn load_replica(&self, cluster: &Cluster, name: &str) -> Result<ReplicaProcess> {
-        let members = self.read_members(cluster.directory(), name, cluster.admin_key())?;
-        members.into_iter().find(|member| member.name == name).context("it does not list itself")
+        self.read_replica(cluster.directory(), name, cluster.admin_key())
     }
 
     fn run_init(&self, directory: &Path, base_port: u16) -> Result<()> {
@@ -130,53 +145,55 @@ impl ClusterBuilder {
         command.args(["--replicas-per-region", &self.replicas_per_region.to_string()]);
         command.args(["--base-port", &base_port.to_string()]);
         command.args(["--dimension", &self.dimension.to_string()]);
+        command.args(self.shard_boundaries.iter().map(|name| format!("--split-at={name}")));
         let output = command.output().with_context(|| format!("{command:?} failed"))?;
         let stderr = String::from_utf8_lossy(&output.stderr);
         ensure!(output.status.success(), "{command:?} failed: {stderr}");
         Ok(())
     }
 
-    fn read_members(
+    fn read_replica(
         &self,
         directory: &Path,
         name: &str,
         admin_key: &str,
-    ) -> Result<Vec<ReplicaProcess>> {
+    ) -> Result<ReplicaProcess> {
         let config: toml::Table =
             fs::read_to_string(directory.join(name).join("replica.toml"))?.parse()?;
-        let parse_member = |member: &toml::Value| {
-            let get_field = |key: &str| {
-                let value = member.get(key).and_then(toml::Value::as_str);
-                value.with_context(|| format!("member has no {key}"))
-            };
-            let is_in_last_region = get_field("region")? == format!("r{}", self.region_count);
-            Ok(ReplicaProcess {
-                name: get_field("name")?.to_owned(),
-                region: get_field("region")?.to_owned(),
-                url: get_field("url")?.to_owned(),
-                address: get_field("url")?.trim_start_matches("http://").parse()?,
-                peer_address: get_field("peer_address")?.parse()?,
-                directory: directory.join(get_field("name")?),
-                binary: self.binary.clone(),
-                admin_key: admin_key.to_owned(),
-                log_level: self.log_level.clone(),
-                child: Default::default(),
-                memory_cgroup: self
-                    .memory_limit_bytes
-                    .filter(|_| is_in_last_region || !self.limits_last_region_only)
-                    .map(Cgroup::create_with_memory_limit)
-                    .transpose()?,
-                disk_cgroup: Default::default(),
-            })
-        };
         let members = config["members"].as_array().context("members is not an array")?;
-        members.iter().map(parse_member).collect()
+        let member = members.iter().find(|member| member["name"].as_str() == Some(name));
+        let member = member.with_context(|| format!("{name} does not list itself"))?;
+        let get_field = |key: &str| {
+            let value = member.get(key).and_then(toml::Value::as_str);
+            value.with_context(|| format!("member has no {key}"))
+        };
+        let is_in_last_region = get_field("region")? == format!("r{}", self.region_count);
+        let shard_id = config.get("shard").and_then(|shard| shard["id"].as_str());
+        Ok(ReplicaProcess {
+            name: name.to_owned(),
+            region: get_field("region")?.to_owned(),
+            shard_id: shard_id.unwrap_or("s").to_owned(),
+            url: get_field("url")?.to_owned(),
+            address: get_field("url")?.trim_start_matches("http://").parse()?,
+            peer_address: get_field("peer_address")?.parse()?,
+            directory: directory.join(name),
+            binary: self.binary.clone(),
+            admin_key: admin_key.to_owned(),
+            log_level: self.log_level.clone(),
+            child: Default::default(),
+            memory_cgroup: self
+                .memory_limit_bytes
+                .filter(|_| is_in_last_region || !self.limits_last_region_only)
+                .map(Cgroup::create_with_memory_limit)
+                .transpose()?,
+            disk_cgroup: Default::default(),
+        })
     }
 }
 
 /// Dropping it kills the processes and deletes the directory. `cluster["r1-1"]` is a replica.
 ///
-/// A *selector* is the name of a replica or of a region.
+/// A *selector* is the name of a replica or of a region, or the id of a shard.
 pub struct Cluster {
     // Declared first, so that the processes end before their directory and ports are released.
     replicas: Vec<ReplicaProcess>,
@@ -191,6 +208,11 @@ impl Cluster {
     /// The replicas, in the order `r1-1`, `r1-2`, ..., `r2-1`, ...
     pub fn replicas(&self) -> &[ReplicaProcess] {
         &self.replicas
+    }
+
+    /// Returns the replicas that `selector` names.
+    pub fn select_replicas(&self, selector: &str) -> Vec<&ReplicaProcess> {
+        self.select_indexes(selector).into_iter().map(|index| &self.replicas[index]).collect()
     }
 
     pub fn admin_key(&self) -> &str {
@@ -224,17 +246,21 @@ impl Cluster {
         })
     }
 
-    /// Waits until every running replica is ready and has published all that any of them holds.
+    /// Waits until every running replica is ready and has published all that any running replica
+    /// of its shard holds.
     #[track_caller]
     pub fn wait_until_converged(&self) {
         self.iter_running().for_each(ReplicaProcess::wait_until_ready);
         wait_until("all running replicas have the same watermark", || {
             let statuses: Vec<Value> =
                 self.iter_running().map(ReplicaProcess::get_status).collect();
-            statuses.iter().all(|status| {
+            let mut shard_watermarks = BTreeMap::new();
+            self.iter_running().zip(&statuses).all(|(replica, status)| {
+                let expected =
+                    shard_watermarks.entry(&replica.shard_id).or_insert(&status["watermark"]);
                 status["state"] == "ready"
                     && status["watermark"] == status["durable"]
-                    && status["watermark"] == statuses[0]["watermark"]
+                    && status["watermark"] == **expected
             })
         });
     }
@@ -304,10 +330,11 @@ impl Cluster {
 
     fn select_indexes(&self, selector: &str) -> Vec<usize> {
         let is_selected = |index: &usize| {
-            self.replicas[*index].name == selector || self.replicas[*index].region == selector
+            let ReplicaProcess { name, region, shard_id, .. } = &self.replicas[*index];
+            [name, region, shard_id].into_iter().any(|field| field == selector)
         };
         let indexes: Vec<usize> = (0..self.replicas.len()).filter(is_selected).collect();
-        assert!(!indexes.is_empty(), "selector {selector:?} names no replica or region");
+        assert!(!indexes.is_empty(), "selector {selector:?} names no replica, region or shard");
         indexes
     }
 }

@@ -17,6 +17,7 @@ use crate::{DEFAULT_TIMEOUT, Request, try_wait_until, wait_until};
 pub struct ReplicaProcess {
     pub name: String,
     pub region: String,
+    pub shard_id: String,
     pub url: String,
     pub address: SocketAddr,
     pub peer_address: SocketAddr,
@@ -180,6 +181,15 @@ impl ReplicaProcess {
                 Some(value) => tuning.insert(key.to_owned(), (value as i64).into()),
                 None => tuning.remove(key),
             };
+        });
+    }
+
+    /// Makes this replica reach the member `name`, of any shard, at `address`.
+    pub fn set_peer_address(&self, name: &str, address: SocketAddr) {
+        self.edit_config(|config| {
+            let table = config.entry("peer_addresses").or_insert(toml::Table::new().into());
+            let table = table.as_table_mut().expect("peer_addresses is not a table");
+            table.insert(name.to_owned(), address.to_string().into());
         });
     }
 

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, ensure};
-use recallstore_model::Member;
-use recallstore_server::{ServerConfig, read_file};
+use recallstore_model::{Member, ShardId, ShardMap};
+use recallstore_server::{ServerConfig, read_file, read_shard_map};
 
 use crate::output::join_values;
 
@@ -21,6 +21,8 @@ pub struct LocalCluster {
     pub admin_key_path: PathBuf,
     /// The members whose directories are present, in member order. Never empty.
     pub replicas: Vec<LocalReplica>,
+    shard_map: ShardMap,
+    members: Vec<Member>,
 }
 
 impl LocalCluster {
@@ -39,14 +41,31 @@ impl LocalCluster {
             }
         }
         replicas.sort_by_key(|LocalReplica { config, .. }| {
-            config.members.iter().position(|member| member.name == config.name)
+            (config.members.iter().position(|member| member.name == config.name), config.name)
         });
-        let admin_key_path = directory.join("admin.key");
-        Ok((!replicas.is_empty()).then_some(Self { admin_key_path, replicas }))
+        let Some(shard_map) = build_shard_map(&replicas)? else { return Ok(None) };
+        let members = list_members_in_order(&shard_map);
+        replicas.sort_by_cached_key(|replica| {
+            members
+                .iter()
+                .position(|member| member.name == replica.config.name)
+                .unwrap_or(usize::MAX)
+        });
+        Ok(Some(Self { admin_key_path: directory.join("admin.key"), replicas, shard_map, members }))
     }
 
+    /// Returns the members of all shards.
     pub fn members(&self) -> &[Member] {
-        &self.replicas[0].config.members
+        &self.members
+    }
+
+    pub fn shard_map(&self) -> &ShardMap {
+        &self.shard_map
+    }
+
+    /// Returns the replicas of the shard `id` whose directories are present.
+    pub fn iter_replicas(&self, id: ShardId) -> impl Iterator<Item = &LocalReplica> {
+        self.replicas.iter().filter(move |replica| replica.config.get_shard().id == id)
     }
 
     pub fn dimension(&self) -> usize {
@@ -82,6 +101,32 @@ impl LocalCluster {
         );
         Ok(urls)
     }
+}
+
+/// Returns the map of the first of `replicas`, or `None` if there is none. A shard that has one of
+/// `replicas` gets the first one's `[[members]]`, which `cluster add` and `cluster remove` update.
+fn build_shard_map(replicas: &[LocalReplica]) -> Result<Option<ShardMap>> {
+    let Some(first) = replicas.first() else { return Ok(None) };
+    let mut records = read_shard_map(&first.config)?.records().to_vec();
+    for LocalReplica { config, .. } in replicas.iter().rev() {
+        let id = config.get_shard().id;
+        if let Some(record) = records.iter_mut().find(|record| record.id == id) {
+            record.members.clone_from(&config.members);
+        }
+    }
+    Ok(Some(ShardMap::new(records)?))
+}
+
+/// The members of several shards are ordered by region and number, as their ports are.
+fn list_members_in_order(map: &ShardMap) -> Vec<Member> {
+    let mut members: Vec<Member> = map.list_members().cloned().collect();
+    if map.shard_count() > 1 {
+        members.sort_by_cached_key(|Member { name, region, .. }| {
+            let region_index = map.list_members().position(|member| member.region == *region);
+            (region_index, name.as_str().len(), *name)
+        });
+    }
+    members
 }
 
 /// Quotes `path` for a command that the user pastes into a shell.

@@ -7,27 +7,33 @@ use std::io::{self, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use recallstore_model::{Member, ReplicaName};
+use recallstore_model::{Member, ReplicaName, ShardId, ShardRecord};
 use tempfile::NamedTempFile;
 use toml_edit::{ArrayOfTables, DocumentMut, Table};
 
+use super::directory::LocalReplica;
 use super::{LocalCluster, read_file};
 
-/// Returns the members that every file lists. An unacknowledged addition is only in newer files.
-pub(super) fn list_recorded_members(cluster: &LocalCluster) -> Vec<Member> {
-    let mut recorded = cluster.members().to_vec();
-    for replica in &cluster.replicas {
+/// Returns the members that every file of the shard lists. An unacknowledged addition is only in
+/// newer files.
+pub(super) fn list_recorded_members(cluster: &LocalCluster, shard: &ShardRecord) -> Vec<Member> {
+    let mut recorded = shard.members.clone();
+    for replica in cluster.iter_replicas(shard.id) {
         let members = &replica.config.members;
         recorded.retain(|member| members.iter().any(|listed| listed.name == member.name));
     }
     recorded
 }
 
-pub(super) fn record_addition(cluster: &LocalCluster, member: &Member) -> Result<()> {
+pub(super) fn record_addition(
+    cluster: &LocalCluster,
+    shard_id: ShardId,
+    member: &Member,
+) -> Result<()> {
     let Member { name, region, url, peer_address } = member;
     let fields =
         [("name", name.as_str()), ("region", region), ("url", url), ("peer_address", peer_address)];
-    for replica in &cluster.replicas {
+    for replica in cluster.iter_replicas(shard_id) {
         if replica.config.members.iter().all(|listed| listed.name != *name) {
             edit_members(&replica.config_path, |members| members.push(Table::from_iter(fields)))?;
         }
@@ -36,7 +42,9 @@ pub(super) fn record_addition(cluster: &LocalCluster, member: &Member) -> Result
 }
 
 pub(super) fn record_removal(cluster: &LocalCluster, name: ReplicaName) -> Result<()> {
-    for replica in &cluster.replicas {
+    let lists_member =
+        |replica: &&LocalReplica| replica.config.members.iter().any(|member| member.name == name);
+    for replica in cluster.replicas.iter().filter(lists_member) {
         let path = &replica.config_path;
         if replica.config.name == name {
             // `cluster up` then skips the directory.

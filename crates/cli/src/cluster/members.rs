@@ -3,9 +3,9 @@
 use std::fs;
 
 use anyhow::{Context, Result, ensure};
-use recallstore_client::Error;
 use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode, ReplicaUrl};
-use recallstore_model::{Member, ReplicaName, merge_member_lists};
+use recallstore_client::{Client, Error};
+use recallstore_model::{Member, ReplicaName, ShardId, ShardMap, ShardRecord, merge_member_lists};
 use recallstore_server::{build_member, init_replica};
 
 use super::LocalCluster;
@@ -27,6 +27,9 @@ pub struct AddMemberArguments {
     /// Its port for clients; peers use the next one [default: after the members' highest]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..65_535))]
     port: Option<u16>,
+    /// The shard that it joins. Required if the cluster has several
+    #[arg(long = "shard", value_name = "ID")]
+    shard_id: Option<ShardId>,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -39,6 +42,9 @@ pub struct RemoveMemberArguments {
     /// dead too, and the writes that only they held are lost
     #[arg(long, default_value = "drain", value_parser = parse_mode)]
     mode: RemovalMode,
+    /// The shard of the replica [default: the one that lists it in --dir]
+    #[arg(long = "shard", value_name = "ID")]
+    shard_id: Option<ShardId>,
     #[command(flatten)]
     client: ClientArguments,
 }
@@ -67,7 +73,12 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     let cluster = LocalCluster::load(root)?.with_context(|| {
         format!("there is no cluster in {}; pass the --dir of `cluster init`", root.display())
     })?;
-    let client = arguments.client.create_client()?;
+    let map = cluster.shard_map();
+    let shard = select_shard(map, arguments.shard_id)?;
+    let template = cluster.iter_replicas(shard.id).next().with_context(|| {
+        format!("{} has no directory of a member of shard {}", root.display(), shard.id)
+    })?;
+    let client = create_shard_client(&arguments.client, map, shard)?;
     let MembersResponse { members, removed } = client.list_members().await?;
     ensure!(
         members.iter().any(|member| cluster.has_url(&member.url)),
@@ -75,7 +86,7 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
         root.display()
     );
     ensure!(!removed.contains(&name), "{name} was removed, and names are never reused");
-    let mut others = merge_member_lists(members, &list_recorded_members(&cluster));
+    let mut others = merge_member_lists(members, &list_recorded_members(&cluster, shard));
     others.retain(|member| member.name != name);
     for Member { name, .. } in others.iter().filter(|member| removed.contains(&member.name)) {
         print_diagnostic(&format!(
@@ -86,9 +97,14 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
     }
     // A repeat of the command finds the files of its first run.
     let existing = cluster.replicas.iter().find(|replica| replica.config.name == name);
-    let existing = existing.map(|replica| replica.config.get_own_member()).transpose()?;
-    let member = choose_address(&arguments, existing, &others)?;
     let directory = root.join(name.as_str());
+    if let Some(id) = existing.map(|replica| replica.config.get_shard().id) {
+        ensure!(id == shard.id, "{} already exists, in shard {id}", directory.display());
+    }
+    let existing = existing.map(|replica| replica.config.get_own_member()).transpose()?;
+    let other_shards = map.records().iter().filter(|record| record.id != shard.id);
+    let all_others = other_shards.flat_map(|record| &record.members).chain(&others);
+    let member = choose_address(&arguments, existing, all_others)?;
     match existing {
         Some(existing) => ensure!(
             *existing == member,
@@ -98,7 +114,7 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
             existing.url
         ),
         // The files come first, so that no member is added that cannot be started.
-        None => init_replica(root, &cluster.replicas[0].config, &member, others)?,
+        None => init_replica(root, &template.config, &member, others, map)?,
     }
     let start_command =
         format!("recallstore serve --config {}", quote_path(&directory.join("replica.toml")));
@@ -114,20 +130,32 @@ pub async fn run_add_member(arguments: AddMemberArguments) -> Result<()> {
             return Err(error.into());
         }
     };
-    record_addition(&cluster, &member)?;
+    record_addition(&cluster, shard.id, &member)?;
     let summary = format!("Added {name} at {}.\nStart it: {start_command}", member.url);
     print_receipt(&arguments.client, &receipt, &summary)
 }
 
 pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
-    let RemoveMemberArguments { name, mode, client: arguments } = arguments;
-    let client = arguments.create_client()?;
-    let receipt = client.remove_member(name, mode).await?;
+    let RemoveMemberArguments { name, mode, shard_id, client: arguments } = arguments;
+    let mut client = arguments.create_client()?;
     // With `--url`, the local directory may belong to another cluster.
-    if let Ok(Some(cluster)) = LocalCluster::load(arguments.directory())
-        && client.list_replicas().iter().all(|replica| cluster.has_url(replica.url()))
-    {
-        record_removal(&cluster, name)?;
+    let cluster = LocalCluster::load(arguments.directory()).ok().flatten().filter(|cluster| {
+        client.list_replicas().iter().all(|replica| cluster.has_url(replica.url()))
+    });
+    if let Some(cluster) = &cluster {
+        let map = cluster.shard_map();
+        let lists_name = |record: &&ShardRecord| {
+            record.removed.contains(&name)
+                || record.members.iter().any(|member| member.name == name)
+        };
+        let listed_id = map.records().iter().find(lists_name).map(|record| record.id);
+        let shard = select_shard(map, shard_id.or(listed_id))
+            .with_context(|| format!("cannot find the shard of {name}"))?;
+        client = create_shard_client(&arguments, map, shard)?;
+    }
+    let receipt = client.remove_member(name, mode).await?;
+    if let Some(cluster) = &cluster {
+        record_removal(cluster, name)?;
     }
     let summary = if mode == RemovalMode::Force {
         format!(
@@ -141,14 +169,45 @@ pub async fn run_remove_member(arguments: RemoveMemberArguments) -> Result<()> {
     print_receipt(&arguments, &receipt, &summary)
 }
 
-fn choose_address(
+/// Returns the shard `id`, or the only one if `id` is `None`.
+fn select_shard(map: &ShardMap, id: Option<ShardId>) -> Result<&ShardRecord> {
+    map.find_by_id(id.unwrap_or(ShardId::ROOT)).with_context(|| {
+        let ids: Vec<_> = map.records().iter().map(|record| record.id).collect();
+        let given = id.map_or("missing".to_owned(), |id| id.to_string());
+        format!("--shard is {given}, but must be one of {}", join_values(&ids))
+    })
+}
+
+/// Returns a client of those URLs of `arguments` that belong to `shard`, because a replica changes
+/// only the membership of its own shard.
+fn create_shard_client(
+    arguments: &ClientArguments,
+    map: &ShardMap,
+    shard: &ShardRecord,
+) -> Result<Client> {
+    let client = arguments.create_client()?;
+    if map.shard_count() == 1 {
+        return Ok(client);
+    }
+    let is_in_shard = |url: &String| {
+        let url = url.trim_end_matches('/');
+        shard.members.iter().any(|member| member.url.trim_end_matches('/') == url)
+    };
+    let replicas = client.list_replicas();
+    let urls = replicas.iter().map(|replica| replica.url().to_owned()).filter(is_in_shard);
+    let urls: Vec<String> = urls.collect();
+    ensure!(!urls.is_empty(), "--url or --replica must name a member of shard {}", shard.id);
+    arguments.create_client_for(urls)
+}
+
+fn choose_address<'a>(
     arguments: &AddMemberArguments,
     existing: Option<&Member>,
-    others: &[Member],
+    others: impl Iterator<Item = &'a Member>,
 ) -> Result<Member> {
     let parse_url = |member: &Member| ReplicaUrl::parse(&member.url);
     let (urls, existing_url) =
-        (Vec::from_iter(others.iter().filter_map(parse_url)), existing.and_then(parse_url));
+        (Vec::from_iter(others.filter_map(parse_url)), existing.and_then(parse_url));
     let mut hosts: Vec<_> = urls.iter().map(ReplicaUrl::host).collect();
     hosts.dedup();
     let (existing_host, existing_port) =

@@ -2,6 +2,7 @@
 
 mod directory;
 mod init;
+mod input_files;
 mod member_files;
 mod members;
 mod process;

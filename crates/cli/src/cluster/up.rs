@@ -59,7 +59,7 @@ fn load_or_create_cluster(arguments: &ClusterArguments) -> Result<LocalCluster> 
         arguments.check_against(&cluster)?;
         return Ok(cluster);
     }
-    init_cluster(&arguments.to_options())?;
+    init_cluster(&arguments.to_options()?)?;
     LocalCluster::load(&arguments.directory)?.context("the new cluster directory is empty")
 }
 
@@ -134,15 +134,21 @@ fn check_running(process: &mut ReplicaProcess) -> Result<()> {
 }
 
 fn print_summary(cluster: &LocalCluster, processes: &[ReplicaProcess]) -> Result<()> {
-    let rows = processes.iter().map(|process| {
+    let rows = processes.iter().zip(&cluster.replicas).map(|(process, replica)| {
         [
             process.member.name.to_string(),
             process.member.url.clone(),
             process.process_id().unwrap_or_default().to_string(),
             process.log_path.display().to_string(),
+            replica.config.get_shard().id.to_string(),
         ]
     });
-    print_table(["REPLICA", "URL", "PID", "OUTPUT"], rows)?;
+    if cluster.shard_map().shard_count() > 1 {
+        print_table(["REPLICA", "URL", "PID", "OUTPUT", "SHARD"], rows)?;
+    } else {
+        let rows = rows.map(|[name, url, id, output, _]| [name, url, id, output]);
+        print_table(["REPLICA", "URL", "PID", "OUTPUT"], rows)?;
+    }
     let url = &processes[0].member.url;
     let ca_option = if url.starts_with("https") {
         format!(" --cacert {}", quote_path(cluster.ca_certificate_file()))

@@ -11,5 +11,6 @@ mod members;
 mod memories;
 mod relay;
 mod retries;
+mod shard_provisioning;
 mod support;
 mod transfer;

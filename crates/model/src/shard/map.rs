@@ -1,5 +1,7 @@
 //! The map from assistant names to shards and their members.
 
+use std::collections::BTreeMap;
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +16,13 @@ pub struct ShardRecord<M = Member> {
     pub members: Vec<M>,
     /// The names of former members, which keep an older record from adding them again.
     pub removed: Vec<ReplicaName>,
+    /// How often each member has corrected its own region or addresses. An absent name has 0.
+    pub address_versions: BTreeMap<ReplicaName, u64>,
 }
 
 impl<M> ShardRecord<M> {
     pub fn new(Shard { id, range }: Shard, members: Vec<M>) -> Self {
-        Self { id, range, members, removed: Vec::new() }
+        Self { id, range, members, removed: Vec::new(), address_versions: BTreeMap::new() }
     }
 
     pub fn to_shard(&self) -> Shard {
@@ -121,6 +125,7 @@ impl<M> ShardMap<M> {
             range: record.range.clone(),
             members: record.members.iter().map(&mut convert_member).collect(),
             removed: record.removed.clone(),
+            address_versions: record.address_versions.clone(),
         };
         ShardMap { records: self.records.iter().map(convert_record).collect() }
     }

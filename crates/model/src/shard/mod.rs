@@ -3,6 +3,7 @@
 mod id;
 mod layout;
 mod map;
+mod merge;
 mod range;
 
 use std::fmt;

@@ -8,7 +8,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 use super::framing::{MessageWriter, read_message};
 use crate::tls::{TlsEndpoints, watch_certificates};
-use crate::{ClusterOptions, ServerConfig, init_cluster};
+use crate::{ClusterOptions, Placement, ServerConfig, init_cluster};
 
 const MESSAGE_BYTES: usize = 1 << 20;
 const MESSAGE_COUNT: usize = 1000;
@@ -19,11 +19,12 @@ async fn measure_throughput() -> Result<()> {
     let directory = tempfile::tempdir()?;
     init_cluster(&ClusterOptions {
         directory: directory.path().to_owned(),
-        region_count: 1,
+        shards: vec![Default::default()],
         replicas_per_region: 2,
         base_port: 7400,
         dimension: 384,
-        hosts: Vec::new(),
+        placement: Placement::Even { region_count: 1, hosts: Vec::new() },
+        has_same_ports: false,
     })?;
     let config = ServerConfig::load(directory.path().join("r1-1/replica.toml"))?;
     let tls = watch_certificates(&config)?.borrow().clone();

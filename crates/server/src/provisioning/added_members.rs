@@ -3,19 +3,19 @@
 //! The log has their additions, but a new disk does not. Without this file, new disks whose lists
 //! name only each other could not distinguish their state from the first start of a cluster.
 
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use anyhow::Result;
 use recallstore_model::{Member, hash_parts, merge_member_lists};
 use recallstore_replica::Replica;
 use serde::{Deserialize, Serialize};
 
+use super::replace_file;
 use crate::ServerConfig;
+use crate::sharding::ShardDirectory;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -68,26 +68,29 @@ fn read_added_members(config: &ServerConfig) -> Vec<Member> {
     Vec::new()
 }
 
-/// Starts the thread that keeps `config.added_members_file` current.
-pub(crate) fn record_added_members(replica: Arc<Replica>, config: &ServerConfig) -> io::Result<()> {
-    let (path, configured) = (config.added_members_file.clone(), config.members.clone());
-    let (cluster_id, restored_at) = (config.cluster_id.clone(), config.restored_at.clone());
-    let (mut recorded, mut has_failed) = (read_added_members(config), false);
-    let update_file = move || {
+/// Starts the thread that keeps `config.added_members_file`, this shard's record in `shards`, and
+/// the file of the shard map current.
+pub(crate) fn record_members(
+    replica: Arc<Replica>,
+    shards: Arc<ShardDirectory>,
+    config: &ServerConfig,
+) -> io::Result<()> {
+    let config = config.clone();
+    let (mut recorded, mut has_failed) = (read_added_members(&config), false);
+    let update_files = move || {
         loop {
+            shards.publish_own_record(&replica);
+            shards.save_map(&config);
             let mut members = replica.list_confirmed_members(&recorded);
-            members.retain(|member| configured.iter().all(|listed| listed.name != member.name));
+            members.retain(|member| config.members.iter().all(|listed| listed.name != member.name));
             if members != recorded {
-                let (cluster_id, restored_at) = (cluster_id.clone(), restored_at.clone());
-                let checksums = members.iter().map(compute_checksum).collect();
-                let added = AddedMembers { cluster_id, restored_at, checksums, members };
-                let result = write_added_members(&path, &added);
+                let result = write_added_members(&config, &members);
                 match &result {
-                    Ok(()) => recorded = added.members,
+                    Ok(()) => recorded = members,
                     Err(_) if has_failed => {}
                     Err(error) => tracing::warn!(
                         "cannot write {}: {error}; update [[members]] before you replace this disk",
-                        path.display()
+                        config.added_members_file.display()
                     ),
                 }
                 has_failed = result.is_err();
@@ -95,15 +98,15 @@ pub(crate) fn record_added_members(replica: Arc<Replica>, config: &ServerConfig)
             thread::sleep(CHECK_INTERVAL);
         }
     };
-    thread::Builder::new().name("members".into()).spawn(update_file).map(drop)
+    thread::Builder::new().name("members".into()).spawn(update_files).map(drop)
 }
 
-fn write_added_members(path: &Path, added: &AddedMembers) -> Result<()> {
-    let temporary_path = path.with_extension("members.tmp");
-    let mut file = File::create(&temporary_path)?;
-    file.write_all(toml::to_string(added)?.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(temporary_path, path)?;
-    let path = std::path::absolute(path)?;
-    Ok(File::open(path.parent().expect("the absolute path of a file has a parent"))?.sync_all()?)
+fn write_added_members(config: &ServerConfig, members: &[Member]) -> Result<()> {
+    let added = AddedMembers {
+        cluster_id: config.cluster_id.clone(),
+        restored_at: config.restored_at.clone(),
+        checksums: members.iter().map(compute_checksum).collect(),
+        members: members.to_vec(),
+    };
+    replace_file(&config.added_members_file, &toml::to_string(&added)?)
 }

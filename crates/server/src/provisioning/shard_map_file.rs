@@ -1,0 +1,111 @@
+//! Keeps the shard map in the file `replica.shards` beside the configuration.
+//!
+//! The file is outside the data directory, because a replica with a new disk needs it to find the
+//! other shards. A cluster with one shard has no such file.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use recallstore_model::{Member, ReplicaName, Shard, ShardId, ShardMap, ShardRange, ShardRecord};
+use serde::{Deserialize, Serialize};
+
+use super::added_members::read_configured_members;
+use super::replace_file;
+use crate::config::{ServerConfig, check_address, parse_member_url, read_file};
+
+const HEADING: &str = "# The replica updates this file. If you edit it, delete the checksum.\n";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShardMapFile {
+    /// With `restored_at`, identifies the cluster, because the file can outlive it on a reused host.
+    cluster_id: String,
+    restored_at: Option<String>,
+    /// Gossip would copy a corrupt name to every replica.
+    checksum: Option<String>,
+    shards: Vec<ShardTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ShardTable {
+    id: ShardId,
+    start: String,
+    end: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    removed: Vec<ReplicaName>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    address_versions: BTreeMap<ReplicaName, u64>,
+    members: Vec<Member>,
+}
+
+/// Returns the map with which the replica of `config` starts. It fails unless the map has that
+/// replica's shard, with the range of `[shard]`.
+pub fn read_shard_map(config: &ServerConfig) -> Result<ShardMap> {
+    let (path, shard) = (&config.shard_map_file, config.get_shard());
+    let parse_file = || anyhow::Ok(toml::from_str::<ShardMapFile>(&read_file(path)?)?);
+    let is_of_this_cluster = |file: &ShardMapFile| {
+        file.cluster_id == config.cluster_id && file.restored_at == config.restored_at
+    };
+    let file = parse_file();
+    if shard.id.is_root() && !file.as_ref().is_ok_and(is_of_this_cluster) {
+        return Ok(ShardMap::with_single_shard(read_configured_members(config)));
+    }
+    let map = file.and_then(|file| {
+        ensure!(is_of_this_cluster(&file), "it has another cluster_id or restored_at");
+        file.into_map()
+    });
+    let map = map.with_context(|| {
+        format!("{} is not a valid shard map; copy it from another replica", path.display())
+    })?;
+    let mapped = map.find_by_id(shard.id).unwrap_or(map.find_owner(&shard.range.start)).to_shard();
+    ensure!(mapped == shard, "[shard] is {shard}, but {} has {mapped}", path.display());
+    if let Some((record, _)) = map.find_member(config.name) {
+        let (name, path) = (config.name, path.display());
+        ensure!(
+            record.id == shard.id,
+            "[shard] is {shard}, but {path} has {name} in {}",
+            record.id
+        );
+    }
+    Ok(map)
+}
+
+/// Durably replaces the file of `config`.
+pub(crate) fn write_shard_map(config: &ServerConfig, map: &ShardMap) -> Result<()> {
+    replace_file(&config.shard_map_file, &render_shard_map(config, map)?)
+}
+
+pub(super) fn render_shard_map(config: &ServerConfig, map: &ShardMap) -> Result<String> {
+    let build_table = |record: ShardRecord| {
+        let ShardRecord { id, range, members, removed, address_versions } = record;
+        ShardTable { id, start: range.start, end: range.end, removed, address_versions, members }
+    };
+    let shards: Vec<_> = map.records().iter().cloned().map(build_table).collect();
+    let (cluster_id, restored_at) = (config.cluster_id.clone(), config.restored_at.clone());
+    let checksum = Some(compute_checksum(&shards)?);
+    let text = toml::to_string(&ShardMapFile { cluster_id, restored_at, checksum, shards })?;
+    Ok(format!("{HEADING}{text}"))
+}
+
+impl ShardMapFile {
+    fn into_map(self) -> Result<ShardMap> {
+        let actual = compute_checksum(&self.shards)?;
+        ensure!(self.checksum.is_none_or(|expected| expected == actual), "it fails its checksum");
+        let build_record = |table: ShardTable| {
+            let ShardTable { id, start, end, removed, address_versions, members } = table;
+            let shard = Shard { id, range: ShardRange { start, end } };
+            shard.validate()?;
+            for member in &members {
+                parse_member_url(member)?;
+                check_address("peer_address", &member.peer_address)?;
+            }
+            Ok(ShardRecord { removed, address_versions, ..ShardRecord::new(shard, members) })
+        };
+        Ok(ShardMap::new(self.shards.into_iter().map(build_record).collect::<Result<_>>()?)?)
+    }
+}
+
+fn compute_checksum(shards: &[ShardTable]) -> Result<String> {
+    Ok(blake3::hash(&serde_json::to_vec(shards)?).to_hex()[..32].to_owned())
+}
