@@ -1,0 +1,69 @@
+"""A search whose prefix selects few assistants costs as much as one that names them."""
+
+import contextlib
+import shutil
+from pathlib import Path
+
+from tools.regressions.support import ApiClient, purge_replicas, run_cluster
+
+NARROW_SEARCH = {"text": "tea", "assistant_prefix": "users.ada."}
+SEARCH_COUNT = 100
+
+
+def count_read_bytes(replica):
+    lines = Path(f"/proc/{replica.get_process().pid}/io").read_text().splitlines()
+    return int(dict(line.split(": ") for line in lines)["rchar"])
+
+
+def count_blocking_thread_waits(replica):
+    """A thread of a pool waits once after each job."""
+    count = 0
+    for directory in Path(f"/proc/{replica.get_process().pid}/task").iterdir():
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            lines = (directory / "status").read_text().splitlines()
+            status = dict(line.split(":\t", 1) for line in lines if ":\t" in line)
+            if status["Name"] == "blocking":
+                count += int(status["voluntary_ctxt_switches"])
+    return count
+
+
+async def search_repeatedly(client, replica):
+    for _ in range(SEARCH_COUNT):
+        response = await client.send_once(replica, "POST", "/v1/search", NARROW_SEARCH)
+        assert [result["id"] for result in response.body["results"]] == ["m"], response
+
+
+async def test_a_narrow_prefix_search_needs_no_scan_thread(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster, "users.ada.")
+        await client.put_memory(replica, "m", "tea")
+        await client.send_until_ok(replica, "POST", "/v1/search", NARROW_SEARCH)
+        initial_count = count_blocking_thread_waits(replica)
+        await search_repeatedly(client, replica)
+        assert count_blocking_thread_waits(replica) - initial_count < SEARCH_COUNT / 4
+
+
+async def test_prefix_scans_share_one_pass_over_the_log_during_a_rebuild(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        replica, client = cluster.replicas[0], ApiClient(cluster, "users.ada.")
+        await client.put_memory(replica, "m", "tea")
+        names = [f"team.{index:03}" for index in range(130)]
+        operations = [{"op": "put", "id": f"m{index}", "text": "x" * 2000} for index in range(30)]
+        for name in names:
+            await ApiClient(cluster, name).commit_batch(replica, operations)
+        await purge_replicas(cluster)
+        await replica.kill()
+        shutil.rmtree(replica.data_directory / "index")
+        replica.set_tuning({"compaction_bytes_per_second": 1000})
+        replica.start()
+        await cluster.wait_until_ready(replica)
+        await ApiClient(cluster, "team.050.new").put_memory(replica, "m", "tea")
+
+        page = await client.send_until_ok(replica, "GET", "/v1/assistants?prefix=team.&limit=200")
+        assert page["assistants"] == sorted([*names, "team.050.new"])
+        initial_bytes = count_read_bytes(replica)
+        await search_repeatedly(client, replica)
+        log_bytes = sum(replica.get_file_sizes("log").values())
+        assert count_read_bytes(replica) - initial_bytes < log_bytes
+        status = await client.send_until_ok(replica, "GET", "/v1/status")
+        assert status["rebuild"]["done_bytes"] < status["rebuild"]["total_bytes"] / 2
