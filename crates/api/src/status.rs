@@ -1,16 +1,20 @@
 //! Responses of the routes for operators.
 
-use recallstore_model::{DateTime, Origin, ReplicaName};
+use recallstore_model::{DateTime, Origin, ReplicaName, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Watermark;
 use crate::serde_adapters::{optional_text, text};
+use crate::{ShardPhase, Watermark};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct StatusResponse {
     pub name: ReplicaName,
     pub region: String,
+    #[serde(default)]
+    pub shard_id: ShardId,
+    #[serde(default)]
+    pub shard_phase: ShardPhase,
     /// The release that the replica runs.
     pub version: String,
     pub state: ReplicaState,

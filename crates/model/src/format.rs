@@ -11,4 +11,4 @@ pub const INDEX_FORMAT_VERSION: u32 = 3;
 /// The version of the backups and deletion files that this release writes.
 pub const BACKUP_FORMAT_VERSION: u32 = 3;
 /// The version of the peer protocol.
-pub const WIRE_FORMAT_VERSION: u32 = 4;
+pub const WIRE_FORMAT_VERSION: u32 = 5;

@@ -364,8 +364,8 @@ impl Simulation {
                         }
                         end.peer_blocked_duration = heartbeat.blocked_duration;
                         end.peer_backlog_percent = heartbeat.index_backlog_percent;
-                        end.is_peer_disk_full = heartbeat.is_disk_full
-                            || heartbeat.admissible_bytes < Some(u32::MAX.into());
+                        end.is_peer_disk_full =
+                            heartbeat.is_disk_full || heartbeat.admissible_bytes < u32::MAX.into();
                         end.peer_unreadable_origins.clone_from(&heartbeat.unreadable_origins);
                         process.has_had_corrupt_source |=
                             is_peer_corrupt && !heartbeat.unreadable_origins.is_empty();

@@ -139,6 +139,7 @@ impl Simulation {
         };
         let incarnation = Incarnation::for_replica(member.name, self.rng.u64(..));
         let config = ReplicaConfig {
+            shard: Default::default(),
             cluster_id: CLUSTER_ID,
             origin: Origin { incarnation, replica: member.name },
             members: self.nodes[node].configured_members.clone(),

@@ -15,6 +15,7 @@ mod paths;
 mod reads;
 mod replication;
 mod retries;
+mod shard_ownership;
 mod support;
 mod timeouts;
 mod traces;

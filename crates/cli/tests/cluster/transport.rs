@@ -120,7 +120,7 @@ fn peer_with_another_dimension_cluster_id_or_restore_is_refused() {
 }
 
 #[test]
-fn peer_without_a_common_wire_version_is_refused() {
+fn peer_with_another_wire_version_is_refused() {
     let cluster = configure_cluster(1, 2).create_stopped().unwrap();
     let (identity, replica) = (&cluster["r1-1"].directory, &cluster["r1-2"]);
     replica.start();
@@ -131,9 +131,10 @@ fn peer_without_a_common_wire_version_is_refused() {
     let session = rustls::ClientConnection::new(config.into(), "r1-2".try_into().unwrap()).unwrap();
     let mut stream =
         rustls::StreamOwned::new(session, TcpStream::connect(replica.peer_address).unwrap());
-    let (length_prefix, max_version, min_version) = (2_u32.to_le_bytes(), 99, 98);
+    // The first bytes of release 0.4.0.
+    let (length_prefix, max_version, min_version) = (2_u32.to_le_bytes(), 4, 2);
     stream.write_all(&[&length_prefix[..], &[max_version, min_version]].concat()).unwrap();
-    wait_until_logged(replica, "the peer has wire versions 98 to 99, but this replica has");
+    wait_until_logged(replica, "the peer has wire version 4, but this replica has");
 }
 
 #[test]

@@ -19,25 +19,10 @@ use crate::host::ProcessHost;
 
 /// A message of this size costs about 0.1 ms of CPU, several times a thread hand-off.
 const LARGE_MESSAGE_BYTES: usize = 128 << 10;
-/// From this wire version on, each side sends an empty message on an idle connection.
-const KEEPALIVE_WIRE_VERSION: u32 = 4;
-
-/// Detects a connection that a firewall has dropped. Heartbeats test only the control connection.
-#[derive(Clone, Copy)]
-struct Keepalive {
-    interval: Duration,
-    idle_timeout: Duration,
-}
-
-impl Keepalive {
-    fn for_wire_version(wire_version: u32) -> Self {
-        if wire_version >= KEEPALIVE_WIRE_VERSION {
-            Self { interval: Duration::from_secs(1), idle_timeout: Duration::from_secs(10) }
-        } else {
-            Self { interval: Duration::MAX, idle_timeout: Duration::MAX }
-        }
-    }
-}
+/// Each side sends an empty message on an idle connection, which detects one that a firewall has
+/// dropped. Heartbeats test only the control connection.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(1);
 
@@ -74,20 +59,11 @@ pub(super) async fn run_link(
 ) {
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
     let handshake_start = connections[0].handshake_start.min(connections[1].handshake_start);
-    let wire_version = connections[0].wire_version;
-    let keepalive = Keepalive::for_wire_version(wire_version);
     let mut queues = Vec::new();
     let channels = connections.map(|connection| {
         let (sender, receiver) = mpsc::unbounded_channel();
         queues.push((connection.channel, sender));
-        run_channel(
-            replica.clone(),
-            link,
-            connection.channel,
-            connection.stream,
-            receiver,
-            keepalive,
-        )
+        run_channel(replica.clone(), link, connection.channel, connection.stream, receiver)
     });
     let (close_signal, closed) = oneshot::channel();
     host.links.0.write().insert(link.id, OpenLink { queues, _close_signal: close_signal });
@@ -98,7 +74,7 @@ pub(super) async fn run_link(
     let result = if host.has_stalled_since(handshake_start) {
         Err(anyhow!("this process was paused during the handshake"))
     } else {
-        tracing::info!("connected to {} with wire version {wire_version}", link.peer);
+        tracing::info!("connected to {}", link.peer);
         let mut tasks = JoinSet::from_iter(channels);
         tokio::select! {
             _ = closed => Ok(()),
@@ -120,23 +96,21 @@ async fn run_channel(
     channel: Channel,
     stream: PeerStream,
     queue: mpsc::UnboundedReceiver<Message>,
-    keepalive: Keepalive,
 ) -> Result<()> {
     let (reader, writer) = tokio::io::split(stream);
     tokio::select! {
-        result = receive_messages(replica, link, channel, reader, keepalive.idle_timeout) => result,
-        result = send_messages(queue, writer, keepalive.interval) => result,
+        result = receive_messages(replica, link, channel, reader) => result,
+        result = send_messages(queue, writer) => result,
     }
 }
 
 async fn send_messages(
     mut queue: mpsc::UnboundedReceiver<Message>,
     writer: WriteHalf<PeerStream>,
-    keepalive_interval: Duration,
 ) -> Result<()> {
     let mut writer = MessageWriter::new(writer);
     loop {
-        let (head, payload) = match timeout(keepalive_interval, queue.recv()).await {
+        let (head, payload) = match timeout(KEEPALIVE_INTERVAL, queue.recv()).await {
             Ok(Some(message)) => message.encode(),
             Ok(None) => return Ok(()),
             Err(_) => Default::default(),
@@ -159,13 +133,12 @@ async fn receive_messages(
     link: Link,
     channel: Channel,
     mut reader: ReadHalf<PeerStream>,
-    idle_timeout: Duration,
 ) -> Result<()> {
     let mut in_progress: Option<JoinHandle<Result<()>>> = None;
     loop {
         let previous = in_progress.take();
         let report_progress = || replica.handle_partial_message(link, channel);
-        let read = read_message(&mut reader, MAX_MESSAGE_BYTES, idle_timeout, report_progress);
+        let read = read_message(&mut reader, MAX_MESSAGE_BYTES, IDLE_TIMEOUT, report_progress);
         let (bytes, ()) = tokio::try_join!(
             async { read.await.with_context(|| format!("cannot read the {channel:?} channel")) },
             async { if let Some(task) = previous { task.await? } else { Ok(()) } },
