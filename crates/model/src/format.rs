@@ -5,7 +5,7 @@
 pub const DISK_FORMAT_VERSION: u32 = 4;
 /// The version of the row runs. Runs of any other version are derived from the log again before the
 /// replica listens, so a change makes the first start read the whole log.
-pub const ROW_FORMAT_VERSION: u32 = 2;
+pub const ROW_FORMAT_VERSION: u32 = 3;
 /// The version of the index runs. Runs of any other version are rebuilt while the replica serves.
 pub const INDEX_FORMAT_VERSION: u32 = 3;
 /// The version of the backups and deletion files that this release writes.

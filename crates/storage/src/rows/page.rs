@@ -3,10 +3,23 @@
 //! Each field is XORed with a value that it resembles, and loses its leading zero bytes. Two fields
 //! share one byte for their lengths.
 
-use super::Row;
+use bytemuck::{Pod, Zeroable};
+
 use super::row::{CREATION_INDEX, FIELD_COUNT, GENERATION_INDEX, PARENT_INDEX, REVISION_INDEX};
+use super::{Row, RowKey};
+use crate::BlockHandle;
 
 const WORD_BYTES: usize = size_of::<u64>();
+/// A lookup decodes one page, and each page costs 40 B of memory.
+pub(super) const PAGE_ROW_COUNT: usize = 51;
+
+/// The entry of one page in a run's directory.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct Page {
+    pub last_key: RowKey,
+    pub block: BlockHandle,
+}
 
 /// `fields` belongs to the current row before `index`, and to the previous row from there on.
 #[inline]

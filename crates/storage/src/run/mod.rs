@@ -94,6 +94,13 @@ pub trait Run: Sized + Send + Sync {
         aged: &VersionVector,
     ) -> StorageResult<Self>;
 
-    /// Returns the block at `index` in file order, or `None` past the last. The scrub uses it.
+    /// Estimates the fraction of the file that a merge of all runs would drop. By default, it is
+    /// the fraction of the run's range that compaction has removed from `log`.
+    fn estimate_dead_share(&self, log: &LogReader) -> f64 {
+        let file = self.file();
+        file.count_removed_bytes(log) as f64 / file.coverage.stored_bytes.max(1) as f64
+    }
+
+    /// Returns the block at `index`, or `None` past the last. The scrub uses it.
     fn get_block(&self, index: usize) -> Option<BlockHandle>;
 }
