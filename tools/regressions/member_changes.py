@@ -1,7 +1,7 @@
 """Additions and removals that a replica may refuse. They use the cluster's first replica."""
 
-from tools.blackbox.harness.cluster import find_free_ports
 from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.ports import find_free_ports
 from tools.blackbox.harness.replica import Replica
 from tools.regressions.support import ApiClient, poll_until, run_cli
 

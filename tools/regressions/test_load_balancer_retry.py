@@ -9,7 +9,7 @@ import pytest
 
 import recallstore
 from clients.python.tests.proxies import is_forwarding
-from tools.blackbox.harness.cluster import find_free_ports
+from tools.blackbox.harness.ports import find_free_ports
 from tools.regressions.mock_replica import serve_mock_replica
 from tools.regressions.support import ASSISTANT, ApiClient, poll_until, run_cli, run_cluster
 

@@ -5,9 +5,9 @@ import shutil
 
 import pytest
 
-from tools.blackbox.harness.cluster import find_free_ports
 from tools.blackbox.harness.faults import partition_links
 from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.ports import find_free_ports
 from tools.blackbox.tests.scenario import isolate_region
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.member_changes import (

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tools.blackbox.harness.cluster import find_free_ports
+from tools.blackbox.harness.ports import find_free_ports
 from tools.regressions.support import ApiClient, format_timestamped_key, run_cli, run_cluster
 
 # The incarnation of the restored deletions was random, and so was the result of each restore.

@@ -11,7 +11,7 @@ from langchain_core.embeddings import DeterministicFakeEmbedding
 
 import recallstore
 from recallstore.langchain import RecallVectorStore
-from tools.blackbox.harness.cluster import find_free_ports
+from tools.blackbox.harness.ports import find_free_ports
 from tools.regressions.partitions import partition_regions
 from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cluster
 

@@ -7,7 +7,8 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from tools.blackbox.harness.cluster import DEFAULT_BINARY, find_free_ports
+from tools.blackbox.harness.cluster import DEFAULT_BINARY
+from tools.blackbox.harness.ports import find_free_ports
 
 BINARY = os.getenv("RECALLSTORE_BINARY", DEFAULT_BINARY)
 # LangChain's standard suite uses this dimension.

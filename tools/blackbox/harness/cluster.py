@@ -2,16 +2,11 @@
 
 import asyncio
 import contextlib
-import fcntl
-import functools
 import inspect
 import itertools
 import os
-import random
 import shutil
 import signal
-import socket
-import tempfile
 import time
 import tomllib
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
@@ -20,6 +15,7 @@ from pathlib import Path
 
 from tools.blackbox.harness.disk import LoopDisk, run_command
 from tools.blackbox.harness.network import LOOPBACK, Link, Network
+from tools.blackbox.harness.ports import reserve_ports
 from tools.blackbox.harness.replica import DATA_DIRECTORY, Replica
 from tools.blackbox.harness.transport import Endpoints, Transport
 from tools.blackbox.recording import Json, Recorder, Watermark, is_covered
@@ -27,13 +23,6 @@ from tools.blackbox.recording import Json, Recorder, Watermark, is_covered
 DEFAULT_BINARY = Path(__file__).parents[3] / "target/debug/recallstore"
 DEFAULT_RETENTION_S = 3600
 SPARE_ENDPOINTS = ("spare-1", "spare-2")
-# Linux defaults to 32,768, but some machines start their range here.
-# The Rust tests have other locks, and take the ports below this one.
-MIN_PORT = 11_264
-MIN_EPHEMERAL_PORT = 16_384
-
-# A port stays reserved while its replica is stopped, and after its removal.
-_reserved_ports: set[int] = set()
 
 
 @dataclass(frozen=True)
@@ -330,28 +319,6 @@ def combine_watermarks(
     return {origin: select(each.get(origin, 0) for each in watermarks) for origin in origins}
 
 
-@functools.cache
-def open_port_locks() -> int:
-    """Concurrent runs reserve a port by locking its byte of this file until they exit."""
-    path = Path(tempfile.gettempdir()) / f"recallstore-blackbox-ports-{os.getuid()}.lock"
-    return os.open(path, os.O_WRONLY | os.O_CREAT, 0o600)
-
-
-def find_free_ports(port_count: int) -> int:
-    """Stays below the ephemeral range, so no connection takes the port of a stopped replica."""
-    while True:
-        base_port = random.randrange(MIN_PORT, MIN_EPHEMERAL_PORT - port_count)
-        ports = range(base_port, base_port + port_count)
-        if _reserved_ports.intersection(ports):
-            continue
-        with contextlib.suppress(OSError):
-            for port in ports:
-                socket.create_server((LOOPBACK, port)).close()
-            fcntl.lockf(open_port_locks(), fcntl.LOCK_EX | fcntl.LOCK_NB, port_count, base_port)
-            _reserved_ports.update(ports)
-            return base_port
-
-
 def configure_replica(replica: Replica, network: Network, tuning: Json) -> None:
     with replica.edit_config() as config:
         config.update(data_directory=DATA_DIRECTORY, tuning=tuning)
@@ -368,7 +335,8 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
         # A private copy keeps the version fixed when the binary is rebuilt during the run.
         binary = Path(shutil.copy(options.binary, directory / "recallstore"))
         stack.callback(binary.unlink)
-        base_port = find_free_ports(2 * options.region_count * options.replicas_per_region)
+        replica_count = options.region_count * options.replicas_per_region
+        base_port = stack.enter_context(reserve_ports(2 * replica_count))
         await asyncio.to_thread(
             run_command,
             binary,
@@ -398,7 +366,7 @@ async def start_cluster(directory: Path, options: ClusterOptions) -> AsyncIterat
 
         ports = {each["name"]: int(each["peer_address"].rpartition(":")[2]) for each in members}
         if options.has_spare_endpoints:
-            ports |= {name: find_free_ports(1) for name in SPARE_ENDPOINTS}
+            ports |= {name: stack.enter_context(reserve_ports(1)) for name in SPARE_ENDPOINTS}
         network = stack.enter_context(contextlib.closing(Network(ports)))
         urls = {member["name"]: member["url"] for member in members}
         api_key = (root / "admin.key").read_text().strip()

@@ -13,14 +13,10 @@ import orjson
 
 from tools.blackbox.checks.report import MIN_SUCCESS_COUNT
 from tools.blackbox.harness.certificates import issue_certificate
-from tools.blackbox.harness.cluster import (
-    Cluster,
-    ClusterOptions,
-    find_free_ports,
-    start_cluster,
-)
+from tools.blackbox.harness.cluster import Cluster, ClusterOptions, start_cluster
 from tools.blackbox.harness.disk import run_command
 from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.ports import find_free_ports
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.story import wait_for_local_write
 from tools.blackbox.harness.transport import Transport

@@ -12,9 +12,10 @@ import time
 
 from tools.blackbox.checks.members import requires_force
 from tools.blackbox.harness.certificates import issue_certificate
-from tools.blackbox.harness.cluster import SPARE_ENDPOINTS, configure_replica, find_free_ports
+from tools.blackbox.harness.cluster import SPARE_ENDPOINTS, configure_replica
 from tools.blackbox.harness.faults import FaultInjector, partition_links
 from tools.blackbox.harness.network import LOOPBACK
+from tools.blackbox.harness.ports import find_free_ports
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.harness.session import Session
 from tools.blackbox.recording import Json

@@ -3,8 +3,8 @@
 import asyncio
 import subprocess
 
-from tools.blackbox.harness.cluster import find_free_ports
 from tools.blackbox.harness.faults import FaultInjector, partition_links
+from tools.blackbox.harness.ports import find_free_ports
 from tools.blackbox.harness.replica import Replica
 from tools.blackbox.operations.backups import Backups
 from tools.blackbox.operations.membership import MEMBERS_PATH, Membership
