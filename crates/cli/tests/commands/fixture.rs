@@ -10,7 +10,7 @@ use serde_json::Value;
 use crate::backup::restore_pair;
 use crate::support::*;
 
-const FORMAT_VERSIONS: [u32; 3] = [1, 2, 3];
+const FORMAT_VERSIONS: [u32; 4] = [1, 2, 3, 4];
 const SEARCH_ARGUMENTS: [&str; 6] =
     ["search", "ada", "green tea", "--filter", r#"{"round": 2}"#, "--json"];
 
@@ -142,7 +142,8 @@ fn exported_deletions_keep_the_format_of_their_backup() {
 
         let bytes = fs::read(directory.join("deletions")).unwrap();
         let parts = Vec::from_iter(bytes.splitn(3, |byte| *byte == b'\n'));
-        assert_eq!(parts[0], format!("recallstore deletions {version}").as_bytes());
+        // The release with disk format 4 wrote backups of format 3.
+        assert_eq!(parts[0], format!("recallstore deletions {}", version.min(3)).as_bytes());
         let (frames, _) = Entries::parse_frames(parts[2].to_vec().into());
         assert!(frames.iter().any(|entry| (entry.assistant(), entry.id()) == ("ada", "")));
         assert!(frames.iter().all(|entry| entry.is_format_1() == (version == 1)));
