@@ -1,0 +1,73 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, the failures and the wrong guesses. An entry describes the code as it was then, so older ones use earlier terms:
+a tail is a memtable, a bare entry is header-only, a skip is a compacted range, and damage is corruption.
+[The bugs](bugs/README.md) have their own index, and [experiments/](../experiments/README.md) has the code that was not shipped.
+
+- [API keys, certificates and connection timeouts](api-keys.md)
+- [Backup and restore](backup.md)
+- [The baseline](baseline.md)
+- [The black-box check](black-box-check.md)
+- [Bounding the memory of a compaction pass](bounded-compaction.md)
+- [Catch-up after a partition](catch-up.md)
+- [Which clock a replica follows](clock-median.md)
+- [Comparing replicas while writes continue](cluster-audit.md)
+- [Shorter codes and block bounds](code-format.md)
+- [Reading uncached log entries](cold-reads.md)
+- [The log as the only transaction, and runs named after log ranges](commit-and-derived-runs.md)
+- [Exact conflict reports](conflict-reports.md)
+- [What the fixes of release 0.4.0 cost together](cost-of-fixes.md)
+- [Accounting for the main job's CPU](cpu-accounting.md)
+- [Deleted ids and idempotency keys in RAM and on disk](deleted-ids.md)
+- [Design review](design-review.md)
+- [Disk use under sustained overwrites](disk-use.md)
+- [Export from one snapshot](export.md)
+- [Latency when a replica fails](failover.md)
+- [Feedback loops between clients and replicas](feedback-loops.md)
+- [Merging concurrent updates](field-merges.md)
+- [The worst case of a filter](filter-cost.md)
+- [Filter evaluation](filter-evaluation.md)
+- [HTTP server and peer transport](http-and-transport.md)
+- [Import and export](import.md)
+- [An index backlog must refuse writes, not searches](index-backlog.md)
+- [Index layout](index-layout.md)
+- [Memory at and beyond the input limits](input-limits.md)
+- [Isolation from demanding assistants](isolation.md)
+- [The load generator](load-generator.md)
+- [Compacting the log without moving positions](log-compaction.md)
+- [Corruption of the last copy](lost-entries.md)
+- [Telling a session that its write is lost](lost-writes.md)
+- [Where the main job's CPU goes](main-job-cost.md)
+- [Exact numbers through MCP](mcp-numbers.md)
+- [Membership without consensus](membership.md)
+- [Staying within 320 bytes of RAM per memory](memory-budget.md)
+- [Metrics on the request path, and one URL for the whole cluster](monitoring.md)
+- [One cache, and what it evicts](one-cache.md)
+- [The OpenAPI document](openapi.md)
+- [Overload](overload.md)
+- [Path normalization](path-normalization.md)
+- [The peak on one machine](peak-load.md)
+- [Comparing with PostgreSQL and Redis](peers.md)
+- [Models of the online split and of the tombstone horizon](protocol-models.md)
+- [Mapping three frameworks onto assistants](python-adapters.md)
+- [The Python client](python-client.md)
+- [Rebuild and restart](rebuild-and-restart.md)
+- [Pull streams per origin, with one relay per region](replication-protocol.md)
+- [The memory that requests hold](request-memory.md)
+- [Making abandoned attempts harmless](retries-and-clocks.md)
+- [The row engine](row-engine.md)
+- [Bugs found with the simulator](simulator-findings.md)
+- [The deterministic simulator](simulator.md)
+- [Catch-up over a slow, shared link](slow-links.md)
+- [A replica that stops applying must stop answering](stale-replicas.md)
+- [Traffic that release 0.4.0 handles badly](starting-point-cliffs.md)
+- [The price of 24 changes to release 0.4.0](starting-point-cpu-experiments.md)
+- [Where the time goes in release 0.4.0](starting-point-main-job.md)
+- [Release 0.4.0 beside Qdrant and Redis](starting-point-peers.md)
+- [Ten times the size, and what one machine cannot show](ten-times-the-size.md)
+- [Dividing shared resources among tenants](tenant-fairness.md)
+- [Short tokens that do not depend on the member list](token-dependencies.md)
+- [Requests that wait for a token](token-waiters.md)
+- [The peak on twelve machines](twelve-machines.md)
+- [Vector codes and their bound](vector-codes.md)
+- [One clock orders all writes](version-clock.md)
