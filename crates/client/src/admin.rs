@@ -11,7 +11,8 @@ use recallstore_api::{
 use recallstore_model::{Origin, Sequence};
 use serde::de::DeserializeOwned;
 
-use crate::client::{Cluster, parse_body};
+use crate::client::{Cluster, RoutingHeaders, parse_body};
+use crate::endpoint::Endpoint;
 use crate::members::MEMBERS_PATH;
 use crate::request::Request;
 use crate::{Error, Failure};
@@ -21,16 +22,16 @@ const CLUSTER_AUDIT_PATH: &str = "/v1/cluster/audit";
 #[derive(Clone)]
 pub struct ReplicaClient {
     cluster: Arc<Cluster>,
-    endpoint_index: usize,
+    endpoint: Arc<Endpoint>,
 }
 
 impl ReplicaClient {
-    pub(crate) fn new(cluster: Arc<Cluster>, endpoint_index: usize) -> Self {
-        Self { cluster, endpoint_index }
+    pub(crate) fn new(cluster: Arc<Cluster>, endpoint: Arc<Endpoint>) -> Self {
+        Self { cluster, endpoint }
     }
 
     pub fn url(&self) -> &str {
-        &self.cluster.endpoints[self.endpoint_index].pool.url
+        &self.endpoint.pool.url
     }
 
     pub async fn get_status(&self) -> Result<StatusResponse, Error> {
@@ -57,12 +58,12 @@ impl ReplicaClient {
         self.send_with_timeout(request.with_body(options)?).await
     }
 
-    /// Returns the running or the latest audit that this replica coordinated.
-    /// Returns the reports that this replica collects from all members.
+    /// Returns the reports that this replica collects from all members of its shard.
     pub async fn get_cluster_overview(&self) -> Result<ClusterResponse, Error> {
         self.send_with_timeout(Request::new(Method::GET, "/v1/cluster".to_owned())?).await
     }
 
+    /// Returns the running or the latest audit that this replica coordinated.
     pub async fn get_cluster_audit(&self) -> Result<ClusterAuditResponse, Error> {
         self.send_with_timeout(Request::new(Method::GET, CLUSTER_AUDIT_PATH.to_owned())?).await
     }
@@ -134,8 +135,10 @@ impl ReplicaClient {
     async fn fetch_body(&self, request: Request) -> Result<Bytes, Failure> {
         // Audits and backup pages are long, and no administrative request affects the routing.
         let request = request.mark_long_if(true);
-        let endpoint = &self.cluster.endpoints[self.endpoint_index];
-        let connection = endpoint.acquire_connection(request.class).await?;
-        self.cluster.send_attempt(self.endpoint_index, connection, &request, None, false).await
+        let connection = self.endpoint.acquire_connection(request.class).await?;
+        let routing = RoutingHeaders::default();
+        let attempt =
+            self.cluster.send_attempt(&self.endpoint, connection, &request, None, routing);
+        attempt.await.map_err(|failed| failed.failure)
     }
 }

@@ -1,28 +1,28 @@
 //! The state that all sessions share: connections, replica health and the server's time.
 
 use std::fmt;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{HeaderValue, StatusCode};
+use http::{HeaderName, HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use recallstore_api::{ErrorResponse, StatusResponse, headers};
-use recallstore_model::{ErrorCode, StoreError, Timestamp};
+use recallstore_model::{ErrorCode, ShardId, StoreError, Timestamp};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::attempts::Attempt;
 use crate::body::{FromBody, OpenBody};
 use crate::budget::AttemptBudgets;
+use crate::call::dispatch_request;
 use crate::clock::TimeEstimate;
-use crate::connection::{Authorities, Connection, ConnectionPool};
-use crate::dispatch::dispatch_request;
-use crate::endpoint::{Endpoint, parse_integer_header};
+use crate::connection::Connection;
+use crate::endpoint::{Endpoint, EndpointFactory, FailedAttempt, parse_integer_header};
+use crate::replica_set::ReplicaSet;
 use crate::request::Request;
-use crate::routing::{FailoverOrder, compute_failover_order};
+use crate::shard_router::ShardRouter;
 use crate::unresolved::UnresolvedWrites;
 use crate::{Error, Failure, ReplicaClient, Session, SessionToken};
 
@@ -51,6 +51,10 @@ pub struct ClientOptions {
     /// Whether requests share HTTP/2 connections where the server supports that. Otherwise each
     /// request in flight needs an HTTP/1.1 connection.
     pub is_http2_enabled: bool,
+    /// The name of the nearest region. With it, the client loads the shard map and sends each
+    /// request straight to a member of its shard, so it must be able to reach the members' URLs.
+    /// Without it, the configured replicas forward requests to the other shards.
+    pub region: Option<String>,
 }
 
 impl Default for ClientOptions {
@@ -65,6 +69,7 @@ impl Default for ClientOptions {
             overload_retry_count: 500,
             avoidance_period: Duration::from_millis(200),
             is_http2_enabled: true,
+            region: None,
         }
     }
 }
@@ -73,7 +78,7 @@ impl Default for ClientOptions {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) cluster: Arc<Cluster>,
-    preferred_index: Option<usize>,
+    pub(crate) preferred_index: Option<usize>,
 }
 
 impl Client {
@@ -101,27 +106,21 @@ impl Client {
                  but one is {longest:?}"
             )));
         }
-        let tls = (options.ca_certificates_pem.as_deref())
-            .map(|pem| Authorities::new(pem, options.ca_certificate_file.clone()))
-            .transpose()?;
-        let (mut endpoints, mut region_ranges) = (Vec::new(), Vec::new());
+        let factory = EndpointFactory::new(&options)?;
+        let mut endpoints_by_region = Vec::new();
         for urls in regions {
-            let start = endpoints.len();
-            for url in urls {
-                let pool = ConnectionPool::new(url.as_ref(), tls.as_ref())?;
-                endpoints.push(Arc::new(Endpoint::new(pool, &options)));
-            }
-            region_ranges.push(start..endpoints.len());
+            let endpoints = urls.into_iter().map(|url| factory.create_endpoint(url.as_ref()));
+            endpoints_by_region.push(endpoints.collect::<Result<_, _>>()?);
         }
-        if endpoints.is_empty() {
-            return Err(reject_argument("the list of URLs is empty"));
-        }
+        let configured = ReplicaSet::new(None, endpoints_by_region).map(Arc::new);
+        let configured = configured.ok_or_else(|| reject_argument("the list of URLs is empty"))?;
         let mut authorization = HeaderValue::try_from(format!("Bearer {api_key}"))
             .map_err(|_| reject_argument("the API key has a control character"))?;
         authorization.set_sensitive(true);
         let cluster = Cluster {
-            endpoints,
-            region_ranges,
+            router: (options.region.clone())
+                .map(|region| ShardRouter::new(region, Arc::clone(&configured), factory)),
+            configured,
             authorization,
             budgets: AttemptBudgets::new(&options, Instant::now()),
             options,
@@ -133,10 +132,10 @@ impl Client {
     }
 
     /// Returns a client with the same pool that tries the URL at `index` first, then the rest of
-    /// its region, and then the URLs after those, wrapping around.
+    /// its region, and then the URLs after those, wrapping around. With [`ClientOptions::region`],
+    /// `index` counts the members of the request's shard, starting with those of that region.
     pub fn with_preferred_replica(&self, index: usize) -> Self {
-        let preferred_index = Some(index % self.cluster.endpoints.len());
-        Self { cluster: Arc::clone(&self.cluster), preferred_index }
+        Self { cluster: Arc::clone(&self.cluster), preferred_index: Some(index) }
     }
 
     pub fn create_session(&self) -> Session {
@@ -156,45 +155,44 @@ impl Client {
 
     /// Returns a handle for each URL, in the order given to [`Self::new`].
     pub fn list_replicas(&self) -> Vec<ReplicaClient> {
-        let indexes = 0..self.cluster.endpoints.len();
-        indexes.map(|index| ReplicaClient::new(Arc::clone(&self.cluster), index)).collect()
-    }
-
-    pub(crate) fn compute_failover_order(&self, assistant_hash: usize) -> FailoverOrder {
-        compute_failover_order(&self.cluster.region_ranges, self.preferred_index, assistant_hash)
+        let endpoints = self.cluster.configured.endpoints.iter().cloned();
+        endpoints.map(|endpoint| ReplicaClient::new(Arc::clone(&self.cluster), endpoint)).collect()
     }
 }
 
 impl fmt::Debug for Client {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let urls = self
-            .compute_failover_order(0)
-            .into_iter()
-            .map(|index| &self.cluster.endpoints[index].pool.url);
-        formatter.debug_tuple("Client").field(&urls.collect::<Vec<_>>()).finish()
+        let replicas = &self.cluster.configured;
+        let order = replicas.compute_failover_order(self.preferred_index, 0);
+        let urls = Vec::from_iter(order.into_iter().map(|i| &replicas.endpoints[i].pool.url));
+        formatter.debug_tuple("Client").field(&urls).finish()
     }
 }
 
+/// What an attempt tells its replica about the choice of that replica.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct RoutingHeaders {
+    /// The client prefers another replica, which is slow or overloaded.
+    pub is_displaced: bool,
+    /// The client takes the replica for a member of this shard, and forbids it to forward.
+    pub direct_shard_id: Option<ShardId>,
+}
+
 pub(crate) struct Cluster {
-    pub endpoints: Vec<Arc<Endpoint>>,
+    /// The URLs that the client was created with.
+    pub configured: Arc<ReplicaSet>,
+    /// Present if the client routes directly.
+    pub router: Option<ShardRouter>,
     pub options: ClientOptions,
     pub budgets: AttemptBudgets,
     /// Held while the server's time is fetched, so that concurrent writes share one request.
     pub time_fetch_lock: tokio::sync::Mutex<()>,
     pub unresolved_writes: Mutex<UnresolvedWrites>,
-    /// The indexes in `endpoints` of each region.
-    region_ranges: Vec<Range<usize>>,
     authorization: HeaderValue,
     time_estimate: Mutex<Option<TimeEstimate>>,
 }
 
 impl Cluster {
-    /// Returns the indexes of all endpoints in the region of `endpoint_index`.
-    pub fn find_region(&self, endpoint_index: usize) -> Range<usize> {
-        let region = self.region_ranges.iter().find(|range| range.contains(&endpoint_index));
-        region.expect("every endpoint has a region").clone()
-    }
-
     pub fn estimate_server_time(&self) -> Timestamp {
         let estimate = self.time_estimate.lock().expect("refresh_server_time has succeeded");
         estimate.estimate_time(Instant::now())
@@ -214,16 +212,21 @@ impl Cluster {
     /// Performs one HTTP exchange and returns the body of a successful response.
     pub async fn send_attempt<B: FromBody>(
         &self,
-        endpoint_index: usize,
+        endpoint: &Arc<Endpoint>,
         connection: Connection,
         request: &Request,
         attempt: Option<Attempt>,
-        is_displaced: bool,
-    ) -> Result<B, Failure> {
-        let endpoint = &self.endpoints[endpoint_index];
+        routing: RoutingHeaders,
+    ) -> Result<B, FailedAttempt> {
         let mut http_request = request.to_http_request(&self.authorization, attempt);
-        if is_displaced {
-            http_request.headers_mut().insert(headers::DISPLACED, HeaderValue::from_static("true"));
+        let is_direct = routing.direct_shard_id.is_some();
+        for (name, is_set) in [
+            (const { HeaderName::from_static(headers::DISPLACED) }, routing.is_displaced),
+            (const { HeaderName::from_static(headers::DIRECT) }, is_direct),
+        ] {
+            if is_set {
+                http_request.headers_mut().insert(name, HeaderValue::from_static("true"));
+            }
         }
         let sent_at = Instant::now();
         let response = endpoint.send_request(connection, request.class, http_request).await?;
@@ -236,21 +239,27 @@ impl Cluster {
             && matches!(head.status, StatusCode::OK | StatusCode::FORBIDDEN)
         {
             let message = format!("{} is starting, and reports no time yet", endpoint.pool.url);
-            return Err(Failure::Response(StoreError::new(ErrorCode::CatchingUp, message).into()));
+            let error = StoreError::new(ErrorCode::CatchingUp, message);
+            return Err(Failure::Response(error.into()).into());
         }
         // A retry of a rate-limited request for the time would use up the write's allowance.
         let is_time_sample = request.requires_time
             && head.status == StatusCode::TOO_MANY_REQUESTS
             && head.headers.contains_key(headers::TIME);
         if head.status.is_success() || is_time_sample {
-            return B::from_body(self, OpenBody { endpoint_index, frames }).await;
+            return Ok(B::from_body(OpenBody { endpoint: Arc::clone(endpoint), frames }).await?);
         }
         let body = endpoint.pool.read_body(frames).await?;
-        let ErrorResponse { error, read, .. } = parse_body(head.status, &body)?;
+        let ErrorResponse { error, read, shards } = parse_body(head.status, &body)?;
         if let Some((session_token, read)) = request.session_token.as_ref().zip(read) {
-            session_token.merge_response(request.token.as_ref(), &read.token);
+            session_token.merge_response(request.token.get_selected().as_ref(), &read.token);
         }
-        Err(Failure::Response(error))
+        if let Some((router, shard_id)) = self.router.as_ref().zip(routing.direct_shard_id)
+            && error.code == ErrorCode::WrongShard
+        {
+            router.apply_redirect(shard_id, &shards);
+        }
+        Err(FailedAttempt::from_response(&head.headers, error))
     }
 }
 

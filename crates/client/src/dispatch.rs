@@ -2,136 +2,100 @@
 //! These choices affect only latency and load; [`crate::attempts`] makes any of them safe.
 
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use bytes::Bytes;
 use recallstore_model::{ErrorCode, StoreError};
 use smallvec::SmallVec;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 use crate::body::FromBody;
 use crate::budget::AttemptReason;
-use crate::client::Cluster;
-use crate::endpoint::Endpoint;
+use crate::client::{Cluster, RoutingHeaders};
+use crate::endpoint::{Endpoint, FailedAttempt};
 use crate::health::{ATTEMPT_TIMEOUT, HedgeDecision};
+use crate::replica_set::ReplicaSet;
 use crate::request::Request;
 use crate::routing::FailoverOrder;
-use crate::token::decode_timestamp;
-use crate::{Client, Error, Failure};
+use crate::{Client, Failure};
 
 /// How often a request that has no budget for a hedge checks its replica again.
 const HEDGE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
-/// Runs `request` to its end and returns the body of its first successful response.
-pub(crate) async fn dispatch_request<B: FromBody>(
+/// Sends attempts of `request` to `replicas`, and returns the body of the first successful response.
+/// It also ends at a refusal that the caller can correct: `token_part_required`, or `wrong_shard`
+/// from a supposed member. Attempts that are pending then stay in doubt.
+pub(crate) async fn dispatch_to_replicas<B: FromBody>(
     client: &Client,
+    replicas: &ReplicaSet,
     request: &Request,
-) -> Result<B, Error> {
-    dispatch_in_call(client, request, Instant::now()).await
-}
-
-/// Like [`dispatch_request`], within the timeout of a call that began at `started_at`.
-pub(crate) async fn dispatch_in_call<B: FromBody>(
-    client: &Client,
-    request: &Request,
-    started_at: Instant,
-) -> Result<B, Error> {
-    let (cluster, requires_new_sample) = (&client.cluster, request.requires_new_time_sample);
-    cluster.budgets.record_request(Instant::now());
-    if request.attempts.is_some() && cluster.needs_server_time(started_at, requires_new_sample) {
-        Box::pin(refresh_server_time(client, started_at, requires_new_sample)).await?;
-    }
-    if let Some(attempts) = &request.attempts {
-        attempts.lock().min_timestamp = cluster.compute_min_timestamp(started_at);
-    }
-    let result =
-        Dispatch::new(client, request).run_until(started_at + cluster.options.timeout).await;
-    // The caller is told once, as after a new token key, and a new session begins.
-    if let (Err(error), Some(session_token)) = (&result, &request.session_token)
-        && error.refusal_code() == Some(ErrorCode::InvalidToken)
-    {
-        session_token.discard_parts(request.token.as_ref());
-    }
-    result
-}
-
-pub(crate) async fn refresh_server_time(
-    client: &Client,
-    started_at: Instant,
-    requires_new_sample: bool,
-) -> Result<(), Error> {
-    let cluster = &client.cluster;
-    let deadline = started_at + cluster.options.timeout;
-    let needs_server_time = || cluster.needs_server_time(started_at, requires_new_sample);
-    let _guard = timeout_at(deadline, cluster.time_fetch_lock.lock())
-        .await
-        .map_err(|_| Error::Unavailable(Failure::Timeout(cluster.options.timeout)))?;
-    if !needs_server_time() {
-        return Ok(());
-    }
-    let result = Dispatch::<Bytes>::new(client, &Request::for_time()).run_until(deadline).await;
-    // A refusal carries the time too, so a key that may not read the status can still write.
-    if needs_server_time() { result.map(drop) } else { Ok(()) }
+    deadline: Instant,
+) -> Result<B, Failure> {
+    Dispatch::new(client, replicas, request).run_until(deadline).await
 }
 
 /// Sends one attempt within the endpoint's concurrency limit, and records its result there.
 async fn run_attempt<B: FromBody>(
     cluster: &Cluster,
-    endpoint_index: usize,
+    endpoint: &Arc<Endpoint>,
     request: &Request,
-    is_displaced: bool,
+    routing: RoutingHeaders,
 ) -> Result<B, Failure> {
-    let (endpoint, class) = (&cluster.endpoints[endpoint_index], request.class);
-    let permit =
-        endpoint.get_concurrency_limit(class).try_acquire(is_displaced).ok_or_else(|| {
+    let class = request.class;
+    let permit = endpoint
+        .get_concurrency_limit(class)
+        .try_acquire(routing.is_displaced)
+        .ok_or_else(|| {
             let message =
                 format!("{} is overloaded, so the request was not sent", endpoint.pool.url);
             Failure::Response(StoreError::new(ErrorCode::Overloaded, message).into())
         })?;
     endpoint.lock_health(class).record_attempt(Instant::now());
-    let result = connect_and_send(cluster, endpoint_index, request, is_displaced).await;
-    match &result {
-        Ok(_) => {
+    match connect_and_send(cluster, endpoint, request, routing).await {
+        Ok(body) => {
             endpoint.lock_health(class).record_answer();
             permit.record_answer();
+            Ok(body)
         }
-        Err(failure) => {
-            endpoint.record_failure(class, failure, Instant::now());
-            if failure.error_code() == Some(ErrorCode::Overloaded) {
+        Err(failed) => {
+            endpoint.record_failure(class, &failed, Instant::now());
+            // One overloaded shard must not limit the requests that the endpoint forwards to others.
+            if failed.failure.error_code() == Some(ErrorCode::Overloaded) && !failed.is_forwarded {
                 permit.record_refusal();
             }
+            Err(failed.failure)
         }
     }
-    result
 }
 
 async fn connect_and_send<B: FromBody>(
     cluster: &Cluster,
-    endpoint_index: usize,
+    endpoint: &Arc<Endpoint>,
     request: &Request,
-    is_displaced: bool,
-) -> Result<B, Failure> {
-    let (endpoint, mut can_reconnect) = (&cluster.endpoints[endpoint_index], true);
+    routing: RoutingHeaders,
+) -> Result<B, FailedAttempt> {
+    let mut can_reconnect = true;
     loop {
         // Connecting comes first: it must not put a write in doubt or outdate its timestamp.
         let connection = endpoint.acquire_connection(request.class).await?;
         let attempt = request.attempts.as_ref().map(|attempts| {
-            let token_timestamp = decode_timestamp(request.token.as_ref());
+            let token_timestamp = request.token.get_timestamp();
             attempts.lock().start_attempt(cluster.estimate_server_time(), token_timestamp)
         });
         let sent_at = Instant::now();
-        let result =
-            cluster.send_attempt(endpoint_index, connection, request, attempt, is_displaced).await;
-        match (&result, &request.attempts) {
-            (Ok(_), _) => endpoint.lock_health(request.class).record_latency(sent_at.elapsed()),
-            (Err(failure), Some(attempts)) => attempts.lock().record_failure(failure),
-            (Err(_), None) => {}
+        let result = cluster.send_attempt(endpoint, connection, request, attempt, routing).await;
+        let Err(FailedAttempt { failure, .. }) = &result else {
+            endpoint.lock_health(request.class).record_latency(sent_at.elapsed());
+            return result;
+        };
+        if let Some(attempts) = &request.attempts {
+            attempts.lock().record_failure(failure);
         }
         // Proxies close a connection after a number of requests, which is no failure of the replica.
-        if !matches!(result, Err(Failure::Connect { .. })) || !std::mem::take(&mut can_reconnect) {
+        if !matches!(failure, Failure::Connect { .. }) || !std::mem::take(&mut can_reconnect) {
             return result;
         }
     }
@@ -143,6 +107,8 @@ enum Availability {
     Ready,
     /// The replica is warming its cache with other assistants.
     Warming,
+    /// The replica belongs to another shard, and would forward the request to the same members.
+    Forwarding,
     Avoided,
 }
 
@@ -154,6 +120,7 @@ struct PendingAttempt<'a, B> {
 
 struct Dispatch<'a, B> {
     client: &'a Client,
+    replicas: &'a ReplicaSet,
     request: &'a Request,
     failover_order: FailoverOrder,
     /// Oldest first, and at most one for each endpoint.
@@ -180,11 +147,13 @@ struct Dispatch<'a, B> {
 }
 
 impl<'a, B: FromBody> Dispatch<'a, B> {
-    fn new(client: &'a Client, request: &'a Request) -> Self {
+    fn new(client: &'a Client, replicas: &'a ReplicaSet, request: &'a Request) -> Self {
         Self {
             client,
+            replicas,
             request,
-            failover_order: client.compute_failover_order(request.assistant_hash),
+            failover_order: replicas
+                .compute_failover_order(client.preferred_index, request.assistant_hash),
             pending: SmallVec::new(),
             failed_indexes: Vec::new(),
             has_met_overload: false,
@@ -200,7 +169,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         }
     }
 
-    async fn run_until(&mut self, deadline: Instant) -> Result<B, Error> {
+    async fn run_until(&mut self, deadline: Instant) -> Result<B, Failure> {
         self.handle_timer(Instant::now());
         let mut timer = pin!(sleep_until(deadline));
         while !self.pending.is_empty() || self.next_attempt_at.is_some() {
@@ -215,13 +184,25 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             let now = Instant::now();
             match completion {
                 Some((_, Ok(body))) => return Ok(body),
+                Some((attempt, Err(failure))) if self.is_correctable(&attempt, &failure) => {
+                    return Err(failure);
+                }
                 Some((attempt, Err(failure))) => self.handle_failure(&attempt, failure, now),
                 None if now >= deadline => break,
                 None => self.handle_timer(now),
             }
         }
         let timeout = Failure::Timeout(self.client.cluster.options.timeout);
-        Err(self.request.build_error(self.failure.take().unwrap_or(timeout)))
+        Err(self.failure.take().unwrap_or(timeout))
+    }
+
+    fn is_correctable(&self, attempt: &PendingAttempt<'_, B>, failure: &Failure) -> bool {
+        match failure.error_code() {
+            Some(ErrorCode::WrongShard) => {
+                self.replicas.get_member_shard_id(attempt.endpoint_index).is_some()
+            }
+            code => code == Some(ErrorCode::TokenPartRequired),
+        }
     }
 
     fn poll_pending(
@@ -236,8 +217,8 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         Poll::Pending
     }
 
-    fn get_endpoint(&self, index: usize) -> &'a Endpoint {
-        &self.client.cluster.endpoints[index]
+    fn get_endpoint(&self, index: usize) -> &'a Arc<Endpoint> {
+        &self.replicas.endpoints[index]
     }
 
     fn iter_candidates(&self) -> impl Iterator<Item = usize> {
@@ -251,6 +232,8 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         let (endpoint, is_preferred) = (self.get_endpoint(index), index == self.failover_order[0]);
         if !endpoint.lock_health(self.request.class).is_available(now) {
             Availability::Avoided
+        } else if self.replicas.is_forwarder(index) {
+            Availability::Forwarding
         } else if endpoint.accepts_assistant(self.request.assistant_hash, is_preferred, now) {
             Availability::Ready
         } else {
@@ -274,9 +257,10 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
                 selected = Some((index, availability));
             }
         }
-        // After a refusal, waiting for a replica that is probably down would only delay the caller.
+        // After a refusal, a forwarder would get the same one, and waiting for a replica that is
+        // probably down would only delay the caller.
         let is_refused = self.has_met_overload || self.is_last_round;
-        selected.filter(|(_, availability)| *availability != Availability::Avoided || !is_refused)
+        selected.filter(|(_, availability)| *availability < Availability::Forwarding || !is_refused)
     }
 
     /// Starts the next attempt, or decides when to consider it again.
@@ -305,8 +289,10 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
         is_displaced: bool,
         now: Instant,
     ) -> Instant {
-        let attempt = run_attempt(&self.client.cluster, endpoint_index, self.request, is_displaced);
-        let future = Box::pin(attempt);
+        let direct_shard_id = self.replicas.get_member_shard_id(endpoint_index);
+        let routing = RoutingHeaders { is_displaced, direct_shard_id };
+        let endpoint = self.get_endpoint(endpoint_index);
+        let future = Box::pin(run_attempt(&self.client.cluster, endpoint, self.request, routing));
         self.pending.push(PendingAttempt { endpoint_index, started_at: now, future });
         self.is_retry_due = false;
         if self.hedge_count == 0 {
@@ -428,7 +414,7 @@ impl<'a, B: FromBody> Dispatch<'a, B> {
             Some(ErrorCode::BehindToken)
                 if !cluster.budgets.try_withdraw_attempt(AttemptReason::TokenRetry) =>
             {
-                self.failed_indexes.extend(cluster.find_region(endpoint_index));
+                self.failed_indexes.extend(self.replicas.find_region(endpoint_index));
                 self.is_last_round = !self.request.is_in_doubt();
             }
             _ => {}

@@ -7,17 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::{HeaderMap, Response};
 use parking_lot::{Mutex, MutexGuard};
-use recallstore_api::{ErrorResponse, headers};
+use recallstore_api::{ErrorDetail, ErrorResponse, headers};
 use recallstore_model::ErrorCode;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 
 use crate::client::parse_body;
 use crate::concurrency::ConcurrencyLimit;
-use crate::connection::{Connection, ConnectionPool, ResponseBody};
+use crate::connection::{Authorities, Connection, ConnectionPool, ResponseBody};
 use crate::health::{ATTEMPT_TIMEOUT, Health, RequestClass};
 use crate::routing::compute_percentile;
-use crate::{ClientOptions, Failure};
+use crate::{ClientOptions, Error, Failure};
 
 /// A `Recall-Warmup` header applies for this long, because a client whose assistants are all outside
 /// its share gets no newer one.
@@ -36,17 +36,52 @@ pub(crate) struct Endpoint {
     warmup_sample: Mutex<Option<(u64, Instant)>>,
 }
 
-impl Endpoint {
-    pub fn new(pool: ConnectionPool, options: &ClientOptions) -> Self {
-        Self {
-            pool: pool.into(),
-            is_http2_enabled: options.is_http2_enabled,
-            concurrency_limits: Default::default(),
-            health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, options))),
-            warmup_sample: Mutex::default(),
-        }
+/// The client's settings that each endpoint needs.
+pub(crate) struct EndpointFactory {
+    options: ClientOptions,
+    authorities: Option<Authorities>,
+}
+
+impl EndpointFactory {
+    pub fn new(options: &ClientOptions) -> Result<Self, Error> {
+        let authorities = (options.ca_certificates_pem.as_deref())
+            .map(|pem| Authorities::new(pem, options.ca_certificate_file.clone()))
+            .transpose()?;
+        Ok(Self { options: options.clone(), authorities })
     }
 
+    pub fn create_endpoint(&self, url: &str) -> Result<Arc<Endpoint>, Error> {
+        Ok(Arc::new(Endpoint {
+            pool: ConnectionPool::new(url, self.authorities.as_ref())?.into(),
+            is_http2_enabled: self.options.is_http2_enabled,
+            concurrency_limits: Default::default(),
+            health: RequestClass::ALL.map(|class| Mutex::new(Health::new(class, &self.options))),
+            warmup_sample: Mutex::default(),
+        }))
+    }
+}
+
+/// The failure of one attempt.
+pub(crate) struct FailedAttempt {
+    pub failure: Failure,
+    /// Whether it is a response that concerns another shard than that of the endpoint.
+    pub is_forwarded: bool,
+}
+
+impl FailedAttempt {
+    pub fn from_response(response_headers: &HeaderMap, error: ErrorDetail) -> Self {
+        let is_forwarded = response_headers.contains_key(headers::FORWARDED);
+        Self { failure: Failure::Response(error), is_forwarded }
+    }
+}
+
+impl From<Failure> for FailedAttempt {
+    fn from(failure: Failure) -> Self {
+        Self { failure, is_forwarded: false }
+    }
+}
+
+impl Endpoint {
     pub fn lock_health(&self, class: RequestClass) -> MutexGuard<'_, Health> {
         self.health[class as usize].lock()
     }
@@ -89,10 +124,12 @@ impl Endpoint {
         result.inspect(|response| self.record_warmup(response.headers()))
     }
 
-    /// Records what `failure` says about the replica.
-    pub fn record_failure(&self, class: RequestClass, failure: &Failure, now: Instant) {
-        match failure.error_code() {
-            Some(code) if is_replica_failure(code) => self.lock_health(class).record_failure(now),
+    /// Records what `failed` says about the replica. A forwarded refusal shows that it works.
+    pub fn record_failure(&self, class: RequestClass, failed: &FailedAttempt, now: Instant) {
+        match failed.failure.error_code() {
+            Some(code) if is_replica_failure(code) && !failed.is_forwarded => {
+                self.lock_health(class).record_failure(now);
+            }
             Some(_) => self.lock_health(class).record_answer(),
             None => self.health.iter().for_each(|health| health.lock().record_failure(now)),
         }
@@ -111,12 +148,13 @@ impl Endpoint {
             if head.status.is_success() {
                 return Ok(());
             }
-            Err(Failure::Response(parse_body::<ErrorResponse>(head.status, &body)?.error))
+            let error = parse_body::<ErrorResponse>(head.status, &body)?.error;
+            Err(FailedAttempt::from_response(&head.headers, error))
         };
         match timeout(ATTEMPT_TIMEOUT, receive_response).await {
             // Writes need no warm cache, so they leave a replica whose receipts are all late.
             Ok(Ok(())) if class == RequestClass::Read => self.lock_health(class).record_answer(),
-            Ok(Err(failure)) => self.record_failure(class, &failure, Instant::now()),
+            Ok(Err(failed)) => self.record_failure(class, &failed, Instant::now()),
             _ => {}
         }
     }
@@ -129,6 +167,7 @@ fn is_replica_failure(code: ErrorCode) -> bool {
         ErrorCode::RateLimited
         | ErrorCode::BehindToken
         | ErrorCode::InvalidTimestamp
+        | ErrorCode::WrongShard
         | ErrorCode::Repairing => false,
         // The replica still serves most requests, and all of them would overload the next one.
         ErrorCode::Overloaded => false,

@@ -1,6 +1,5 @@
 //! Reads the streamed response of `POST /v1/export`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -9,7 +8,7 @@ use recallstore_api::{ExportHeader, ExportRequest, Memory};
 use tokio::time::{Instant, timeout};
 
 use crate::body::OpenBody;
-use crate::client::{Cluster, parse_body};
+use crate::client::parse_body;
 use crate::health::RequestClass;
 use crate::request::Request;
 use crate::{Error, Failure, Session};
@@ -28,12 +27,17 @@ impl Session {
     /// Starts reading a page of whole assistants. Its `header.next_cursor` selects the next page.
     pub async fn export_memories(&self, export: &ExportRequest) -> Result<ExportPage, Error> {
         let request = Request::new(Method::POST, "/v1/export".to_owned())?.with_body(export)?;
-        let mut request = request.mark_long_if(true);
+        let ExportRequest { assistants, assistant_prefix, token, .. } = export;
+        let mut request = (request.mark_long_if(true)).with_scan_fields(
+            assistants.as_ref(),
+            assistant_prefix.as_deref(),
+            token.as_deref(),
+        );
         let body = self.dispatch_with_token(&mut request).await?;
-        let cluster = self.client().cluster.clone();
-        let mut reader = LineReader { cluster, body, buffer: BytesMut::new() };
-        let header: ExportHeader = reader.parse_line().await?;
-        self.token().merge_response(request.token.as_ref(), &header.read.token);
+        let idle_timeout = self.client().cluster.options.timeout.min(STREAM_IDLE_TIMEOUT);
+        let mut reader = LineReader { idle_timeout, body, buffer: BytesMut::new() };
+        let mut header: ExportHeader = reader.parse_line().await?;
+        self.merge_response(&request, &mut header);
         Ok(ExportPage { remaining_count: header.memory_count, header, reader })
     }
 }
@@ -53,7 +57,7 @@ impl ExportPage {
 }
 
 struct LineReader {
-    cluster: Arc<Cluster>,
+    idle_timeout: Duration,
     body: OpenBody,
     buffer: BytesMut,
 }
@@ -63,16 +67,14 @@ impl LineReader {
     async fn parse_line<T: serde::de::DeserializeOwned>(&mut self) -> Result<T, Error> {
         let result = self.read_line().await.and_then(|line| parse_body(StatusCode::OK, &line));
         result.map_err(|failure| {
-            let endpoint = &self.cluster.endpoints[self.body.endpoint_index];
-            endpoint.lock_health(RequestClass::Long).record_failure(Instant::now());
+            self.body.endpoint.lock_health(RequestClass::Long).record_failure(Instant::now());
             Error::Unavailable(failure)
         })
     }
 
     async fn read_line(&mut self) -> Result<BytesMut, Failure> {
-        let OpenBody { endpoint_index, frames } = &mut self.body;
-        let pool = &self.cluster.endpoints[*endpoint_index].pool;
-        let limit = self.cluster.options.timeout.min(STREAM_IDLE_TIMEOUT);
+        let (pool, frames, limit) =
+            (&self.body.endpoint.pool, &mut self.body.frames, self.idle_timeout);
         let mut start = 0;
         loop {
             if let Some(offset) = self.buffer[start..].iter().position(|byte| *byte == b'\n') {

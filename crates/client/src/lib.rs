@@ -4,6 +4,7 @@ mod admin;
 mod attempts;
 mod body;
 mod budget;
+mod call;
 mod client;
 mod clock;
 mod concurrency;
@@ -16,9 +17,12 @@ mod health;
 mod keys;
 mod losses;
 mod members;
+mod replica_set;
 mod request;
 mod routing;
 mod session;
+mod shard_router;
+mod shards;
 mod target;
 mod token;
 mod unresolved;
@@ -29,7 +33,7 @@ pub use error::{Error, Failure, UnknownOutcome};
 pub use export::ExportPage;
 pub use recallstore_api as api;
 pub use recallstore_model::{
-    DateTime, EntityTag, ErrorCode, KeyId, Origin, ReplicaName, Role, Sequence,
+    DateTime, EntityTag, ErrorCode, KeyId, Origin, ReplicaName, Role, Sequence, ShardId,
 };
 pub use request::{Durability, Precondition, WriteOptions};
 pub use session::Session;

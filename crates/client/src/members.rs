@@ -6,8 +6,8 @@ use recallstore_api::{Member, MemberReceipt, MembersResponse, RemovalMode, Remov
 use recallstore_model::ReplicaName;
 use serde::de::DeserializeOwned;
 
+use crate::call::dispatch_request;
 use crate::client::parse_body;
-use crate::dispatch::dispatch_request;
 use crate::request::Request;
 use crate::{Client, Error, WriteOptions};
 

@@ -3,17 +3,21 @@
 use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri, header};
 use parking_lot::Mutex;
-use recallstore_api::headers;
+use recallstore_api::{AssistantSelection, headers};
 use recallstore_model::limits::{MAX_BODY_BYTES, check_range};
 use recallstore_model::{EntityTag, Timestamp};
 use serde::Serialize;
 
 use crate::attempts::{Attempt, WriteAttempts};
 use crate::health::RequestClass;
+use crate::shard_router::RoutingKey;
+use crate::token::{RequestToken, append_token_field, append_token_headers};
 use crate::unresolved::WriteSet;
 use crate::{Error, Failure};
 
 const LONG_REQUEST_BODY_BYTES: usize = 64 << 10;
+/// A longer token goes into the body if the route allows that. All headers may have 32 KiB.
+const MAX_TOKEN_HEADER_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Durability {
@@ -44,9 +48,12 @@ pub(crate) struct Request {
     uri: Uri,
     pub body: Bytes,
     pub class: RequestClass,
-    /// Selects the replica within a region. Zero unless the request is for one assistant.
+    pub routing_key: RoutingKey,
+    /// Selects the replica within a region.
     pub assistant_hash: usize,
-    pub token: Option<HeaderValue>,
+    pub token: RequestToken,
+    /// Whether the route accepts a `token` field, and `body` has none.
+    pub accepts_token_field: bool,
     /// Receives the token of a 404, which is a read of the memory's tombstone.
     pub session_token: Option<crate::SessionToken>,
     /// `None` for a read.
@@ -71,8 +78,10 @@ impl Request {
             uri,
             body: Bytes::new(),
             class: RequestClass::Read,
+            routing_key: RoutingKey::None,
             assistant_hash: 0,
-            token: None,
+            token: RequestToken::default(),
+            accepts_token_field: false,
             session_token: None,
             attempts: None,
             requires_time: false,
@@ -89,6 +98,29 @@ impl Request {
 
     pub fn for_time() -> Self {
         Self { requires_time: true, ..Self::for_status() }
+    }
+
+    pub fn with_routing_key(self, routing_key: RoutingKey) -> Self {
+        Self { assistant_hash: routing_key.compute_hash(), routing_key, ..self }
+    }
+
+    /// For a search, list or export of several assistants. The arguments are its body's fields.
+    pub fn with_scan_fields(
+        self,
+        assistants: Option<&AssistantSelection>,
+        assistant_prefix: Option<&str>,
+        token: Option<&str>,
+    ) -> Self {
+        let routing_key = match (assistants, assistant_prefix) {
+            (None, Some(prefix)) => RoutingKey::Prefix(prefix.to_owned()),
+            (Some(AssistantSelection::Named(names)), None) if names.len() == 1 => {
+                RoutingKey::Assistant(names[0].clone())
+            }
+            _ => RoutingKey::None,
+        };
+        let has_selection = assistants.is_some() || assistant_prefix.is_some();
+        let accepts_token_field = has_selection && token.is_none();
+        Self { accepts_token_field, ..self.with_routing_key(routing_key) }
     }
 
     pub fn with_body(mut self, body: &impl Serialize) -> Result<Self, Error> {
@@ -126,7 +158,8 @@ impl Request {
             method: self.method.clone(),
             uri: self.uri.clone(),
             body: Bytes::copy_from_slice(&self.body),
-            token: self.token.clone(),
+            routing_key: self.routing_key.clone(),
+            token: self.token.to_repeat(),
             session_token: self.session_token.clone(),
             attempts: (self.attempts.as_ref()).map(|attempts| attempts.lock().to_repeat().into()),
             write_set: self.write_set.clone(),
@@ -206,17 +239,25 @@ impl Request {
             (header::AUTHORIZATION, Some(authorization.clone())),
             (header::CONTENT_TYPE, (!self.body.is_empty()).then_some(JSON)),
             (header::IF_MATCH, self.if_match.clone()),
-            (HeaderName::from_static(headers::TOKEN), self.token.clone()),
             (HeaderName::from_static(headers::IDEMPOTENCY_KEY), attempt.map(|attempt| attempt.key)),
             (HeaderName::from_static(headers::KEY_TIME), key_time.map(|time| time.0.into())),
             (HeaderName::from_static(headers::DURABILITY), self.durability.clone()),
             (HeaderName::from_static(headers::FIRST_ATTEMPT), is_first.then_some(TRUE)),
         ];
-        let mut header_map = HeaderMap::with_capacity(optional_headers.len() + 1);
+        let mut header_map = HeaderMap::with_capacity(optional_headers.len() + 3);
         header_map
             .extend(optional_headers.into_iter().filter_map(|(name, value)| Some((name, value?))));
 
-        let mut request = http::Request::new(self.body.clone());
+        let mut body = self.body.clone();
+        match self.token.get_selected() {
+            Some(token) if self.accepts_token_field && token.len() > MAX_TOKEN_HEADER_BYTES => {
+                body = append_token_field(&body, &token);
+            }
+            Some(token) => append_token_headers(&mut header_map, token),
+            None => {}
+        }
+
+        let mut request = http::Request::new(body);
         *request.method_mut() = self.method.clone();
         *request.uri_mut() = self.uri.clone();
         *request.headers_mut() = header_map;

@@ -15,12 +15,12 @@ use tokio::time::Instant;
 
 use crate::attempts::{LatestKeyTimestamp, advance_key_timestamp, generate_key};
 use crate::body::FromBody;
+use crate::call::{dispatch_in_call, dispatch_request, refresh_server_time};
 use crate::client::parse_body;
-use crate::dispatch::{dispatch_in_call, dispatch_request, refresh_server_time};
 use crate::request::Request;
-use crate::routing::hash_assistant;
+use crate::shard_router::RoutingKey;
 use crate::target::Target;
-use crate::token::decode_timestamp;
+use crate::token::RequestToken;
 use crate::unresolved::{OutcomeGuard, WriteSet};
 use crate::{Client, Error, Precondition, SessionToken, WriteOptions};
 
@@ -51,7 +51,7 @@ impl Session {
     pub async fn generate_idempotency_key(&self) -> Result<String, Error> {
         refresh_server_time(&self.client, Instant::now(), true).await?;
         let server_time = self.client.cluster.estimate_server_time();
-        let token_timestamp = decode_timestamp(self.token.to_header().as_ref());
+        let token_timestamp = self.token.take_snapshot().get_latest_timestamp();
         let timestamp = choose_request_timestamp(server_time, token_timestamp);
         Ok(generate_key(advance_key_timestamp(&self.key_timestamp, timestamp)))
     }
@@ -271,12 +271,32 @@ impl Session {
         self.send_request(request.with_body(search)?).await
     }
 
+    /// Like [`Self::search_memories`], but returns the response's JSON. A caller that only passes
+    /// the results on saves the allocations of parsing them. Its `token` may lack other shards.
+    pub async fn search_memories_as_json(
+        &self,
+        assistant: &str,
+        search: &SearchRequest,
+    ) -> Result<Bytes, Error> {
+        let mut request = build_assistant_request(assistant, "/search")?.with_body(search)?;
+        let body: Bytes = self.dispatch_with_token(&mut request).await?;
+        let TokenField { token } = parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)?;
+        self.token.merge_response(request.token.get_selected().as_ref(), &token);
+        Ok(body)
+    }
+
     /// Searches the assistants that `search.assistants` or `search.assistant_prefix` selects.
     pub async fn search_across_assistants(
         &self,
         search: &SearchRequest,
     ) -> Result<SearchResponse<'static>, Error> {
         let request = Request::new(Method::POST, "/v1/search".to_owned())?.with_body(search)?;
+        let SearchRequest { assistants, assistant_prefix, token, .. } = search;
+        let request = request.with_scan_fields(
+            assistants.as_ref(),
+            assistant_prefix.as_deref(),
+            token.as_deref(),
+        );
         let is_wide = !matches!(search.assistants, Some(AssistantSelection::Named(_)));
         self.send_request(request.mark_long_if(is_wide)).await
     }
@@ -297,6 +317,12 @@ impl Session {
         listing: &ListRequest,
     ) -> Result<ListResponse<'static>, Error> {
         let request = Request::new(Method::POST, "/v1/list".to_owned())?;
+        let ListRequest { assistants, assistant_prefix, token, .. } = listing;
+        let request = request.with_scan_fields(
+            assistants.as_ref(),
+            assistant_prefix.as_deref(),
+            token.as_deref(),
+        );
         self.send_request(request.with_body(listing)?.mark_long_if(true)).await
     }
 
@@ -309,7 +335,8 @@ impl Session {
         let target = Target::new("/v1/assistants")
             .with_parameter("prefix", prefix)
             .with_parameter("cursor", cursor.unwrap_or_default());
-        self.send_request(Request::new(Method::GET, target.into())?.mark_long_if(true)).await
+        let request = Request::new(Method::GET, target.into())?.mark_long_if(true);
+        self.send_request(request.with_routing_key(RoutingKey::Prefix(prefix.to_owned()))).await
     }
 
     /// Returns a page of the writes that lost to a concurrent one, of one assistant or of all.
@@ -348,11 +375,19 @@ impl Session {
         self.attach_session(&mut request);
         let mut guard = OutcomeGuard::new(&self.client.cluster.unresolved_writes, &request);
         let body: Bytes = dispatch_in_call(&self.client, &request, started_at).await?;
-        let response: T =
+        let mut response: T =
             parse_body(StatusCode::OK, &body).map_err(|failure| request.build_error(failure))?;
-        self.token.merge_response(request.token.as_ref(), response.token());
+        self.merge_response(&request, &mut response);
         guard.mark_acknowledged();
         Ok(response)
+    }
+
+    /// Advances the session's token, and gives `response` the parts of the other shards.
+    pub(crate) fn merge_response(&self, request: &Request, response: &mut impl SessionResponse) {
+        self.token.merge_response(request.token.get_selected().as_ref(), response.token());
+        if let Some(token) = request.token.complete_response(response.token()) {
+            response.set_token(token);
+        }
     }
 
     pub(crate) async fn dispatch_with_token<B: FromBody>(
@@ -364,7 +399,7 @@ impl Session {
     }
 
     fn attach_session(&self, request: &mut Request) {
-        request.token = self.token.to_header();
+        request.token = RequestToken::new(&self.token);
         request.session_token = Some(self.token.clone());
         if let Some(attempts) = &mut request.attempts {
             attempts.get_mut().session_timestamp = Some(self.key_timestamp.clone());
@@ -388,7 +423,7 @@ impl Session {
             let original_token = repeat.session_token.take();
             match dispatch_in_call::<Bytes>(&self.client, &repeat, started_at).await {
                 Ok(body) => {
-                    let WriteResponse { token } =
+                    let TokenField { token } =
                         parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)?;
                     // The updates of both sessions must wait for the write from now on.
                     for session_token in original_token.iter().chain([&self.token]) {
@@ -407,9 +442,9 @@ impl Session {
     }
 }
 
-/// The field that the responses of all writes share.
+/// The field that all responses of a session share.
 #[derive(serde::Deserialize)]
-struct WriteResponse {
+struct TokenField {
     token: String,
 }
 
@@ -431,9 +466,8 @@ fn build_memory_target(assistant: &str, id: &str) -> Result<Target, Error> {
 }
 
 fn build_request(method: Method, assistant: &str, target: Target) -> Result<Request, Error> {
-    let mut request = Request::new(method, target.into())?;
-    request.assistant_hash = hash_assistant(assistant);
-    Ok(request)
+    let routing_key = RoutingKey::Assistant(assistant.to_owned());
+    Ok(Request::new(method, target.into())?.with_routing_key(routing_key))
 }
 
 fn build_assistant_request(assistant: &str, suffix: &str) -> Result<Request, Error> {
@@ -446,13 +480,20 @@ fn build_memory_request(method: Method, assistant: &str, id: &str) -> Result<Req
 
 pub(crate) trait SessionResponse: DeserializeOwned {
     fn token(&self) -> &str;
+
+    fn set_token(&mut self, token: String);
 }
 
 macro_rules! implement_session_response {
-    ($($type:ty => $($field:ident).+,)+) => {
+    ($($type:ty => $($field:ident).+ $([$receipts:ident])?,)+) => {
         $(impl SessionResponse for $type {
             fn token(&self) -> &str {
                 &self.$($field).+
+            }
+
+            fn set_token(&mut self, token: String) {
+                $(self.$receipts.iter_mut().for_each(|receipt| receipt.set_token(token.clone()));)?
+                self.$($field).+ = token.into();
             }
         })+
     };
@@ -460,8 +501,8 @@ macro_rules! implement_session_response {
 
 implement_session_response! {
     Receipt<'static> => token,
-    BatchResponse<'static> => token,
-    SingleOperationResponse => token,
+    BatchResponse<'static> => token [receipts],
+    SingleOperationResponse => token [receipts],
     DeleteMatchingResponse => read.token,
     GetResponse<'static> => read.token,
     TraceResponse<'static> => read.token,
@@ -470,6 +511,7 @@ implement_session_response! {
     AssistantsResponse => read.token,
     ConflictsResponse => read.token,
     ImportResponse => token,
+    recallstore_api::ExportHeader => read.token,
     recallstore_api::CreateKeyResponse => receipt.token,
     recallstore_api::KeyReceipt => token,
     recallstore_api::KeysResponse => read.token,

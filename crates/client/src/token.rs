@@ -2,15 +2,21 @@
 
 use std::sync::Arc;
 
-use http::HeaderValue;
+use bytes::Bytes;
+use http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
-use recallstore_model::{Timestamp, TokenPart, TokenSet};
+use recallstore_api::headers;
+use recallstore_model::{ShardId, Timestamp, TokenPart, TokenSet};
 
 use crate::Error;
 
+/// A header line ends at the first comma after this many bytes. By default, nginx accepts four
+/// buffers of 8 KiB for the headers, and no line that exceeds one.
+const MAX_LINE_BYTES: usize = 2000;
+
 /// The causal state of one session. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct SessionToken(Arc<Mutex<TokenSet>>);
+pub struct SessionToken(Arc<Mutex<Arc<TokenSet>>>);
 
 impl SessionToken {
     /// Continues the session whose token is `text`, from [`Self::export`] or from any response.
@@ -25,35 +31,107 @@ impl SessionToken {
                 part.text
             )));
         }
-        Ok(Self(Arc::new(Mutex::new(TokenSet::parse(text)))))
+        Ok(Self(Arc::new(Mutex::new(TokenSet::parse(text).into()))))
     }
 
-    /// Returns the value for a `Recall-Token` header. It is empty for a new session.
+    /// Returns the whole token, with the parts of all shards. It is empty for a new session.
     pub fn export(&self) -> String {
         self.0.lock().to_string()
     }
 
-    pub(crate) fn to_header(&self) -> Option<HeaderValue> {
-        let text = Some(self.export()).filter(|text| !text.is_empty())?;
-        Some(text.try_into().expect("the set has only text that is_header_text accepts"))
+    /// Returns the current parts, which later responses do not change.
+    pub(crate) fn take_snapshot(&self) -> Arc<TokenSet> {
+        Arc::clone(&self.0.lock())
     }
 
     pub(crate) fn discard_parts(&self, refused: Option<&HeaderValue>) {
-        self.0.lock().discard_parts(as_text(refused));
+        Arc::make_mut(&mut self.0.lock()).discard_parts(as_text(refused));
     }
 
     /// Replaces the parts in `sent` by `received`, which includes them, and keeps all others.
     pub(crate) fn merge_response(&self, sent: Option<&HeaderValue>, received: &str) {
-        if is_header_text(received) {
-            self.0.lock().merge_response(as_text(sent), received);
+        if as_text(sent) != received && is_header_text(received) {
+            Arc::make_mut(&mut self.0.lock()).merge_response(as_text(sent), received);
         }
     }
 }
 
-/// Returns the newest timestamp that the session with the token `header` has written or read.
-pub(crate) fn decode_timestamp(header: Option<&HeaderValue>) -> Timestamp {
-    let parts = TokenPart::split_token(as_text(header));
-    parts.filter_map(TokenPart::decode_unverified_timestamp).max().unwrap_or_default()
+/// The token of one call.
+#[derive(Default)]
+pub(crate) struct RequestToken {
+    /// The session's token at the start of the call. All attempts of a write select their parts
+    /// from it, because a replica refuses a key whose timestamp a later token covers.
+    snapshot: Option<Arc<TokenSet>>,
+    /// The parts that the current attempts send.
+    selected: Mutex<Option<HeaderValue>>,
+}
+
+impl RequestToken {
+    pub fn new(session_token: &SessionToken) -> Self {
+        Self { snapshot: Some(session_token.take_snapshot()), selected: Mutex::default() }
+    }
+
+    /// Returns the same token for another call.
+    pub fn to_repeat(&self) -> Self {
+        Self { snapshot: self.snapshot.clone(), selected: Mutex::default() }
+    }
+
+    /// Returns the newest timestamp that the session had written or read.
+    pub fn get_timestamp(&self) -> Timestamp {
+        self.snapshot.as_deref().map(TokenSet::get_latest_timestamp).unwrap_or_default()
+    }
+
+    /// Selects the parts for the members of `shard_id`. Without one, any shard may answer, and it
+    /// selects the recent parts and those of `required_ids`.
+    pub fn select_parts(&self, shard_id: Option<ShardId>, required_ids: &[ShardId]) {
+        let text = self.snapshot.as_deref().map(|parts| match shard_id {
+            Some(shard_id) => parts.select_for_shard(shard_id),
+            None => parts.select_recent(required_ids),
+        });
+        *self.selected.lock() = text.filter(|text| !text.is_empty()).map(|text| {
+            text.try_into().expect("the set has only text that is_header_text accepts")
+        });
+    }
+
+    pub fn get_selected(&self) -> Option<HeaderValue> {
+        self.selected.lock().clone()
+    }
+
+    /// Returns the response's token `received` with the parts that the request did not send, or
+    /// `None` if there can be none. Callers may continue their session from any response's token.
+    pub fn complete_response(&self, received: &str) -> Option<String> {
+        let (snapshot, selected) = (self.snapshot.as_deref()?, self.get_selected());
+        let sent = as_text(selected.as_ref());
+        if snapshot.count_shards() <= 1 || !is_header_text(received) {
+            return None;
+        }
+        let mut parts = snapshot.clone();
+        parts.merge_response(sent, received);
+        Some(parts.to_string())
+    }
+}
+
+/// Adds `token` to `header_map`, as several lines if it is long.
+pub(crate) fn append_token_headers(header_map: &mut HeaderMap, token: HeaderValue) {
+    const NAME: HeaderName = HeaderName::from_static(headers::TOKEN);
+    if token.len() <= MAX_LINE_BYTES {
+        header_map.append(NAME, token);
+        return;
+    }
+    let mut rest = as_text(Some(&token));
+    while !rest.is_empty() {
+        let comma_offset = rest.get(MAX_LINE_BYTES..).and_then(|tail| tail.find(','));
+        let (line, tail) = rest.split_at(comma_offset.map_or(rest.len(), |i| MAX_LINE_BYTES + i));
+        header_map.append(NAME, line.try_into().expect("a part of a header value is one too"));
+        rest = tail.trim_start_matches(',');
+    }
+}
+
+/// Returns the JSON object `body`, which has at least one field, with `token` as a further one.
+pub(crate) fn append_token_field(body: &[u8], token: &HeaderValue) -> Bytes {
+    let fields = body.strip_suffix(b"}").expect("the body is a JSON object");
+    let value = serde_json::to_vec(as_text(Some(token))).expect("a string always serializes");
+    [fields, br#","token":"#, &value, b"}"].concat().into()
 }
 
 fn is_header_text(text: &str) -> bool {

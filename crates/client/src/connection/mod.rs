@@ -83,6 +83,10 @@ impl ConnectionPool {
         })
     }
 
+    pub fn uses_tls(&self) -> bool {
+        self.scheme == Scheme::HTTPS
+    }
+
     pub async fn acquire_connection(
         self: &Arc<Self>,
         allows_http2: bool,

@@ -5,6 +5,8 @@ mod hedging;
 mod keys;
 mod mock;
 mod sessions;
+mod shard_routing;
 mod stalls;
+mod token_parts;
 mod transport;
 mod unresolved;

@@ -26,6 +26,9 @@ pub const LONG_DURATION: Duration = Duration::from_secs(600);
 
 pub struct MockRequest {
     pub head: http::request::Parts,
+    pub body: Bytes,
+    /// Whether the response has `Recall-Forwarded`.
+    pub is_forwarded: bool,
     /// The value of the `Recall-Warmup` header in the response.
     pub warmup_percent: Option<u32>,
     responder: oneshot::Sender<Response<Full<Bytes>>>,
@@ -59,6 +62,9 @@ impl MockRequest {
         let mut response = Response::builder().status(status).header("recall-time", SERVER_TIME);
         if let Some(percent) = self.warmup_percent {
             response = response.header("recall-warmup", percent);
+        }
+        if self.is_forwarded {
+            response = response.header("recall-forwarded", "true");
         }
         let _ = self.responder.send(response.body(body.to_string().into()).unwrap());
     }
@@ -160,9 +166,10 @@ async fn serve_connection(
         let (requests, status_request_count) = (requests.clone(), status_request_count.clone());
         async move {
             let (head, body) = request.into_parts();
-            let _ = body.collect().await;
+            let body = body.collect().await.map(|body| body.to_bytes()).unwrap_or_default();
             let (responder, response) = oneshot::channel();
-            let request = MockRequest { head, warmup_percent: None, responder };
+            let request =
+                MockRequest { head, body, is_forwarded: false, warmup_percent: None, responder };
             if request.head.uri.path() == "/v1/status" {
                 status_request_count.fetch_add(1, Ordering::Relaxed);
                 request.send_response(200, json!({}));

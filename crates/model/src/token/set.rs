@@ -49,6 +49,10 @@ impl TokenSet {
         self.shards.is_empty()
     }
 
+    pub fn count_shards(&self) -> usize {
+        self.shards.len()
+    }
+
     /// Returns the newest timestamp that the session has written or read.
     pub fn get_latest_timestamp(&self) -> Timestamp {
         self.find_latest_parts().map_or_else(Timestamp::default, |parts| parts.timestamp)
