@@ -45,10 +45,40 @@ pub struct History {
     pub added_ids: HashMap<ContentIndex, String>,
     /// Every replica holds the writes that were acknowledged before this.
     pub converged_at: EventNumber,
+    /// Set by the first write that is not recorded, to the assistant's content count then. No later
+    /// write or answer is recorded.
+    closed_at_content: Option<ContentIndex>,
+    started_write_count: usize,
     event_count: EventNumber,
 }
 
 impl History {
+    /// Returns the history of an assistant that is not verified, and has `content_count` contents.
+    pub fn new_closed(content_count: ContentIndex) -> Self {
+        Self { closed_at_content: Some(content_count), ..Self::default() }
+    }
+
+    /// Whether every write that has started is recorded, so that an answer can be verified.
+    pub fn is_open(&self) -> bool {
+        self.closed_at_content.is_none()
+    }
+
+    /// Returns whether to record a write that starts now. The history closes after `max_count`.
+    pub fn try_start_write(&mut self, max_count: usize, content_count: ContentIndex) -> bool {
+        self.started_write_count += 1;
+        if self.started_write_count > max_count {
+            self.closed_at_content.get_or_insert(content_count);
+        }
+        self.is_open()
+    }
+
+    /// Drops the id of the deleted `memory`, unless a recorded answer can contain it.
+    pub fn release_id(&mut self, memory: ContentIndex) {
+        if self.closed_at_content.is_some_and(|first_unrecorded| memory >= first_unrecorded) {
+            self.added_ids.remove(&memory);
+        }
+    }
+
     pub fn draw_event_number(&mut self) -> EventNumber {
         self.event_count += 1;
         self.event_count

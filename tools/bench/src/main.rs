@@ -16,6 +16,7 @@ mod recorder;
 mod report;
 mod scenario;
 mod search_cost;
+mod start_barrier;
 mod statistics;
 mod threads;
 mod timer;

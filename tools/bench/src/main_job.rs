@@ -22,7 +22,7 @@ use crate::threads::run_on_threads;
 use crate::workload::{TrafficShape, compute_assistant_sizes};
 
 /// Lets the threads start before the first arrival.
-pub const START_DELAY: Duration = Duration::from_millis(100);
+const START_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct MainJobOptions {

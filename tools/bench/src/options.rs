@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 
 use crate::driver::Target;
 use crate::loader::load_memories;
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, Sampling};
 use crate::workload::{Placement, Vectors, Workload};
 
 #[derive(Clone, clap::Args)]
@@ -33,6 +33,12 @@ pub struct CommonOptions {
     /// Verify only one in this many answers
     #[arg(long = "verify-one-in", value_name = "COUNT", default_value = "1")]
     sampling_interval: NonZero<u64>,
+    /// Record and verify only one in this many assistants, which bounds the memory of a long run
+    #[arg(long = "verify-assistants-one-in", value_name = "COUNT", default_value = "1")]
+    assistant_sampling_interval: NonZero<usize>,
+    /// Stop verifying an assistant after this many writes [default: unlimited]
+    #[arg(long = "verify-max-writes", value_name = "COUNT")]
+    max_verified_write_count: Option<usize>,
     /// Threads that send requests [default: a quarter of the cores]
     #[arg(long = "threads", value_name = "COUNT")]
     thread_count: Option<NonZero<usize>>,
@@ -64,7 +70,12 @@ impl CommonOptions {
         assistant_sizes: Vec<u32>,
     ) -> Result<Arc<Recorder<T::Driver>>> {
         let workload = self.generate_workload(assistant_sizes)?;
-        let recorder = Arc::new(Recorder::new(workload, self.sampling_interval.get()));
+        let sampling = Sampling {
+            assistant_interval: self.assistant_sampling_interval.get(),
+            answer_interval: self.sampling_interval.get(),
+            max_write_count: self.max_verified_write_count.unwrap_or(usize::MAX),
+        };
+        let recorder = Arc::new(Recorder::new(workload, sampling));
         load_memories(target, &recorder, self.thread_count(), self.load_batch_size.get())?;
         Ok(recorder)
     }

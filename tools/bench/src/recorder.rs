@@ -1,9 +1,11 @@
 //! Sends operations through a driver and records them for the verifier.
 
+use std::cmp::Reverse;
+
 use parking_lot::Mutex;
 
-use crate::driver::{Driver, OperationError, Route, Write};
-use crate::history::{History, SearchRecord, WriteOutcome, WriteRecord};
+use crate::driver::{Answer, Driver, OperationError, Route, Write};
+use crate::history::{EventNumber, History, SearchRecord, WriteOutcome, WriteRecord};
 use crate::verifier::{Verification, verify_histories};
 use crate::workload::{
     ContentIndex, Operation, OperationKind, Query, RequestSource, SESSIONS_PER_ASSISTANT, Workload,
@@ -51,17 +53,29 @@ struct AssistantState<Session> {
     history: History,
 }
 
+/// What is recorded for the verifier. The memory of all other assistants follows their live count.
+#[derive(Clone, Copy)]
+pub struct Sampling {
+    /// One in this many assistants has a history.
+    pub assistant_interval: usize,
+    /// One in this many answers of those assistants is recorded.
+    pub answer_interval: u64,
+    /// A history ends before it would get more writes than this.
+    pub max_write_count: usize,
+}
+
 pub struct Recorder<D: Driver> {
     pub workload: Workload,
     assistants: Vec<Mutex<AssistantState<D::Session>>>,
-    /// One in this many answers is recorded.
-    sampling_interval: u64,
+    sampling: Sampling,
     unexpected_errors: Mutex<Verification>,
 }
 
 impl<D: Driver> Recorder<D> {
-    pub fn new(workload: Workload, sampling_interval: u64) -> Self {
-        let create_assistant = |&size: &u32| {
+    pub fn new(workload: Workload, sampling: Sampling) -> Self {
+        let create_assistant = |(assistant_index, &size): (usize, &u32)| {
+            let is_sampled = assistant_index.is_multiple_of(sampling.assistant_interval)
+                || assistant_index == workload.get_hot_assistant_index();
             let sessions = std::array::from_fn(|index| {
                 let memories = (index as u32..size).step_by(SESSIONS_PER_ASSISTANT);
                 SessionState {
@@ -75,11 +89,12 @@ impl<D: Driver> Recorder<D> {
             Mutex::new(AssistantState {
                 sessions,
                 content_count: size,
-                history: History::default(),
+                history: if is_sampled { History::default() } else { History::new_closed(size) },
             })
         };
-        let assistants = workload.assistant_sizes.iter().map(create_assistant).collect();
-        Self { workload, assistants, sampling_interval, unexpected_errors: Mutex::default() }
+        let assistants =
+            workload.assistant_sizes.iter().enumerate().map(create_assistant).collect();
+        Self { workload, assistants, sampling, unexpected_errors: Mutex::default() }
     }
 
     pub fn build_route(&self, assistant_index: usize, session_index: usize) -> Route<D::Session> {
@@ -93,6 +108,7 @@ impl<D: Driver> Recorder<D> {
             assistant: self.workload.format_assistant_name(assistant_index),
             loaded_count: self.workload.assistant_sizes[assistant_index],
             placement: self.workload.select_replica(source),
+            caller: assistant_index + session_index,
             session: self.assistants[assistant_index].lock().sessions[session_index]
                 .session
                 .clone(),
@@ -123,30 +139,73 @@ impl<D: Driver> Recorder<D> {
         mut query: Query,
         targets_last_write: bool,
     ) -> Result<(), OperationError> {
-        let assistant = &self.assistants[assistant_index];
-        let started_at = {
-            let mut state = assistant.lock();
+        let (is_recorded, started_at) = {
+            let mut state = self.assistants[assistant_index].lock();
             let last_content = state.sessions[session_index].last_written_content;
             query.similar_content = last_content.filter(|_| targets_last_write);
-            state.history.draw_event_number()
+            let is_sampled = query.vector_seed.is_multiple_of(self.sampling.answer_interval);
+            (is_sampled && state.history.is_open(), state.history.draw_event_number())
         };
         let request_seed = query.vector_seed;
+        let source = RequestSource { assistant_index, session_index, request_seed };
+        let route = self.build_route_for(source);
+        let vector = self.workload.generate_query_vector(assistant_index, &query);
+        if !is_recorded {
+            return driver.search_without_answer(&route, &query, vector).await;
+        }
+        let answer = driver.search_memories(&route, &query, vector).await?;
+        self.record_search(source, query, started_at, answer);
+        Ok(())
+    }
+
+    /// Records the answer of the replica at `placement` to a search without a token, so that it
+    /// shows that replica's own state.
+    pub async fn probe_replica(
+        &self,
+        driver: &D,
+        assistant_index: usize,
+        placement: usize,
+    ) -> Result<(), OperationError> {
+        let request_seed = assistant_index as u64;
+        let query = Query { k: 80, filter: None, vector_seed: request_seed, similar_content: None };
+        let source = RequestSource { assistant_index, session_index: 0, request_seed };
         let route =
-            self.build_route_for(RequestSource { assistant_index, session_index, request_seed });
+            Route { placement, session: Default::default(), ..self.build_route_for(source) };
+        let started_at = self.assistants[assistant_index].lock().history.draw_event_number();
         let vector = self.workload.generate_query_vector(assistant_index, &query);
         let answer = driver.search_memories(&route, &query, vector).await?;
-        if query.vector_seed.is_multiple_of(self.sampling_interval) {
-            let history = &mut assistant.lock().history;
+        self.record_search(source, query, started_at, answer);
+        Ok(())
+    }
+
+    fn record_search(
+        &self,
+        RequestSource { assistant_index, session_index, .. }: RequestSource,
+        query: Query,
+        started_at: EventNumber,
+        answer: Answer,
+    ) {
+        let history = &mut self.assistants[assistant_index].lock().history;
+        if history.is_open() {
             let finished_at = history.draw_event_number();
             let record = SearchRecord { session_index, query, started_at, finished_at, answer };
             history.searches.push(record);
         }
-        Ok(())
+    }
+
+    /// Returns the assistants whose answers can still be verified, most recorded writes first.
+    pub fn list_verifiable_assistants(&self) -> Vec<usize> {
+        let is_open = |index: &usize| self.assistants[*index].lock().history.is_open();
+        let mut indexes = Vec::from_iter((0..self.assistants.len()).filter(is_open));
+        indexes.sort_by_cached_key(|index| {
+            Reverse(self.assistants[*index].lock().history.writes.len())
+        });
+        indexes
     }
 
     async fn run_write(&self, driver: &D, operation: Operation) -> Result<(), OperationError> {
         let Operation { assistant_index, session_index, .. } = operation;
-        let (mut record, write) = self.prepare_write(operation);
+        let (mut record, is_recorded, write) = self.prepare_write(operation);
         let is_add = matches!(write, Write::Add { .. });
         let route = self.build_route(assistant_index, session_index);
         let result = driver.write_memory(&route, write).await;
@@ -159,9 +218,11 @@ impl<D: Driver> Recorder<D> {
                 let (finished_at, position) =
                     (history.draw_event_number(), acknowledgement.position);
                 record.outcome = WriteOutcome::Acknowledged { finished_at, position };
-                history.writes.push(record);
+                history.writes.extend(is_recorded.then_some(record));
                 if is_add {
                     history.added_ids.insert(record.memory, acknowledgement.id);
+                } else if record.content.is_none() {
+                    history.release_id(record.memory);
                 }
                 session.writable_memories.extend(record.content.map(|_| record.memory));
                 // After a delete, a search close to the deleted memory would reveal a ghost.
@@ -176,14 +237,15 @@ impl<D: Driver> Recorder<D> {
             }
             // The memory is never written again, since its state is unknown.
             Err(error) => {
-                history.writes.push(record);
+                history.writes.extend(is_recorded.then_some(record));
                 Err(error)
             }
         }
     }
 
-    /// An update or delete becomes an add if the session has no writable memory.
-    fn prepare_write(&self, operation: Operation) -> (WriteRecord, Write) {
+    /// An update or delete becomes an add if the session has no writable memory. The flag says
+    /// whether the record belongs in the history.
+    fn prepare_write(&self, operation: Operation) -> (WriteRecord, bool, Write) {
         let Operation { assistant_index, session_index, kind } = operation;
         let mut state = self.assistants[assistant_index].lock();
         let session = &mut state.sessions[session_index];
@@ -203,6 +265,8 @@ impl<D: Driver> Recorder<D> {
         session.live_count -= usize::from(is_delete);
         let content_index = state.content_count;
         state.content_count += u32::from(!is_delete);
+        let is_recorded =
+            state.history.try_start_write(self.sampling.max_write_count, content_index);
         let record = WriteRecord {
             session_index,
             memory: target.unwrap_or(content_index),
@@ -219,7 +283,7 @@ impl<D: Driver> Recorder<D> {
             Some(id) => Write::Update { id, content: generate_content() },
             None => Write::Add { content: generate_content() },
         };
-        (record, write)
+        (record, is_recorded, write)
     }
 
     /// Omits the memories whose latest write is in flight or has an unknown outcome.

@@ -15,6 +15,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub use self::recallstore::{
     RecallstoreDriver, RecallstoreOptions, RecallstoreTarget, build_batch_add, to_raw_json,
+    wait_until_ready,
 };
 use crate::workload::{Content, Query};
 
@@ -72,6 +73,16 @@ pub trait Driver: Send + Sync + 'static {
         vector: Vec<f32>,
     ) -> impl Future<Output = Result<Answer, OperationError>> + Send;
 
+    /// Sends the same request as `search_memories`, for an answer that nobody verifies.
+    fn search_without_answer(
+        &self,
+        route: &Route<Self::Session>,
+        query: &Query,
+        vector: Vec<f32>,
+    ) -> impl Future<Output = Result<(), OperationError>> + Send {
+        async { self.search_memories(route, query, vector).await.map(drop) }
+    }
+
     fn write_memory(
         &self,
         route: &Route<Self::Session>,
@@ -86,6 +97,8 @@ pub struct Route<Session> {
     pub loaded_count: u32,
     /// Modulo the number of replicas, the one that the session prefers.
     pub placement: usize,
+    /// Modulo the number of clients, the one that the session uses.
+    pub caller: usize,
     pub session: Session,
 }
 

@@ -50,7 +50,7 @@ pub struct Workload {
     pub vectors: Vectors,
     pub placement: Placement,
     /// Independent of the seed, so that a seed can be repeated on a running cluster.
-    name_prefix: u32,
+    run_id: u32,
 }
 
 impl Workload {
@@ -60,7 +60,7 @@ impl Workload {
             assistant_sizes,
             vectors,
             placement: Placement::default(),
-            name_prefix: fastrand::u32(..),
+            run_id: fastrand::u32(..),
         }
     }
 
@@ -69,8 +69,16 @@ impl Workload {
         Rng::with_seed(xxh3_64_with_seed(bytemuck::bytes_of(&keys), self.seed))
     }
 
+    /// The name starts with random hexadecimal digits, as a UUID does, so that the default shard
+    /// boundaries divide the assistants evenly.
     pub fn format_assistant_name(&self, assistant_index: usize) -> String {
-        format!("bench-{:08x}-{assistant_index}", self.name_prefix)
+        let hash = xxh3_64_with_seed(&assistant_index.to_le_bytes(), self.seed) as u16;
+        format!("{hash:04x}-bench-{:08x}-{assistant_index}", self.run_id)
+    }
+
+    /// Returns the assistant that gets [`TrafficShape::hot_share`]. It has a few hundred memories.
+    pub fn get_hot_assistant_index(&self) -> usize {
+        self.assistant_sizes.len() / 10
     }
 
     /// Returns the id of a loaded memory. It is random, as the ids that a store generates are.

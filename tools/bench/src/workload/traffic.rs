@@ -28,6 +28,9 @@ pub struct TrafficShape {
     /// Delete as many memories as are added, instead of one for every seven
     #[arg(long)]
     pub constant_live_count: bool,
+    /// The share of operations for one assistant that stays hot. The others share the rest.
+    #[arg(skip)]
+    pub hot_share: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -105,6 +108,9 @@ impl<'a> Traffic<'a> {
 
     fn choose_assistant(&mut self) -> usize {
         let assistant_count = self.workload.assistant_sizes.len();
+        if self.shape.hot_share > 0.0 && self.rng.f64() < self.shape.hot_share {
+            return self.workload.get_hot_assistant_index();
+        }
         if self.rng.f64() < self.shape.idle_share {
             return self.rng.usize(..assistant_count);
         }
@@ -156,6 +162,7 @@ mod tests {
             idle_share: 0.25,
             hot_seconds: 5,
             constant_live_count: false,
+            hot_share: 0.0,
         };
         let find_hottest = |start_seconds| {
             let start = Duration::from_secs(start_seconds);
