@@ -203,7 +203,7 @@ fn describe_filter() -> Value {
         "type": "object",
         "description": format!(
             "Conditions on `metadata`, by dotted path, and on `$text`, `$created_at` and \
-             `$updated_at`. A range on the last two takes an RFC 3339 timestamp or YYYY[-MM[-DD]]. \
+             `$updated_at`. The last two take an RFC 3339 timestamp or a UTC period, YYYY[-MM[-DD]]. \
              At most {MAX_FILTER_CONVERSIONS} metadata conditions have `$icontains`, or an array or object as a value. \
              At most {MAX_FILTER_BYTES} bytes, {MAX_FILTER_CONDITIONS} conditions, \
              {MAX_FILTER_VALUES} listed values and {MAX_FILTER_DEPTH} levels."

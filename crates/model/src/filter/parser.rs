@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 
 use super::json::{decode_string, iter_elements, iter_members};
+use super::period::{join_periods, parse_calendar_period, parse_period};
 use super::predicate::{Predicate, fold_case};
 use super::value::{Kind, Value};
 use super::{ColumnName, Condition, Expression, Field, Filter};
@@ -102,8 +103,8 @@ impl Parser {
     fn parse_predicate(&mut self, operand: Operand<'_>) -> ParseResult<(Predicate, bool)> {
         let Operand { name, operator, json } = operand;
         let predicate = match operator {
-            b"$eq" | b"$ne" => Predicate::OneOf(vec![operand.decode_value()?]),
-            b"$in" | b"$nin" => Predicate::OneOf(self.parse_list(operand)?),
+            b"$eq" | b"$ne" => operand.parse_equality(vec![operand])?,
+            b"$in" | b"$nin" => operand.parse_equality(self.split_list(operand)?)?,
             b"$gt" => operand.parse_comparison(Ordering::Greater, false)?,
             b"$gte" => operand.parse_comparison(Ordering::Greater, true)?,
             b"$lt" => operand.parse_comparison(Ordering::Less, false)?,
@@ -129,18 +130,16 @@ impl Parser {
         Ok((predicate, matches!(operator, b"$ne" | b"$nin")))
     }
 
-    fn parse_list(&mut self, operand: Operand<'_>) -> ParseResult<Vec<Value<'static>>> {
+    fn split_list<'a>(&mut self, operand: Operand<'a>) -> ParseResult<Vec<Operand<'a>>> {
         if !operand.json.starts_with(b"[") {
             return Err(operand.build_type_error("an array"));
         }
-        let mut values = Vec::new();
+        let mut elements = Vec::new();
         for json in iter_elements(operand.json) {
             increment_count(&mut self.listed_value_count, MAX_FILTER_VALUES, "listed values")?;
-            values.push(Operand { json, ..operand }.decode_value()?);
+            elements.push(Operand { json, ..operand });
         }
-        values.sort_unstable();
-        values.dedup();
-        Ok(values)
+        Ok(elements)
     }
 }
 
@@ -160,12 +159,34 @@ impl Operand<'_> {
         Ok(Value::decode(self.json).into_owned())
     }
 
+    fn is_for_date(self) -> bool {
+        matches!(self.name, "$created_at" | "$updated_at")
+    }
+
+    /// Returns the test for any of `elements`, which are operands of the same field.
+    fn parse_equality(self, elements: Vec<Self>) -> ParseResult<Predicate> {
+        if self.is_for_date() {
+            let parse_element = |element: Self| {
+                parse_period(&element.decode_value()?).ok_or_else(|| element.build_date_error())
+            };
+            let periods = elements.into_iter().map(parse_element).collect::<ParseResult<_>>()?;
+            return Ok(Predicate::InPeriods(join_periods(periods)));
+        }
+        let mut values: Vec<_> =
+            elements.into_iter().map(Self::decode_value).collect::<ParseResult<_>>()?;
+        values.sort_unstable();
+        values.dedup();
+        Ok(Predicate::OneOf(values))
+    }
+
     fn parse_comparison(self, direction: Ordering, is_inclusive: bool) -> ParseResult<Predicate> {
         let operand = self.decode_value()?;
-        if matches!(self.name, "$created_at" | "$updated_at") && !is_date_bound(&operand) {
-            return Err(self.build_type_error(
-                "an RFC 3339 timestamp with Z or an offset, or a UTC date as YYYY[-MM[-DD]]",
-            ));
+        if self.is_for_date() && operand.kind() != Kind::Instant {
+            let period = operand.as_text().and_then(parse_calendar_period);
+            let start = period.ok_or_else(|| self.build_date_error())?.start;
+            // A period orders before each of its instants, so it equals none of them.
+            let operand = Value::Instant(start, Default::default());
+            return Ok(Predicate::Compare { operand, direction, is_inclusive: direction.is_gt() });
         }
         if operand.kind() == Kind::Null || operand.kind().is_container() {
             return Err(self.build_type_error("a number, a string or a boolean"));
@@ -173,17 +194,16 @@ impl Operand<'_> {
         Ok(Predicate::Compare { operand, direction, is_inclusive })
     }
 
+    fn build_date_error(self) -> StoreError {
+        self.build_type_error(
+            "an RFC 3339 timestamp with Z or an offset, or a UTC date as YYYY[-MM[-DD]]",
+        )
+    }
+
     fn build_type_error(self, expected: &str) -> StoreError {
         let [operator, name] = [self.operator, self.name.as_bytes()].map(abbreviate_text);
         build_type_error(&format!("{operator} of filter field {name:?}"), self.json, expected)
     }
-}
-
-/// Any other operand, such as Unix seconds or `2024-05-01 12:00`, would not order as its instant.
-fn is_date_bound(operand: &Value<'_>) -> bool {
-    let Value::String(text) = operand else { return operand.kind() == Kind::Instant };
-    let pattern = text.iter().map(|byte| if byte.is_ascii_digit() { b'0' } else { *byte });
-    ["0000", "0000-00", "0000-00-00"].iter().any(|valid| pattern.clone().eq(valid.bytes()))
 }
 
 fn parse_field_name(name: &str) -> ParseResult<Field> {

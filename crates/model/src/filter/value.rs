@@ -239,7 +239,7 @@ fn parse_instant(text: &[u8]) -> Option<SignedDuration> {
 }
 
 /// `digits` has at most 9 bytes.
-fn parse_digits(digits: &[u8]) -> Option<i32> {
+pub(super) fn parse_digits(digits: &[u8]) -> Option<i32> {
     digits.iter().try_fold(0, |number, digit| {
         digit.is_ascii_digit().then(|| number * 10 + i32::from(digit - b'0'))
     })

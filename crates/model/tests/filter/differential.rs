@@ -79,18 +79,24 @@ fn generate_value(rng: &mut Rng, depth: usize) -> String {
 }
 
 fn generate_date_bound(rng: &mut Rng) -> String {
-    let bounds = [&INSTANTS[..], &["2024", "2024-01", "2024-01-01", "2023-12-31"]].concat();
+    let bounds =
+        [&INSTANTS[..], &["2024", "2024-01", "2024-01-01", "2023-12-31", "1969-12", "9999"]]
+            .concat();
     format!("\"{}\"", rng.choice(bounds).unwrap())
 }
 
 fn generate_test(rng: &mut Rng, field: &str) -> String {
     let generate_bound = if field.ends_with("_at") { generate_date_bound } else { generate_scalar };
+    let generate_operand = |rng: &mut Rng| {
+        if field.ends_with("_at") { generate_date_bound(rng) } else { generate_value(rng, 1) }
+    };
     let operators = "$eq $ne $gt $gte $lt $lte $in $nin $exists $contains $icontains";
     let operator = choose_item(rng, operators, ' ');
     let operand = match operator.as_str() {
-        "$eq" if rng.bool() => return generate_value(rng, 1),
-        "$eq" | "$ne" | "$contains" => generate_value(rng, 1),
-        "$in" | "$nin" => format!("[{}]", join_items(rng, 8, |rng| generate_value(rng, 1))),
+        "$eq" if rng.bool() => return generate_operand(rng),
+        "$eq" | "$ne" => generate_operand(rng),
+        "$contains" => generate_value(rng, 1),
+        "$in" | "$nin" => format!("[{}]", join_items(rng, 8, generate_operand)),
         "$exists" => rng.bool().to_string(),
         "$icontains" => generate_string(rng),
         "$gt" if rng.bool() => {

@@ -13,6 +13,7 @@ pub fn matches_filter(filter: &Value, memory: &Value) -> bool {
         "$not" => !is_match(argument),
         path => {
             let field = &find_values(memory, "", path);
+            let test_field = if path.ends_with("_at") { test_date } else { test_field };
             match argument.as_object() {
                 Some(tests) if tests.keys().any(|key| key.starts_with('$')) => {
                     tests.iter().all(|(operator, operand)| test_field(field, operator, operand))
@@ -36,6 +37,19 @@ fn find_values<'a>(parent: &'a Value, prefix: &str, path: &str) -> Vec<&'a Value
 /// Handles only the characters that the generator uses.
 fn fold_case(text: &str) -> String {
     text.to_uppercase().replace("E\u{301}", "É")
+}
+
+/// A year, month or day equals the dates whose text starts with it.
+fn test_date(field: &[&Value], operator: &str, operand: &Value) -> bool {
+    match (operator, operand.as_str()) {
+        ("$eq", Some(period)) if period.len() <= 10 => {
+            field[0].as_str().unwrap().starts_with(period)
+        }
+        ("$ne", _) => !test_date(field, "$eq", operand),
+        ("$in", _) => operand.as_array().unwrap().iter().any(|item| test_date(field, "$eq", item)),
+        ("$nin", _) => !test_date(field, "$in", operand),
+        _ => test_field(field, operator, operand),
+    }
 }
 
 fn test_field(field: &[&Value], operator: &str, operand: &Value) -> bool {

@@ -1,6 +1,9 @@
 //! One example of each documented rule.
 
-use recallstore_model::filter::Filter;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use recallstore_model::filter::{Bitmap, Column, ColumnName, Filter, RowGroup};
 use recallstore_model::{Content, DateTime};
 
 use crate::{build_entry, evaluate_filter};
@@ -38,6 +41,8 @@ fn matching_filters_match() {
         r#"{"missing": {"$ne": 1, "$nin": [null], "$exists": false}}"#,
         r#"{"$not": {"missing": {"$gt": 1}}}"#,
         r#"{"$created_at": {"$gt": "2024-05", "$lt": "9999-12-31T23:59:59Z"}}"#,
+        r#"{"$created_at": "2024-06-01", "$updated_at": {"$ne": "2024-06-01"}}"#,
+        r#"{"$created_at": {"$in": ["2023", "2024-06"], "$nin": ["2024-05-31", "2024-06-02"]}}"#,
         r#"{"$or": [{"kind": "note"}, {"$text": {"$contains": "tea"}}]}"#,
     ] {
         assert!(is_match(json), "{json}");
@@ -76,4 +81,40 @@ fn a_filter_without_conditions_is_empty() {
         is_empty("{}") && is_empty(r#"{"$and": [{}]}"#) && is_empty(r#"{"$not": {"$or": []}}"#)
     );
     assert!(!is_empty(r#"{"a": {}}"#));
+}
+
+/// One date in each hour from 1970 on.
+#[derive(Default)]
+struct HourlyDates {
+    decoded_count: usize,
+}
+
+impl RowGroup for HourlyDates {
+    type Error = Infallible;
+
+    fn get_column(&mut self, _name: &ColumnName) -> Result<Arc<Column>, Infallible> {
+        let dates = (0..Bitmap::CAPACITY as i64).map(|hour| DateTime(hour * 3_600_000_000));
+        Ok(Arc::new(Column::from_dates(dates)))
+    }
+
+    fn record_work(&mut self, value_count: usize) -> Result<(), Infallible> {
+        self.decoded_count += value_count;
+        Ok(())
+    }
+}
+
+#[test]
+fn a_condition_with_a_day_decodes_few_dates() {
+    for (condition, expected_count) in [
+        (r#""1970-01-05""#, 24),
+        (r#"{"$in": ["1970-01-05", "1970-01-07", "1969"]}"#, 48),
+        (r#"{"$gt": "1970-02"}"#, Bitmap::CAPACITY - 31 * 24),
+        (r#"{"$lte": "1970-01-03"}"#, 48),
+    ] {
+        let filter = Filter::parse(&format!(r#"{{"$created_at": {condition}}}"#)).unwrap();
+        let mut dates = HourlyDates::default();
+        let Ok(selection) = filter.select_rows(Bitmap::from_count(Bitmap::CAPACITY), &mut dates);
+        assert_eq!(selection.rows.len(), expected_count, "{condition}");
+        assert!(dates.decoded_count < 20, "{condition}: {}", dates.decoded_count);
+    }
 }
