@@ -111,3 +111,22 @@ fn a_digest_at_an_earlier_watermark_equals_the_audit_of_that_time_or_is_refused(
     println!("{equal_count} digests were equal, and {refusal_count} were refused");
     assert!(0 < refusal_count && refusal_count < equal_count && merge_count > 0);
 }
+
+#[test]
+fn an_audit_seeks_only_the_flushed_rows_that_its_slice_does_not_scan() {
+    let mut cluster = start_without_history(&[2]);
+    cluster.put_memory(0, "m", "likes tea").unwrap();
+    let hash = xxhash_rust::xxh3::xxh3_64(b"user");
+    let count_seeks = |cluster: &mut Simulation, boundary| {
+        let event = "seeking the rows of an assistant beyond the slice of an audit";
+        let (initial_count, cut) =
+            (get_count(event), cluster.get_replica(0).get_status().watermark);
+        let digest = compute_digests(cluster, 0, &cut, boundary).unwrap()["user"];
+        assert_eq!((digest.memory_count, digest.has_index_mismatch), (1, false));
+        get_count(event) - initial_count
+    };
+    assert_eq!([hash, hash + 1].map(|boundary| count_seeks(&mut cluster, boundary)), [0, 0]);
+    cluster.wait_for_convergence();
+    cluster.compact_nodes([0]);
+    assert_eq!([hash, hash + 1].map(|boundary| count_seeks(&mut cluster, boundary)), [1, 0]);
+}
