@@ -18,6 +18,7 @@ mod parse;
 mod read;
 mod record;
 mod render;
+pub mod routing;
 pub mod schema;
 mod serde_adapters;
 mod shards;

@@ -19,7 +19,6 @@ mod losses;
 mod members;
 mod replica_set;
 mod request;
-mod routing;
 mod session;
 mod shard_router;
 mod shards;
@@ -32,6 +31,7 @@ pub use client::{Client, ClientOptions};
 pub use error::{Error, Failure, UnknownOutcome};
 pub use export::ExportPage;
 pub use recallstore_api as api;
+use recallstore_api::routing;
 pub use recallstore_model::{
     DateTime, EntityTag, ErrorCode, KeyId, Origin, ReplicaName, Role, Sequence, ShardId,
 };

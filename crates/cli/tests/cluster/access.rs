@@ -33,6 +33,7 @@ const ROUTES: &[(&str, &str, Permitted)] = &[
     ("GET /ui/icon.svg", "", Anyone),
     ("GET /v1/cluster", "", AnyKey),
     ("GET /v1/status", "", AnyKey),
+    ("GET /v1/shards", "", AnyKey),
     ("GET /v1/assistants", "", AnyKey),
     ("GET /v1/assistants/$A/memories/m", "", Readers),
     ("GET /v1/assistants/$A/memories/m/trace", "", Readers),

@@ -7,6 +7,7 @@ mod conflicts;
 mod erasure;
 mod errors;
 mod faults;
+mod forwarding;
 mod isolation;
 mod keys;
 mod maintenance;

@@ -27,9 +27,9 @@ pub(super) enum Caller {
 }
 
 impl Api {
-    pub(super) fn authenticate_caller(&self, headers: &HeaderMap) -> ApiResult<Caller> {
-        let caller = self.identify_caller(headers)?;
-        if let Caller::Key(key) = &caller
+    /// Counts one request of `caller`. A request that is forwarded counts only on its target.
+    pub(super) fn check_rate_limit(&self, caller: &Caller) -> ApiResult<()> {
+        if let Caller::Key(key) = caller
             && let Some(rate) = key.record.rate_limit
             && !try_admit_request(&key.next_request_at, rate, self.host.get_monotonic_time())
         {
@@ -37,10 +37,9 @@ impl Api {
             let message = format!("key {id} exceeds its rate_limit of {rate} requests per second");
             return Err(StoreError::new(ErrorCode::RateLimited, message));
         }
-        Ok(caller)
+        Ok(())
     }
 
-    /// Like `authenticate_caller`, without the rate limit.
     pub(super) fn identify_caller(&self, headers: &HeaderMap) -> ApiResult<Caller> {
         let text = parse_bearer_key(headers)?;
         // `blake3::Hash` compares in constant time.

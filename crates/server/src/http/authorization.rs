@@ -40,6 +40,7 @@ impl Route {
                 | ReadRoute::Conflicts,
             )
             | Self::Status
+            | Self::Shards
             | Self::Cluster(ClusterRoute::Overview) => Access::Role(Role::Read),
             Self::Write { assistant, .. } => Access::Assistant(Role::Write, assistant),
             Self::Keys(_) => Access::Role(Role::Admin),

@@ -10,6 +10,9 @@ use super::route::{build_value_error, parse_flag};
 use super::{Api, ApiResult};
 
 pub(super) const TIME: HeaderName = HeaderName::from_static(names::TIME);
+pub(super) const SHARD: HeaderName = HeaderName::from_static(names::SHARD);
+pub(super) const DIRECT: HeaderName = HeaderName::from_static(names::DIRECT);
+pub(super) const FORWARDED: HeaderName = HeaderName::from_static(names::FORWARDED);
 
 fn decode_value(value: &HeaderValue) -> std::borrow::Cow<'_, str> {
     String::from_utf8_lossy(value.as_bytes())
@@ -48,6 +51,10 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
 
 pub(super) fn parse_read_for_update(headers: &HeaderMap) -> ApiResult<bool> {
     parse_flag_header("Recall-Read-For-Update", headers.get(names::READ_FOR_UPDATE))
+}
+
+pub(super) fn parse_direct(headers: &HeaderMap) -> ApiResult<bool> {
+    parse_flag_header("Recall-Direct", headers.get(DIRECT))
 }
 
 fn parse_flag_header(name: &str, value: Option<&HeaderValue>) -> ApiResult<bool> {

@@ -72,6 +72,15 @@ impl<'a> Observation<'a> {
         };
     }
 
+    /// Its target counts the request as its operation, so sums over replicas count it once.
+    pub fn set_forwarded(&mut self) {
+        self.operation = Operation::Forward;
+    }
+
+    pub fn request_id(&self) -> Option<&HeaderValue> {
+        self.request_id.as_ref()
+    }
+
     /// Records the request, and adds its id to `response`.
     pub fn finish(mut self, code: Option<ErrorCode>, response: &mut Response) {
         if let Some(id) = self.record_request(code.map_or(Outcome::Ok, Outcome::from_code), code) {

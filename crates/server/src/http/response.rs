@@ -93,12 +93,20 @@ pub(super) fn add_entity_tag(mut response: Response, tag: EntityTag) -> Response
 }
 
 pub(super) fn render_error(mut error: StoreError, read: Option<ReadFields>) -> Response {
-    let code = error.code;
     truncate_middle(&mut error.message);
-    let mut response =
-        render_small_json(&ErrorResponse { error: error.into(), shards: Vec::new(), read });
+    render_error_response(ErrorResponse { error: error.into(), shards: Vec::new(), read })
+}
+
+/// Attaches the code as an extension, by which the request's metrics count it, unless a read has
+/// only found no memory.
+pub(super) fn render_error_response(body: ErrorResponse) -> Response {
+    let code = body.error.code;
+    let mut response = render_small_json(&body);
+    if code != ErrorCode::NotFound {
+        response.extensions_mut().insert(code);
+    }
     *response.status_mut() = StatusCode::from_u16(code.to_http_status()).expect("a valid status");
-    if code.is_retryable() && code.is_refusal() {
+    if matches!(code.to_http_status(), 429 | 503) {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     } else if code == ErrorCode::Unauthorized {
         response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -71,6 +71,6 @@ impl RequestToken {
     }
 
     fn get_shard_id(&self) -> ShardId {
-        ShardId::ROOT
+        self.api.shards.own_shard_id()
     }
 }

@@ -61,6 +61,8 @@ define_label!(Operation {
     Erase = "erase",
     /// Routes for operators, and requests that were refused before they were routed.
     Other = "other",
+    /// A request that this replica passed to others.
+    Forward = "forward",
 });
 
 impl Operation {

@@ -20,7 +20,7 @@ const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
 type LookupResult = io::Result<Vec<SocketAddr>>;
 
-pub(super) struct Connector {
+pub(crate) struct Connector {
     resolve_addresses: Arc<dyn Fn() -> LookupResult + Send + Sync>,
     addresses: Vec<SocketAddr>,
     last_connected_address: Option<SocketAddr>,

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use utoipa::ToSchema;
 
 use self::parameters::{
-    accepts_token, get_sample_value, is_write, list_parameters, parse_placeholder,
+    accepts_token, get_sample_value, is_routed, is_write, list_parameters, parse_placeholder,
 };
 use super::authorization::Access;
 use super::route::Route;
@@ -72,8 +72,13 @@ impl Document {
         operation.with_errors(if is_write(&route) { &[400, 409, 504] } else { &[400] });
         operation.with_header("X-Request-Id", "Identifies the request in the replica's log.");
         if accepts_token(&route) {
-            operation.with_errors(&[410]);
+            operation.with_errors(&[409, 410]);
         }
+        if is_routed(&route) {
+            let description = "`true` if other replicas than the receiver answered.";
+            operation.with_header("Recall-Forwarded", description).with_errors(&[421]);
+        }
+        operation.with_header("Recall-Shard", "The shard that answered. Absent if several did.");
         if path != template {
             operation.with_errors(&[404]);
         }
@@ -128,7 +133,7 @@ impl Operation<'_> {
     }
 
     fn with_header(&mut self, name: &str, description: &str) -> &mut Self {
-        self.json["responses"]["200"]["headers"][name] = json!({"description": description, "required": name != "Recall-Time", "schema": {"type": "string"}});
+        self.json["responses"]["200"]["headers"][name] = json!({"description": description, "required": !name.starts_with("Recall-"), "schema": {"type": "string"}});
         self
     }
 
@@ -170,11 +175,13 @@ fn describe_error(status: u16) -> (&'static str, &'static str) {
         404 => ("NotFound", "The path names nothing that exists."),
         409 => (
             "Conflict",
-            "The `Idempotency-Key` belongs to another request, or has an invalid time.",
+            "The `Idempotency-Key` belongs to another request or has an invalid time, or the token \
+             lacks the parts of `error.shard_ids`.",
         ),
         410 => ("SessionWriteLost", "No member holds a write of the session. Use the new `token`."),
         412 => ("PreconditionFailed", "The memory is absent or has another `etag`."),
         413 => ("BodyTooLarge", "The body exceeds the size limit."),
+        421 => ("WrongShard", "The assistants belong to the other `shards`."),
         422 => ("EmbeddingMismatch", "Built-in and client embeddings were mixed."),
         428 => ("PreconditionRequired", "The body needs an `etag` in `If-Match`."),
         429 => ("Overloaded", "Nothing was written. Retry later or on another replica."),

@@ -178,6 +178,10 @@ fn add_administration(document: &mut Document) {
         .with_summary("Get the state of the replica and of its peers")
         .with_response::<StatusResponse>();
     document
+        .add_operation("GET", "/v1/shards", "list_shards")
+        .with_summary("List the shards that overlap the key's scope, with their members")
+        .with_response::<ShardsResponse>();
+    document
         .add_operation("POST", "/v1/audit", "run_audit")
         .with_summary("Check that the rows, the index and the log agree")
         .with_response::<AuditResponse>();
@@ -202,7 +206,8 @@ fn add_administration(document: &mut Document) {
     document
         .add_operation("GET", "/v1/cluster", "get_cluster")
         .with_summary("Get the state of every member")
-        .with_response::<ClusterResponse>();
+        .with_response::<ClusterResponse>()
+        .with_errors(&[404, 421]);
     document
         .add_operation("POST", "/v1/cluster/audit", "start_cluster_audit")
         .with_summary("Start comparing the memories of all members, unless an audit is running")

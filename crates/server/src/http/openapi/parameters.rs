@@ -42,6 +42,9 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
     if let Route::Read(_) = route {
         add_parameter("header", "Recall-Read-For-Update", false);
     }
+    if is_routed(route) {
+        add_parameter("header", "Recall-Direct", false);
+    }
     if is_write(route) {
         for name in WRITE_HEADERS {
             add_parameter("header", name, false);
@@ -55,6 +58,11 @@ pub(super) fn list_parameters(route: &Route, template: &str) -> Vec<Value> {
 
 pub(super) fn accepts_token(route: &Route) -> bool {
     matches!(route, Route::Read(_) | Route::Write { .. } | Route::Keys(_))
+}
+
+/// Whether other shards can answer the route.
+pub(super) fn is_routed(route: &Route) -> bool {
+    matches!(route, Route::Read(_) | Route::Write { .. })
 }
 
 pub(super) fn is_write(route: &Route) -> bool {
@@ -95,6 +103,12 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
             ("From 0 to the backup's `page_count`, exclusive.", describe_integer(u64::MAX))
         }
         "name" => ("The name of the member.", build_reference("ReplicaName")),
+        "shard" => {
+            ("The shard to describe, instead of this replica's.", build_reference("ShardId"))
+        }
+        "Recall-Direct" => {
+            ("Whether to answer `wrong_shard` instead of forwarding to another shard.", flag)
+        }
         "full_watermark" => ("Also list the finished origins in `watermark`.", flag),
         "include_embedding" => ("Also return the embedding.", flag),
         "prefix" => ("The start of the names.", describe_string(0, MAX_ASSISTANT_BYTES)),

@@ -1,19 +1,20 @@
-//! The order in which a request tries the replicas.
+//! The order in which a request tries the replicas. Clients and forwarding replicas share it, so
+//! that both send an assistant to the replica that has cached it.
 
 use std::ops::Range;
 
 use smallvec::SmallVec;
 
 /// Indexes of endpoints.
-pub(crate) type FailoverOrder = SmallVec<[usize; 16]>;
+pub type FailoverOrder = SmallVec<[usize; 16]>;
 
 /// The Python client uses the same hash, so both send an assistant to the same replica.
-pub(crate) fn hash_assistant(assistant: &str) -> usize {
+pub fn hash_assistant(assistant: &str) -> usize {
     crc32fast::hash(assistant.as_bytes()) as usize
 }
 
 /// Returns a number below 100. A replica that warms its cache takes assistants in this order.
-pub(crate) fn compute_percentile(assistant_hash: usize) -> u64 {
+pub fn compute_percentile(assistant_hash: usize) -> u64 {
     (assistant_hash as u64 * 100) >> 32
 }
 
@@ -21,7 +22,7 @@ pub(crate) fn compute_percentile(assistant_hash: usize) -> u64 {
 /// another one gets a session's writes later. The assistants of a failed replica spread evenly over
 /// its region, since one successor would get twice its load (journal/failover.md). For the same
 /// reason, those of a failed region spread over the other regions, unless it has only one replica.
-pub(crate) fn compute_failover_order(
+pub fn compute_failover_order(
     regions: &[Range<usize>],
     preferred_index: Option<usize>,
     assistant_hash: usize,

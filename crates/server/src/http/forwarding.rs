@@ -1,0 +1,184 @@
+//! Passes a request for another shard's assistant to that shard, and its response back.
+
+use bytes::Bytes;
+use futures_util::{TryStreamExt, stream};
+use http::header::{AUTHORIZATION, IF_MATCH, IF_NONE_MATCH};
+use http::request::Parts;
+use http::{HeaderMap, HeaderName, HeaderValue, Request};
+use http_body_util::{BodyExt, Either, Full, StreamBody};
+use hyper::body::Frame;
+use recallstore_api::headers as names;
+use recallstore_api::routing::hash_assistant;
+use recallstore_model::{ErrorCode, Role, ShardId, ShardRecord, StoreError};
+use recallstore_replica::RequestError;
+
+use super::authentication::Caller;
+use super::authorization::Access;
+use super::body::RequestBody;
+use super::execution::RequestExecutor;
+use super::handlers::shards::render_wrong_shard;
+use super::observation::Observation;
+use super::response::{Content, Response};
+use super::route::{Parameters, Route};
+use super::{Api, ApiResult, headers, request_id};
+use crate::runtime::queue_delay::check_queue_delay;
+use crate::sharding::router::{RemoteContent, RemoteResponse};
+use crate::sharding::transport::{RemoteBody, STREAM_WINDOW_BYTES};
+
+/// Where a request belongs if this replica's shard may not be able to answer it.
+pub(super) enum Destination<'a> {
+    Assistant { name: &'a str, is_write: bool },
+    Shard(ShardId),
+}
+
+impl Api {
+    /// Returns `None` for a request of this replica's shard. The replica checks its range itself,
+    /// so an outdated map causes only a refusal.
+    pub(super) fn find_destination<'a>(
+        &self,
+        route: &'a Route,
+        parameters: &'a Parameters,
+    ) -> Option<Destination<'a>> {
+        let view = self.shards.borrow_view();
+        let own = view.own_record();
+        match route.get_required_access() {
+            Access::Assistant(role, name) if !own.range.contains(name) => {
+                Some(Destination::Assistant { name, is_write: role == Role::Write })
+            }
+            _ => parameters.shard.filter(|id| *id != own.id).map(Destination::Shard),
+        }
+    }
+}
+
+/// A request that other replicas may have to answer.
+pub(super) struct RoutedRequest<'a, 'm> {
+    pub api: &'static Api,
+    pub head: &'a Parts,
+    pub caller: &'a Caller,
+    pub body: &'a mut RequestBody,
+    pub observation: &'a mut Observation<'m>,
+}
+
+impl RoutedRequest<'_, '_> {
+    /// Returns `None` if this replica's shard can answer the request after all.
+    pub async fn route_request(
+        mut self,
+        destination: Destination<'_>,
+    ) -> ApiResult<Option<Response>> {
+        let view = self.api.shards.load_view();
+        let (shard, routing_name, is_write) = match destination {
+            Destination::Assistant { name, is_write } => {
+                (view.map.find_owner(name), name, is_write)
+            }
+            Destination::Shard(id) => {
+                let build_error =
+                    || StoreError::new(ErrorCode::NotFound, format!("there is no shard {id}"));
+                (view.map.find_by_id(id).ok_or_else(build_error)?, "", false)
+            }
+        };
+        self.forward_to_shard(shard, routing_name, is_write).await.map(Some)
+    }
+
+    /// `routing_name` selects the member within a region.
+    pub async fn forward_to_shard(
+        &mut self,
+        shard: &ShardRecord,
+        routing_name: &str,
+        is_write: bool,
+    ) -> ApiResult {
+        if let Some(refusal) = self.start_forwarding(&[shard])? {
+            return Ok(refusal);
+        }
+        let bytes = self.body.receive_bytes().await?;
+        let request = self.build_request(bytes);
+        self.body.executor.mark_forwarded(is_write);
+        let hash = hash_assistant(routing_name);
+        let response = self.api.router.send_to_shard(shard, hash, &request, is_write).await?;
+        convert_response(response, &mut self.body.executor).await
+    }
+
+    /// Returns `wrong_shard` with `owners` if the request must not leave this shard.
+    pub fn start_forwarding(&mut self, owners: &[&ShardRecord]) -> ApiResult<Option<Response>> {
+        if headers::parse_direct(&self.head.headers)? {
+            self.api.check_rate_limit(self.caller)?;
+            return Ok(Some(render_wrong_shard(self.api, self.caller, owners)));
+        }
+        check_queue_delay(self.body.executor.tenant())?;
+        self.observation.set_forwarded();
+        Ok(None)
+    }
+
+    pub fn build_request(&self, body: Bytes) -> Request<Bytes> {
+        build_forwarded_request(self.head, self.observation, body)
+    }
+}
+
+/// Returns a copy of the request with `head` that its receiver does not forward to another shard.
+pub(super) fn build_forwarded_request(
+    head: &Parts,
+    observation: &Observation<'_>,
+    body: Bytes,
+) -> Request<Bytes> {
+    let is_forwarded = |name: &HeaderName| {
+        name.as_str().starts_with("recall-")
+            || [AUTHORIZATION, IF_MATCH, IF_NONE_MATCH].contains(name)
+            || name == names::IDEMPOTENCY_KEY
+    };
+    let mut headers = HeaderMap::with_capacity(head.headers.len() + 3);
+    let copied = head.headers.iter().filter(|(name, _)| is_forwarded(name));
+    for (name, value) in copied.chain(observation.request_id().map(|id| (&REQUEST_ID, id))) {
+        let mut value = value.clone();
+        // This keeps a value out of the HPACK table, which the requests of all tenants share.
+        value.set_sensitive(true);
+        headers.append(name, value);
+    }
+    headers.insert(headers::DIRECT, HeaderValue::from_static("true"));
+    let mut request = Request::new(body);
+    (*request.method_mut(), *request.uri_mut()) = (head.method.clone(), head.uri.clone());
+    *request.headers_mut() = headers;
+    request
+}
+
+static REQUEST_ID: HeaderName = request_id::HEADER_NAME;
+
+/// Returns another replica's `response` as this replica's own.
+pub(super) async fn convert_response(
+    response: RemoteResponse,
+    executor: &mut RequestExecutor,
+) -> ApiResult {
+    // A read that found no memory has succeeded.
+    let error_code = response.parse_error_code().filter(|code| *code != ErrorCode::NotFound);
+    let content = match response.content {
+        RemoteContent::Complete(bytes) => Either::Left(Full::new(bytes)),
+        RemoteContent::Stream(body) => stream_remote_body(Bytes::new(), body, executor).await?,
+    };
+    let mut converted = Response::new(content);
+    (*converted.status_mut(), *converted.headers_mut()) =
+        (response.head.status, response.head.headers);
+    converted.headers_mut().remove(names::WARMUP);
+    if let Some(code) = error_code {
+        converted.extensions_mut().insert(code);
+    }
+    Ok(converted)
+}
+
+/// Returns `prefix` and then `body`, at the pace of the reader. A failure aborts the response.
+pub(super) async fn stream_remote_body(
+    prefix: Bytes,
+    body: RemoteBody,
+    executor: &mut RequestExecutor,
+) -> ApiResult<Content> {
+    executor.reserve_memory(prefix.len() + STREAM_WINDOW_BYTES).await?;
+    let read_chunk = |(prefix, mut body): (Bytes, RemoteBody)| async move {
+        let chunk = if prefix.is_empty() { body.read_chunk().await } else { Ok(Some(prefix)) };
+        let chunk = chunk.map_err(|error| RequestError::from(build_incomplete_error(&error)))?;
+        Ok(chunk.map(|chunk| (chunk, (Bytes::new(), body))))
+    };
+    let frames = stream::try_unfold((prefix, body), read_chunk).map_ok(Frame::data);
+    Ok(Either::Right(StreamBody::new(frames).boxed_unsync()))
+}
+
+pub(super) fn build_incomplete_error(cause: &dyn std::fmt::Display) -> StoreError {
+    let message = format!("the response of another shard is incomplete: {cause}");
+    StoreError::new(ErrorCode::NoPeer, message)
+}

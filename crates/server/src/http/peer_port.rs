@@ -1,0 +1,53 @@
+//! Serves HTTP/2 to other replicas: the requests that they forward, and their own calls.
+
+use std::time::Duration;
+
+use recallstore_model::{ErrorCode, StoreError};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
+
+use super::body::RequestBody;
+use super::connection::serve_connection;
+use super::{Api, ApiResult};
+use crate::peer::PeerStream;
+use crate::runtime::connection_table::ConnectionTable;
+use crate::runtime::event_loops::EventLoops;
+use crate::sharding::transport::{PEER_PATH_PREFIX, ShardPeer};
+
+const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Serves the `streams` whose TLS handshake has selected HTTP/2. `shutdown` has the same meaning as
+/// for `serve_clients`.
+pub(crate) async fn serve_peers(
+    api: &'static Api,
+    loops: &'static EventLoops,
+    mut streams: mpsc::Receiver<PeerStream>,
+    max_connection_count: usize,
+    shutdown: &watch::Sender<()>,
+) {
+    let connections = ConnectionTable::new(max_connection_count);
+    while let Some(mut stream) = streams.recv().await {
+        let (slot, shutdown) = (connections.acquire_slot().await, shutdown.subscribe());
+        loops.spawn_task(async move {
+            let exchange = api.router.transport.handshaker.exchange_introductions(&mut stream);
+            // The dialer runs the same checks, and logs their failure.
+            let result = slot.run_until_evicted(timeout(INTRODUCTION_TIMEOUT, exchange)).await;
+            if let Some(Ok(Ok(peer))) = result {
+                serve_connection(api, loops, stream, slot, Some(peer), shutdown).await;
+            }
+        });
+    }
+}
+
+impl Api {
+    /// Answers `POST /peer/NAME`, which needs no API key.
+    pub(super) async fn handle_peer_call(
+        &'static self,
+        name: &str,
+        peer: ShardPeer,
+        _body: &mut RequestBody,
+    ) -> ApiResult {
+        let message = format!("{} has called the unknown path {PEER_PATH_PREFIX}{name}", peer.name);
+        Err(StoreError::new(ErrorCode::NotFound, message))
+    }
+}

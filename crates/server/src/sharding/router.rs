@@ -1,0 +1,232 @@
+//! Delivers a request to one member of another shard.
+
+use std::fmt::Display;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use http::header::CONTENT_LENGTH;
+use http::response::Parts;
+use http::{Request, StatusCode};
+use recallstore_api::routing::compute_failover_order;
+use recallstore_model::{ErrorCode, Member, ReplicaName, ShardRecord, StoreError};
+use recallstore_replica::Replica;
+use smallvec::SmallVec;
+use tokio::time::timeout;
+
+use super::transport::{
+    MemberConnection, OpenConnection, RemoteBody, STREAM_WINDOW_BYTES, ShardTransport,
+};
+
+/// A request ends with the third refusal, because each can take as long as a wait for a token.
+const MAX_ANSWER_COUNT: usize = 3;
+/// If a member has not opened its connection within this time, the next one is tried beside it.
+const CONNECT_STAGGER: Duration = Duration::from_millis(250);
+
+/// The response of another replica.
+pub(crate) struct RemoteResponse {
+    pub head: Parts,
+    pub content: RemoteContent,
+}
+
+pub(crate) enum RemoteContent {
+    /// Every error and every response to a write has this form.
+    Complete(Bytes),
+    /// The body has no declared length, or exceeds the window of its stream.
+    Stream(RemoteBody),
+}
+
+impl RemoteResponse {
+    pub fn get_content_length(&self) -> Option<usize> {
+        self.head.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+    }
+
+    /// Returns the code in the body of an error response.
+    pub fn parse_error_code(&self) -> Option<ErrorCode> {
+        match &self.content {
+            RemoteContent::Complete(body) if !self.head.status.is_success() => {
+                let response: recallstore_api::ErrorResponse = serde_json::from_slice(body).ok()?;
+                Some(response.error.code)
+            }
+            _ => None,
+        }
+    }
+}
+
+/// What became of a request that was given to one member.
+pub(crate) enum Attempt {
+    Answered(RemoteResponse),
+    /// The member has written nothing. The text says why it gave no answer.
+    Unanswered(String),
+}
+
+/// Sends requests to the members of other shards.
+///
+/// A write goes to a further member only if the previous one has certainly not executed it. Once it
+/// may have, every failure is `replication_timeout`, whose outcome is unknown.
+pub(crate) struct ShardRouter {
+    pub transport: ShardTransport,
+    replica: Arc<Replica>,
+    region: String,
+}
+
+impl ShardRouter {
+    pub fn new(transport: ShardTransport, replica: Arc<Replica>, region: String) -> Self {
+        Self { transport, replica, region }
+    }
+
+    /// Returns the first answer of a member of `shard` that is neither 421 nor 503, or else the last
+    /// 503. It tries the members in the order that a client of this region has for `assistant_hash`,
+    /// so that both use the same cache, except that those which have stopped answering go last.
+    pub async fn send_to_shard(
+        &self,
+        shard: &ShardRecord,
+        assistant_hash: usize,
+        request: &Request<Bytes>,
+        is_write: bool,
+    ) -> Result<RemoteResponse, StoreError> {
+        let order =
+            compute_failover_order(&self.list_regions(&shard.members), None, assistant_hash);
+        let mut candidates = Vec::from_iter(order.into_iter().map(|index| &shard.members[index]));
+        let (mut refusal, mut answer_count) = (None, 0);
+        let mut cause = String::from("it has no members");
+        while answer_count < MAX_ANSWER_COUNT
+            && let Some(connection) = self.open_connection(&mut candidates, &mut cause).await
+        {
+            let name = connection.member_name();
+            match self.send_attempt(connection, request, is_write).await? {
+                Attempt::Unanswered(failure) => cause = failure,
+                Attempt::Answered(response) => {
+                    answer_count += 1;
+                    match response.head.status {
+                        StatusCode::SERVICE_UNAVAILABLE => refusal = Some(response),
+                        StatusCode::MISDIRECTED_REQUEST => {
+                            cause = describe_failure(name, "it serves another range by now");
+                        }
+                        _ => return Ok(response),
+                    }
+                }
+            }
+        }
+        refusal.ok_or_else(|| {
+            let message = format!("no member of shard {} took the request; {cause}", shard.id);
+            StoreError::new(ErrorCode::NoPeer, message)
+        })
+    }
+
+    /// Fails if the outcome of a write is unknown, or if this process has just been paused.
+    pub async fn send_attempt(
+        &self,
+        connection: OpenConnection,
+        request: &Request<Bytes>,
+        is_write: bool,
+    ) -> Result<Attempt, StoreError> {
+        if is_write {
+            // The client may have abandoned the write, which the member could not tell.
+            self.replica.check_not_stalled()?;
+        }
+        let name = connection.member_name();
+        let report_failure = |cause: &dyn Display, was_sent| {
+            let failure = describe_failure(name, cause);
+            if is_write && was_sent {
+                let message = format!(
+                    "the write was forwarded and may be committed; retry it with the same \
+                     Idempotency-Key; {failure}"
+                );
+                return Err(StoreError::new(ErrorCode::ReplicationTimeout, message));
+            }
+            Ok(Attempt::Unanswered(failure))
+        };
+        let (head, body) = match connection.send_request(request.clone()).await {
+            Ok(response) => response.into_parts(),
+            Err(error) => return report_failure(&error, error.was_sent),
+        };
+        let mut response = RemoteResponse { head, content: RemoteContent::Stream(body) };
+        let is_small =
+            response.get_content_length().is_some_and(|bytes| bytes <= STREAM_WINDOW_BYTES);
+        if (is_small || is_write || !response.head.status.is_success())
+            && let RemoteContent::Stream(body) = &mut response.content
+        {
+            match body.read_to_end().await {
+                Ok(bytes) => response.content = RemoteContent::Complete(bytes),
+                Err(error) => return report_failure(&error, true),
+            }
+        }
+        Ok(Attempt::Answered(response))
+    }
+
+    /// Returns the connection of the first of `candidates` that answers, and removes that member and
+    /// those that have failed. It stores the last failure in `cause`.
+    async fn open_connection(
+        &self,
+        candidates: &mut Vec<&Member>,
+        cause: &mut String,
+    ) -> Option<OpenConnection> {
+        let mut failed = SmallVec::<[_; 4]>::new();
+        let mut remaining =
+            candidates.iter().map(|member| (member.name, self.transport.get_connection(member)));
+        let first_healthy = remaining.find(|pair| {
+            let has_failed = pair.1.probe_failure();
+            failed.extend(has_failed.then(|| pair.clone()));
+            !has_failed
+        });
+        let connection = match first_healthy.as_ref().and_then(|pair| pair.1.try_open()) {
+            Some(connection) => Some(connection),
+            None => {
+                let mut ordered = Vec::from_iter(remaining);
+                ordered.sort_by_cached_key(|pair| pair.1.probe_failure());
+                let ordered =
+                    Vec::from_iter(first_healthy.into_iter().chain(ordered).chain(failed));
+                Box::pin(wait_for_any_connection(ordered, |name, error| {
+                    candidates.retain(|member| member.name != name);
+                    *cause = describe_failure(name, error);
+                }))
+                .await
+            }
+        }?;
+        candidates.retain(|member| member.name != connection.member_name());
+        Some(connection)
+    }
+
+    /// Returns the ranges of `members`, which are sorted by region, starting with this region.
+    fn list_regions(&self, members: &[Member]) -> SmallVec<[Range<usize>; 4]> {
+        let mut start = 0;
+        let mut regions: SmallVec<[_; 4]> = (members
+            .chunk_by(|left, right| left.region == right.region))
+        .map(|region| {
+            start += region.len();
+            start - region.len()..start
+        })
+        .collect();
+        let earlier_count =
+            regions.partition_point(|region| members[region.start].region < self.region);
+        regions.rotate_left(earlier_count);
+        regions
+    }
+}
+
+/// Starts on each of `connections` in turn, after the previous one has failed or is late.
+async fn wait_for_any_connection(
+    connections: Vec<(ReplicaName, Arc<MemberConnection>)>,
+    mut report_failure: impl FnMut(ReplicaName, anyhow::Error),
+) -> Option<OpenConnection> {
+    let (mut connections, mut pending) = (connections.into_iter(), FuturesUnordered::new());
+    loop {
+        if let Some((name, connection)) = connections.next() {
+            pending.push(async move { (name, connection.wait_until_open().await) });
+        }
+        match timeout(CONNECT_STAGGER, pending.next()).await {
+            Ok(Some((_, Ok(connection)))) => return Some(connection),
+            Ok(Some((name, Err(error)))) => report_failure(name, error),
+            Ok(None) => return None,
+            Err(_) => {}
+        }
+    }
+}
+
+pub(crate) fn describe_failure(name: ReplicaName, cause: impl Display) -> String {
+    format!("replica {name} failed, because {cause}")
+}
