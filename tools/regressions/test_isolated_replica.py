@@ -14,7 +14,6 @@ from tools.regressions.support import (
 )
 
 
-@mark_known_issue("a replica without a peer serves reads", is_deterministic=False)
 async def test_isolated_replica_stops_serving_revoked_key(tmp_path, wait_for_promise):
     async with run_cluster(tmp_path) as cluster:
         client, (member, _, isolated) = ApiClient(cluster), cluster.replicas
@@ -25,12 +24,19 @@ async def test_isolated_replica_stops_serving_revoked_key(tmp_path, wait_for_pro
         await cluster.wait_until_unreachable(isolated, member)
         await client.erase_assistant(member)
         await client.revoke_api_key(member, key["id"])
+        readers = client, ApiClient(cluster, api_key=key["key"])
 
-        async def assert_read_fails():
-            reader = ApiClient(cluster, api_key=key["key"])
-            assert (await reader.send_once(isolated, "GET", "memories/card")).code != "ok"
+        async def assert_reads_fail():
+            responses = [await each.send_once(isolated, "GET", "memories/card") for each in readers]
+            assert [response.code for response in responses] == 2 * ["no_peer"]
 
-        await wait_for_promise(assert_read_fails)
+        await wait_for_promise(assert_reads_fail)
+        assert (await client.send_once(isolated, "GET", "/readyz")).status == 503
+        cluster.network.heal_links()
+        responses = [
+            await each.send_until_final(isolated, "GET", "memories/card") for each in readers
+        ]
+        assert [response.code for response in responses] == ["not_found", "unauthorized"]
 
 
 @mark_known_issue("a write is readable before it has a second copy", is_deterministic=False)

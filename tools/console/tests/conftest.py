@@ -1,12 +1,13 @@
 import pytest_asyncio
 
 from tools.blackbox.harness.cluster import ClusterOptions, start_cluster
+from tools.blackbox.tests.scenario import get_binary
 from tools.console.browser import TIMEOUT_MS, launch_browser, submit_key
 
 
 @pytest_asyncio.fixture(scope="session", loop_scope="session")
 async def cluster(tmp_path_factory):
-    options = ClusterOptions(region_count=3, replicas_per_region=2)
+    options = ClusterOptions(get_binary(), region_count=3, replicas_per_region=2)
     async with start_cluster(tmp_path_factory.mktemp("console"), options) as cluster:
         yield cluster
 

@@ -40,8 +40,8 @@ fn restart_without_first_write(cluster: &mut Simulation, nodes: &[usize]) {
 }
 
 #[test]
-fn a_token_does_not_grow_with_restarts_and_is_served_by_a_cut_off_replica() {
-    let mut cluster = Simulation::start_cluster(&[1, 2]);
+fn a_token_does_not_grow_with_restarts_and_is_served_by_cut_off_replicas() {
+    let mut cluster = Simulation::start_cluster(&[1, 2, 1]);
     let session = start_session(&mut cluster);
     // The size of a random incarnation's varint varies, so it does not count.
     let count_bytes = |cluster: &Simulation| {
@@ -59,9 +59,9 @@ fn a_token_does_not_grow_with_restarts_and_is_served_by_a_cut_off_replica() {
     assert_eq!(cluster.get_text_in_session(session, 2, "first").unwrap(), "tea");
     assert_eq!(count_bytes(&cluster), expected_bytes);
 
-    cluster.crash_process(0, Crash::PowerLoss);
-    cluster.partition_nodes(&[0], UNTIL_HEALED);
-    cluster.start_process(0);
+    [0, 3].into_iter().for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
+    cluster.partition_nodes(&[0, 3], UNTIL_HEALED);
+    [0, 3].into_iter().for_each(|node| cluster.start_process(node));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_text_in_session(session, 0, "first").unwrap(), "tea");
 }

@@ -1,0 +1,46 @@
+//! Stops the reads of a replica that has no peer.
+//!
+//! Two other members can acknowledge an erase or a revocation without this replica. A cut-off region
+//! serves nevertheless, because it must take writes. A replica without a peer takes none.
+
+use std::time::Duration;
+
+use crate::peer::Peer;
+use crate::readiness::catch_up::RECONNECT_TIMEOUT;
+use crate::{ReplicaState, Replicator};
+
+#[derive(Default)]
+pub(crate) struct Isolation {
+    /// The last tick at which a peer was connected. A start does not count as a contact.
+    last_contact_at: Option<Duration>,
+    is_isolated: bool,
+}
+
+impl Isolation {
+    pub fn is_isolated(&self) -> bool {
+        self.is_isolated
+    }
+
+    /// Returns whether `is_isolated` has changed.
+    pub fn update_state(&mut self, peers: &[Peer], now: Duration) -> bool {
+        if peers.iter().any(Peer::is_connected) {
+            self.last_contact_at = Some(now);
+        }
+        let is_isolated = peers.len() >= 2
+            && self.last_contact_at.is_none_or(|time| now >= time + RECONNECT_TIMEOUT);
+        std::mem::replace(&mut self.is_isolated, is_isolated) != is_isolated
+    }
+}
+
+impl Replicator {
+    /// When an isolation ends, reads stay refused until the replica holds what its peers have.
+    pub(crate) fn update_isolation(&mut self, now: Duration) {
+        if self.isolation.update_state(&self.peers, now) {
+            self.is_view_stale = true;
+            if self.state == ReplicaState::Ready {
+                let targets = self.peers.iter().flat_map(|peer| &peer.catch_up_target.entries);
+                self.postponed_target.extend(targets);
+            }
+        }
+    }
+}
