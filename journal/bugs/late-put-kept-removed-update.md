@@ -10,12 +10,12 @@
 
 **Cost.** It can get `behind_token` in a cut-off region, which still takes a put with a new key.
 
-**Open, and unavoidable under W4.** The replica cannot know of another session's removal. Its state and the request are equal with and without one, so it gives one answer in both histories.
+**Another session's removal.** The replica cannot know of another session's removal. Its state and the request are equal with and without one, so it gives one answer in both histories.
 
 - If it undoes the update, it breaks T2 in the history without the removal, which is the common one.
 - If it keeps the update, it breaks C3 in the other. It cannot repair that at the heal, because an erasure must remove the put's replaced text meanwhile (E2).
 - If it refuses until all members are reached, a cut-off region refuses a valid put for the whole partition (W4). That put is the ordinary retry of a client that has failed over to this region. The client may not take a new key, and its later updates of that id fail with it.
 
-Keeping the update gives the result of the three writes in the order of their times.
+Release 0.4.0 kept the update. The replica now takes the third way, because a refusal that ends with the partition is better than erased text that stays. It is narrower than feared: [one unreachable member refuses nothing](late-filter-delete-selected-stale-matches.md), and only a repeat that meets a later update of its own memory is refused.
 
 **Test.** `tools/regressions/test_late_attempts.py`.

@@ -15,7 +15,7 @@ from recallstore.langgraph import RecallStore
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions
 from tools.regressions.python_client import open_python_client
-from tools.regressions.support import DIMENSION, run_cli
+from tools.regressions.support import DIMENSION, ApiClient, run_cli
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -185,7 +185,6 @@ async def test_langchain_filter_delete_reports_silent_partition(module_cluster):
     assert not (is_complete and writer.get_by_ids(["match"]))
 
 
-@mark_known_issue("an export trusts the failure detector", is_deterministic=False)
 async def test_export_reports_silent_partition(module_cluster, client):
     await module_cluster.wait_until_connected()
     network, replicas = module_cluster.network, module_cluster.replicas
@@ -197,3 +196,16 @@ async def test_export_reports_silent_partition(module_cluster, client):
         network.heal_links()
     with check_promise():
         assert result.stdout or result.stderr
+
+
+async def test_filter_delete_reports_silent_partition(module_cluster, client):
+    await module_cluster.wait_until_connected()
+    network, replicas = module_cluster.network, module_cluster.replicas
+    network.silence_links(module_cluster.get_boundary_links(replicas[:2]))
+    try:
+        client.put_memory("undeleted", "id", "tea", metadata={"kind": "drink"})
+        deleter = open_python_client(module_cluster, replicas[2])
+        deletion = deleter.delete_matching("undeleted", {"kind": "drink"})
+    finally:
+        network.heal_links()
+    assert deletion.unreached_replicas == [replica.name for replica in replicas[:2]]

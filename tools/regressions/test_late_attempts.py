@@ -5,17 +5,15 @@ import pytest
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.support import ApiClient, format_timestamped_key, run_cluster
-from tools.regressions.test_session_reads import send_until_ready
-
-KEPT_UPDATE = mark_known_issue("A late put cannot know of another session's removal.")
 
 
-@pytest.mark.parametrize("is_same_session", [True, pytest.param(False, marks=KEPT_UPDATE)])
+@pytest.mark.parametrize("is_same_session", [True, False])
 async def test_repeated_put_keeps_no_update_of_a_removed_memory(tmp_path, is_same_session):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         local, _, remote, _ = cluster.replicas
         clients = [ApiClient(cluster, assistant) for assistant in ("erase", "delete")]
         etags = [(await each.put_memory(local, "m", "secret"))["etag"] for each in clients]
+        repeats = []
         async with partition_regions(cluster):
             for client, etag in zip(clients, etags, strict=True):
                 if client.assistant == "erase":
@@ -28,7 +26,11 @@ async def test_repeated_put_keeps_no_update_of_a_removed_memory(tmp_path, is_sam
                 await wait_for_later_time(cluster, remote, local)
                 await client.patch_memory(remote, "m", {"text": "secret, edited"}, if_match=etag)
                 request = "PUT", "memories/m", {"text": "new", "metadata": {}}
-                await send_until_ready(client, remote, *request, **options)
+                response = await client.send_once(remote, *request, **options)
+                assert response.code == ("behind_token" if is_same_session else "no_peer")
+                repeats.append((client, options))
+        for client, options in repeats:
+            await client.commit_write(remote, *request, **options)
         texts = [(await client.get_memory(local, "m"))["text"] for client in clients]
         with check_promise():
             assert texts == ["new", "new"]

@@ -13,6 +13,8 @@ from tools.regressions.support import (
     run_cluster,
 )
 
+DISTANT_REGIONS = {"region_count": 2, "replicas_per_region": 2, "region_delay_s": 0.2}
+
 
 async def update_text(client, replica, memory_id, text):
     etag = (await client.get_memory(replica, memory_id))["etag"]
@@ -201,7 +203,6 @@ async def test_update_does_not_undo_a_concurrent_delete_with_the_time_of_its_put
             assert memory is None
 
 
-@mark_known_issue("Each attempt of a delete by filter selects its own matches.")
 async def test_late_delete_by_filter_keeps_a_memory_that_its_first_attempt_kept(tmp_path):
     async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
@@ -210,13 +211,35 @@ async def test_late_delete_by_filter_keeps_a_memory_that_its_first_attempt_kept(
         with isolate_region(cluster, "r2"):
             await client.patch_memory(local, "m", {"metadata_patch": {"kind": "note"}})
             key, body = await client.create_timestamped_key(local), {"filter": {"kind": "draft"}}
-            for replica in (local, remote):
-                await client.commit_write(replica, "POST", "delete", body, idempotency_key=key)
+            await client.commit_write(local, "POST", "delete", body, idempotency_key=key)
+            repeat = await client.send_once(remote, "POST", "delete", body, idempotency_key=key)
+        await client.commit_write(remote, "POST", "delete", body, idempotency_key=key)
         await cluster.wait_until_replicated()
 
         memory_ids = await client.list_ids(local)
         with check_promise():
-            assert memory_ids == ["m"]
+            assert (repeat.code, memory_ids) == ("no_peer", ["m"])
+
+
+async def test_delete_by_filter_covers_a_write_in_flight_from_another_region(tmp_path):
+    async with run_cluster(tmp_path, **DISTANT_REGIONS) as cluster:
+        client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
+        await cluster.wait_until_connected()
+        await client.put_memory(local, "m", "first", {"kind": "draft"})
+        response = await client.commit_write(
+            remote, "POST", "delete", {"filter": {"kind": "draft"}}
+        )
+        assert response["deleted_count"] == 1 or response.get("unreached_replicas")
+
+
+async def test_repeated_delete_by_filter_is_accepted_while_one_member_is_down(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        client, (replica, _, stopped) = ApiClient(cluster), cluster.replicas
+        await client.put_memory(replica, "m", "first", {"kind": "draft"})
+        await stopped.kill()
+        key, body = await client.create_timestamped_key(replica), {"filter": {"kind": "draft"}}
+        response = await client.commit_write(replica, "POST", "delete", body, idempotency_key=key)
+        assert (response["deleted_count"], response["unreached_replicas"]) == (1, [stopped.name])
 
 
 async def test_repeated_delete_by_filter_waits_for_the_delete_that_it_relied_on(tmp_path):
@@ -297,14 +320,15 @@ async def test_late_write_of_the_same_text_keeps_a_later_embedding(tmp_path):
 
 
 async def test_kept_update_that_a_session_replaces_knowingly_is_not_reported(tmp_path):
-    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+    async with run_cluster(tmp_path, **DISTANT_REGIONS) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
         await client.put_memory(local, "m", "first")
         key = await client.create_timestamped_key(local)
         update = await client.patch_memory(local, "m", {"metadata_patch": {"pinned": True}})
         await cluster.wait_until_replicated()
+        # This put needs both regions, and is still in flight when they are separated.
+        put = await client.put_memory(local, "m", "late", idempotency_key=key)
         with isolate_region(cluster, "r2"):
-            put = await client.put_memory(local, "m", "late", idempotency_key=key)
             await client.put_memory(remote, "m", "last", token=update["token"])
         await cluster.wait_until_replicated()
         assert {lost for lost, _ in await list_conflicts(client, local)} == {put["sequence"]}

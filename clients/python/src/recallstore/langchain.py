@@ -11,8 +11,7 @@ from langchain_core.embeddings import Embeddings
 from langchain_core.vectorstores import VectorStore
 from langchain_core.vectorstores.utils import maximal_marginal_relevance
 
-from recallstore import Client, Delete, Memory, Put, RefusedError, ScoredMemory, UnavailableError
-from recallstore._adapter_reads import create_cluster_reader
+from recallstore import Client, Delete, Memory, Put, RefusedError, ScoredMemory
 from recallstore._batches import write_operations
 from recallstore._cancellation import propagate_cancellation
 from recallstore._inputs import JsonObject
@@ -117,18 +116,10 @@ class RecallVectorStore(VectorStore):
         if kwargs.keys() - {"filter"} or (kwargs and ids is not None):
             raise TypeError(f"delete takes either ids or filter, but got {ids=} and {list(kwargs)}")
         if kwargs:
-            try:
-                # A deletion names an unreached member only once its replica has noticed that.
-                reader, unreached = create_cluster_reader(self._client)
-                # The session's deletes wait for what this list has read.
-                list(reader.list_memories(self._assistant, filter=kwargs["filter"], limit=1))
-                has_all_writes = not unreached
-            except UnavailableError:
-                has_all_writes = False
             while True:
                 deletion = self._client.delete_matching(self._assistant, kwargs["filter"])
                 if not deletion.has_more:
-                    return has_all_writes and not deletion.unreached_replicas
+                    return not deletion.unreached_replicas
         if ids is None:
             return not self._client.erase_assistant(self._assistant).clock_behind
         write_operations(self._client, self._assistant, map(Delete, list_distinct_ids(ids)))

@@ -59,9 +59,9 @@ impl WriteTiming {
         self.has_timestamped_key
     }
 
-    /// Whether no other attempt of this request can have been committed before this one was sent.
-    pub fn is_first_attempt(&self) -> bool {
-        self.key_timestamp.is_some() && self.is_first_attempt
+    /// Whether another attempt with the same time may have been committed.
+    pub fn may_be_repeat(&self) -> bool {
+        self.key_timestamp.is_some() && !self.is_first_attempt
     }
 
     /// Whether a held version with `timestamp` may have followed an earlier attempt of this request.

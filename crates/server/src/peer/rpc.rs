@@ -27,6 +27,7 @@ pub(crate) type CallResult<T> = Result<T, String>;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PeerRequest {
     GetReport,
+    GetWatermark,
     /// Also cancels the caller's previous slice.
     DigestSlice(SliceRequest),
     CancelSlice,

@@ -1,0 +1,115 @@
+//! Waits until this replica holds what the other members held when a request arrived.
+//!
+//! The failure detector names a silent peer only after 2 s. A request whose caller relies on a
+//! complete result therefore asks each member for its watermark.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use parking_lot::Mutex;
+use recallstore_api::Watermark;
+use recallstore_model::{ErrorCode, ReplicaName, StoreError, VersionVector};
+use recallstore_replica::PreparedWrite;
+use tokio::time::{Instant, timeout_at};
+
+use super::{Api, ApiResult};
+use crate::peer::rpc::PeerRequest;
+
+/// The time after which the link to a silent peer is closed.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
+/// Lets the later pages of an export share a round trip to the other regions.
+const SYNC_LIFETIME: Duration = Duration::from_secs(1);
+
+/// The result of one wait. It stays true, because the watermark never falls.
+#[derive(Clone)]
+pub(super) struct MemberSync {
+    /// The members that did not answer, or whose entries did not arrive, within the timeout.
+    uncovered_members: Vec<ReplicaName>,
+    finished_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct MemberSyncCache(Mutex<Option<MemberSync>>);
+
+impl MemberSync {
+    /// Adds the uncovered members to the sorted `unreached_replicas` of a response.
+    pub fn extend_unreached(&self, unreached_replicas: &mut Vec<ReplicaName>) {
+        unreached_replicas.extend(&self.uncovered_members);
+        unreached_replicas.sort_unstable();
+        unreached_replicas.dedup();
+    }
+
+    /// Fails unless this replica holds every write that was acknowledged before the wait. Such a
+    /// write has two copies, so one uncovered member cannot hide it.
+    fn check_acknowledged_writes(&self) -> ApiResult<()> {
+        if self.uncovered_members.len() < 2 {
+            return Ok(());
+        }
+        let names = Vec::from_iter(self.uncovered_members.iter().map(ReplicaName::to_string));
+        let message = format!(
+            "this may be the repeat of a write whose effect depends on entries that only {} hold; \
+             repeat it once they are reachable, or send a new request with Recall-First-Attempt",
+            names.join(", ")
+        );
+        Err(StoreError::new(ErrorCode::NoPeer, message))
+    }
+}
+
+impl Api {
+    pub(super) async fn sync_with_members(&self) -> ApiResult<MemberSync> {
+        self.replica.check_ready()?;
+        let deadline = Instant::now() + SYNC_TIMEOUT;
+        let find_uncovered = async |name| {
+            let is_covered = self.wait_for_member(name, deadline).await;
+            (!is_covered).then_some(name)
+        };
+        let names = self.replica.get_status().peers.into_iter().map(|peer| peer.name);
+        let results = join_all(names.map(find_uncovered)).await;
+        let uncovered_members = results.into_iter().flatten().collect();
+        let sync = MemberSync { uncovered_members, finished_at: Instant::now() };
+        *self.member_sync_cache.0.lock() = Some(sync.clone());
+        Ok(sync)
+    }
+
+    /// Refuses a late attempt that could delete or keep other data than it would on a replica with
+    /// all acknowledged writes. The commit plans it again if the wait brings such a write.
+    pub(super) async fn check_late_attempt(
+        &self,
+        write: &PreparedWrite,
+        sync: &mut Option<MemberSync>,
+    ) -> ApiResult<()> {
+        if !write.needs_acknowledged_writes() {
+            return Ok(());
+        }
+        let sync = match sync {
+            Some(sync) => sync,
+            None => sync.insert(Box::pin(self.sync_with_members()).await?),
+        };
+        sync.check_acknowledged_writes()
+    }
+
+    /// Returns the result of a wait that has ended within `SYNC_LIFETIME`.
+    pub(super) fn find_recent_sync(&self) -> Option<MemberSync> {
+        let latest = self.member_sync_cache.0.lock().clone();
+        latest.filter(|sync| sync.finished_at.elapsed() < SYNC_LIFETIME)
+    }
+
+    /// Returns whether the watermark has reached that of member `name` before `deadline`.
+    async fn wait_for_member(&self, name: ReplicaName, deadline: Instant) -> bool {
+        let request = PeerRequest::GetWatermark;
+        let call = self.host.call_peer::<Watermark>(&self.replica, name, &request);
+        let Ok(Ok(target)) = timeout_at(deadline, call).await else { return false };
+        let held = self.replica.get_status().watermark;
+        let (waiters, max_count) = (&self.host.token_waiters, self.pools.max_token_waiter_count);
+        for (origin, sequence) in VersionVector::from(&target).iter() {
+            if !held.contains(origin.incarnation, sequence)
+                && !waiters
+                    .wait_for_entry((origin.incarnation, sequence), max_count, deadline)
+                    .await
+            {
+                return false;
+            }
+        }
+        true
+    }
+}
