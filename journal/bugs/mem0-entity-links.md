@@ -7,5 +7,6 @@
   To remove a link, mem0 passes a new `dict` that does not show what it has read. A wrapper of that private method records the memory's id, and the store patches only that link. It deletes the entity only if a new read shows no other link.
 - **Cost:** An entity holds about 1,400 links instead of 1,600, and clients of 0.3.0 ignore the new links.
 - **Open:** The delete of an entity with its last link wins over a concurrent add's patch. Keeping such entities would leave words of deleted memories stored, and an add that puts the whole entity would drop other adds' links.
-  A second tester found that concurrent deletes of all linked memories leave the entity without a link, because each sees another link. No fix was attempted.
-- **Test:** The last five tests of `tools/regressions/test_mem0_concurrency.py`, of which the last two are expected to fail.
+  Deleting it by a filter on its `updated_at`, which waits for all members, would only shorten the race to the patches in flight. One record for each link would end both races, but stores a vector for each link and changes which 500 entities a search finds. Neither was built.
+- **Second fix:** A second tester found that concurrent deletes of all linked memories leave the entity without a link, because each sees another link. A removal now reads the entity again after its patch, and deletes it if no link is left. That cannot see a patch in another region, so every list and search of entities also omits and deletes those without a link. Waiting for all members before the second read was rejected: it adds 250 ms to each delete, and does not help in a partition.
+- **Test:** The last six tests of `tools/regressions/test_mem0_concurrency.py`, of which the last is expected to fail.

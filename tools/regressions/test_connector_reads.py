@@ -12,10 +12,10 @@ from clients.python.tests.interception import intercept_attempts, redirect_attem
 from recallstore import RefusedError
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.partitions import partition_regions
 from tools.regressions.python_client import open_python_client
-from tools.regressions.support import DIMENSION, ApiClient, run_cli
+from tools.regressions.support import DIMENSION, run_cli
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -84,7 +84,6 @@ async def test_langchain_search_refuses_to_skip_a_match(module_cluster, client):
     assert [document.id for document in store.similarity_search("tea")] == ["imported", "added"]
 
 
-@mark_known_issue("the search for skipped documents is refused once none is left")
 async def test_langchain_search_outlasts_delete_of_skipped_document(module_cluster, client):
     store = RecallVectorStore(EMBEDDER, client=client, assistant="deleted-document")
     store.add_texts(["coffee"], [{"kind": "embedded"}], ids=["added"])
@@ -140,10 +139,6 @@ async def test_langgraph_search_keeps_item_whose_vectors_change(
     assert [item.key for item in items] == ["key", "other"]
 
 
-@mark_known_issue(
-    "a put takes `created_at` from a read that does not wait for earlier reads",
-    is_deterministic=False,
-)
 async def test_langgraph_put_keeps_created_at_that_its_session_read(module_cluster, client):
     local, _, remote, _ = module_cluster.replicas
     store, lagging_client = RecallStore(client), open_python_client(module_cluster, remote)

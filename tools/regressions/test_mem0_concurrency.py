@@ -8,8 +8,9 @@ import pytest
 from mem0 import AsyncMemory, Memory
 
 from clients.python.tests.test_mem0 import install_scripted_models
-from recallstore import RecallstoreError
+from recallstore import Prefix, RecallstoreError
 from recallstore.mem0 import register_provider
+from recallstore.mem0._entity_links import plan_link_removal
 from tools.regressions.known_issues import check_promise, mark_known_issue
 from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.python_client import open_python_client
@@ -194,7 +195,13 @@ async def test_removal_of_last_link_keeps_entity_of_add_after_its_list(
     assert list_links(memory) == added_ids
 
 
-@mark_known_issue("each delete sees another link, so neither deletes the entity")
+def has_stored_entity(memory):
+    """Reads past the adapter, whose list would delete an entity without a link."""
+    store = memory.vector_store
+    scope = Prefix(f"mem0/{store.collection_name}/entities/memories/")
+    return any(store._client.list_memories(scope))
+
+
 async def test_concurrent_deletes_of_all_links_remove_entity(module_cluster, memories, add_fact):
     memory_ids = [add_fact(memories[0], text) for text in ("In Oslo", "From Oslo")]
     # mem0 removes links only once it has opened the store of its entities.
@@ -202,10 +209,26 @@ async def test_concurrent_deletes_of_all_links_remove_entity(module_cluster, mem
     async with partition_regions(module_cluster):
         for memory, memory_id in zip(memories, memory_ids, strict=True):
             memory.delete(memory_id)
-    [entities] = memories[0].entity_store.list(SCOPE)
-    assert not any(entity.payload["linked_memory_ids"] for entity in entities)
-    with check_promise():
-        assert entities == []
+    assert memories[0].entity_store.list(SCOPE) == [[]]
+    assert not has_stored_entity(memories[0])
+
+
+async def test_delete_during_a_removal_of_the_other_link_removes_entity(
+    memories, add_fact, monkeypatch
+):
+    memory = memories[0]
+    first_id, second_id = (add_fact(memory, text) for text in ("In Oslo", "From Oslo"))
+    assert has_stored_entity(memory)
+
+    def delete_after_plan(entity, memory_id):
+        operation = plan_link_removal(entity, memory_id)
+        if memory_id == first_id:
+            contextvars.Context().run(memory.delete, second_id)
+        return operation
+
+    monkeypatch.setattr("recallstore.mem0._store.plan_link_removal", delete_after_plan)
+    memory.delete(first_id)
+    assert not has_stored_entity(memory)
 
 
 @mark_known_issue("the delete of an entity wins over the update that adds a link")

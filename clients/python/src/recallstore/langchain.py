@@ -200,7 +200,13 @@ class RecallVectorStore(VectorStore):
     def _check_skipped_documents(self, filter: JsonObject | None) -> None:
         """Raises if a match of `filter` has the built-in embedding, which no query can rank."""
         # `skipped_count` ignores the filter, and a search by any text ranks all such matches.
-        response = self._client.search_memories(self._assistant, "any", k=1, filter=filter)
+        try:
+            response = self._client.search_memories(self._assistant, "any", k=1, filter=filter)
+        except RefusedError as error:
+            # The last document with the built-in embedding was deleted after the first search.
+            if error.code == "embedding_mismatch":
+                return
+            raise
         if response.results:
             raise RefusedError(
                 f"document {response.results[0].id!r} of assistant {self._assistant!r} has the "

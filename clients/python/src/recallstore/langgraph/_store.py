@@ -24,6 +24,7 @@ from langgraph.store.base import (
 )
 
 from recallstore import Client, Embedding, Memory, Prefix
+from recallstore._adapter_reads import create_update_reader
 from recallstore._batches import write_groups
 from recallstore._cancellation import propagate_cancellation
 from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_FILTER_VALUES
@@ -171,9 +172,11 @@ class RecallStore(BaseStore):
     ) -> None:
         stored: dict[str, list[Memory]] = defaultdict(list)
         digests = list(map(compute_digest, puts))
+        # A put copies `created_at`, so it must see every item that the session has read.
+        reader = create_update_reader(self._client)
         for start in range(0, len(digests), MAX_FILTER_VALUES):
             filter = {"key": {"$in": digests[start : start + MAX_FILTER_VALUES]}}
-            for memory in self._client.list_memories(assistant, filter=filter):
+            for memory in reader.list_memories(assistant, filter=filter):
                 stored[memory.metadata["key"]].append(memory)
         plans = [
             plan_write(

@@ -43,6 +43,11 @@ def plan_link_removal(entity: Memory, memory_id: str) -> Update | Delete:
     return Update(entity.id, metadata_patch=patch)
 
 
+def is_unlinked(entity: Memory) -> bool:
+    """Whether concurrent removals have taken all links, each leaving `entity` to the other."""
+    return not merge_link_keys(entity).metadata.get(LIST_KEY, True)
+
+
 def merge_link_keys(entity: Memory) -> Memory:
     """Returns `entity` with all of its links in the list that mem0 reads."""
     metadata = dict(entity.metadata)

@@ -18,7 +18,17 @@ from collections.abc import Iterable
 from typing import NamedTuple
 from urllib.parse import quote, unquote
 
-from recallstore import Client, Delete, Memory, Prefix, Put, RecallstoreError, RefusedError, Scope
+from recallstore import (
+    Client,
+    Delete,
+    Memory,
+    Prefix,
+    Put,
+    RecallstoreError,
+    RefusedError,
+    Scope,
+    SessionWriteLostError,
+)
 from recallstore._adapter_reads import create_update_reader
 from recallstore._batches import write_at_time, write_operations
 from recallstore._inputs import JsonObject
@@ -141,6 +151,18 @@ class Layout:
             self._client.delete_memory(self._locators, id)
         except RecallstoreError as error:
             logging.getLogger("recallstore").info("the locator of %r remains: %s", id, error)
+
+    def try_delete_record(self, memory: Memory) -> None:
+        """Runs within a read, which must also succeed with a read key or while writes fail."""
+        try:
+            self._client.delete_memory(memory.assistant, memory.id)
+        except SessionWriteLostError:
+            # The session reports a lost write only once.
+            raise
+        except RecallstoreError as error:
+            logging.getLogger("recallstore").info("the record %r remains: %s", memory.id, error)
+        else:
+            self.delete_locator(memory.id)
 
     def record_results(self, memories: Iterable[Memory]) -> None:
         """Keeps `memories` addressable, as another session's memory can precede its locator."""

@@ -5,7 +5,7 @@ import uuid
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, TypeVar
 
 from mem0.vector_stores.base import VectorStoreBase
 
@@ -22,6 +22,7 @@ from recallstore._partial_writes import report_partial_writes
 from recallstore._write_times import WriteTime
 from recallstore.mem0._bulk_deletes import current_bulk_delete
 from recallstore.mem0._entity_links import (
+    is_unlinked,
     merge_link_keys,
     plan_link_removal,
     split_new_links,
@@ -40,6 +41,8 @@ from recallstore.mem0._layout import (
 from recallstore.mem0._payloads import Payload, plan_update, requested_keys, split_payload
 
 MAX_UPDATE_ATTEMPTS = 10
+
+M = TypeVar("M", bound=Memory)
 
 
 @dataclass
@@ -161,7 +164,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
                 scope, embedding=vectors, k=top_k, filter=filter
             )
             layout.record_results(response.results)
-            memories += response.results
+            memories += self._remove_unlinked(layout, response.results)
         memories.sort(key=lambda memory: memory.score, reverse=True)
         return [self._to_record(memory, memory.score) for memory in memories[:top_k]]
 
@@ -177,7 +180,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             scope = layout.select_partitions(filters or {}, reader)
             found = list_newest_memories(reader, scope, filter, top_k)
             layout.record_results(found)
-            memories += found
+            memories += self._remove_unlinked(layout, found)
         memories.sort(key=lambda memory: memory.updated_at, reverse=True)
         if bulk_delete:
             bulk_delete.remaining_count = len(memories)
@@ -284,7 +287,19 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
                 write_operations(self._client, entity.assistant, [operation])
                 if isinstance(operation, Delete):
                     layout.delete_locator(entity_id)
+                elif patched := self._client.get_memory(entity.assistant, entity_id):
+                    self._remove_unlinked(layout, [patched])
         return True
+
+    def _remove_unlinked(self, layout: Layout, memories: Sequence[M]) -> builtins.list[M]:
+        """Returns `memories` without the entities that have no link, and tries to delete those."""
+        remaining = []
+        for memory in memories:
+            if self._get_entity_owner() and is_unlinked(memory):
+                layout.try_delete_record(memory)
+            else:
+                remaining.append(memory)
+        return remaining
 
     def _to_record(self, memory: Memory, score: float | None = None) -> Record:
         if self._get_entity_owner():
