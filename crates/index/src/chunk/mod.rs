@@ -16,6 +16,8 @@ pub(crate) use layout::{BlockBuffer, ChunkData};
 use parking_lot::RwLock;
 use recallstore_model::filter::{Bitmap, Column, ColumnName};
 
+use crate::text::PostingsCache;
+
 pub(crate) const MAX_CHUNK_SLOTS: usize = Bitmap::CAPACITY;
 /// A chunk's columns may take this much and twice its size, which bounds filters on many paths.
 const BASE_COLUMN_BYTES: usize = 16 << 10;
@@ -29,14 +31,15 @@ pub(crate) struct Chunk {
     column_bytes: AtomicUsize,
     /// The entries that filters have read and rejected since columns were last completed.
     rejected_entry_count: AtomicUsize,
+    pub postings: PostingsCache,
 }
 
 impl Chunk {
     /// Returns `None` if the length of `buffer` does not match its trailer.
     pub fn from_block(buffer: BlockBuffer) -> Option<Self> {
         let trailer = ChunkTrailer::parse(buffer.as_bytes())?;
-        let (columns, column_bytes, rejected_entry_count) = Default::default();
-        Some(Self { buffer, trailer, columns, column_bytes, rejected_entry_count })
+        let (columns, column_bytes, rejected_entry_count, postings) = Default::default();
+        Some(Self { buffer, trailer, columns, column_bytes, rejected_entry_count, postings })
     }
 
     #[inline]
@@ -45,7 +48,10 @@ impl Chunk {
     }
 
     pub fn byte_count(&self) -> usize {
-        size_of::<Self>() + self.buffer.as_bytes().len() + self.column_bytes.load(Ordering::Relaxed)
+        size_of::<Self>()
+            + self.buffer.as_bytes().len()
+            + self.column_bytes.load(Ordering::Relaxed)
+            + self.postings.byte_count()
     }
 
     pub fn find_column(&self, name: &ColumnName) -> Option<CachedColumn> {

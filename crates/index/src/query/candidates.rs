@@ -4,18 +4,30 @@ use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 
-use recallstore_model::filter::Bitmap;
-use recallstore_vector::Query;
+use recallstore_model::filter::{Bitmap, RowSelection};
+use recallstore_vector::{CodeFactors, Query};
 
 use crate::chunk::{Chunk, ChunkData};
 use crate::record::Slot;
 
 const GROUP_LENGTH: usize = 32;
-/// Marks padding and the bounds that were taken. Real bounds are finite.
-const NO_BOUND: f32 = f32::NEG_INFINITY;
 
-/// The slots of one chunk to scan. Each has a code, and there is at least one.
-pub(super) struct Selection<'a> {
+/// An upper bound of a score. It is `f64` where it can be the exact score.
+pub(crate) trait Bound: Copy + PartialOrd + Into<f64> {
+    /// Marks padding and the bounds that were taken. Real bounds are finite.
+    const NONE: Self;
+}
+
+impl Bound for f32 {
+    const NONE: Self = Self::NEG_INFINITY;
+}
+
+impl Bound for f64 {
+    const NONE: Self = Self::NEG_INFINITY;
+}
+
+/// The slots of one chunk to scan. There is at least one.
+pub(crate) struct Selection<'a> {
     pub chunk: &'a Chunk,
     pub data: ChunkData<'a>,
     pub slots: Bitmap,
@@ -24,56 +36,76 @@ pub(super) struct Selection<'a> {
     pub slot_count: usize,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Candidate<'a> {
-    pub selection: &'a Selection<'a>,
-    pub slot_index: usize,
-    pub bound: f32,
+impl<'a> Selection<'a> {
+    /// Returns `None` if no row is selected.
+    pub fn new(chunk: &'a Chunk, rows: RowSelection) -> Option<Self> {
+        let RowSelection { rows: slots, undecided_rows: undecided_slots } = rows;
+        let slot_count = slots.len();
+        (slot_count > 0).then(|| Self {
+            chunk,
+            data: chunk.data(),
+            slots,
+            undecided_slots,
+            slot_count,
+        })
+    }
 }
 
-impl<'a> Candidate<'a> {
+#[derive(Clone, Copy)]
+pub(crate) struct Candidate<'a, B> {
+    pub selection: &'a Selection<'a>,
+    pub selection_index: usize,
+    pub slot_index: usize,
+    pub bound: B,
+}
+
+impl<'a, B> Candidate<'a, B> {
     pub fn get_slot(self) -> &'a Slot {
         &self.selection.data.slots[self.slot_index]
     }
 
-    pub fn estimate_score(self) -> f32 {
+    /// The slot must have a code.
+    pub fn get_code_factors(self) -> CodeFactors {
         let data = &self.selection.data;
         let code_index = data.extents[self.slot_index].code_index;
-        data.factors[usize::from(code_index)].estimate_score(self.bound)
+        data.factors[usize::from(code_index)]
     }
 }
 
 /// A search takes few of its candidates, so only each group's maximum is in the heap. Finding
 /// the maxima vectorizes, whereas a heap of all bounds would cost as much as the scan.
-pub(super) struct CandidateQueue<'a> {
+pub(crate) struct CandidateQueue<'a, B> {
     selections: &'a [Selection<'a>],
-    bounds: Vec<[f32; GROUP_LENGTH]>,
+    bounds: Vec<[B; GROUP_LENGTH]>,
     heap: BinaryHeap<Group>,
 }
 
 /// Up to `GROUP_LENGTH` consecutive selected slots of one chunk.
 struct Group {
-    max_bound: f32,
+    max_bound: f64,
     index: u32,
     selection_index: u32,
     /// How many selected slots of the chunk precede the group.
     first_rank: u32,
 }
 
-impl<'a> CandidateQueue<'a> {
-    pub fn new(query: &Query, selections: &'a [Selection<'a>]) -> Self {
+impl<'a, B: Bound> CandidateQueue<'a, B> {
+    /// `compute_bounds` gets the index of a selection, and writes a bound for each of its slots.
+    pub fn new(
+        selections: &'a [Selection<'a>],
+        mut compute_bounds: impl FnMut(usize, &mut [B]),
+    ) -> Self {
         let count_groups = |selection: &Selection<'_>| selection.slot_count.div_ceil(GROUP_LENGTH);
         let group_count = selections.iter().map(count_groups).sum();
         let mut bounds = Vec::with_capacity(group_count);
         let mut groups = Vec::with_capacity(group_count);
-        let mut code_indexes = Vec::new();
         for (selection_index, selection) in (0..).zip(selections) {
             let first_group = bounds.len();
-            bounds.resize(first_group + count_groups(selection), [NO_BOUND; GROUP_LENGTH]);
+            bounds.resize(first_group + count_groups(selection), [B::NONE; GROUP_LENGTH]);
             let output = &mut bounds[first_group..].as_flattened_mut()[..selection.slot_count];
-            compute_bounds(query, selection, &mut code_indexes, output);
+            compute_bounds(selection_index as usize, output);
             groups.extend((first_group..bounds.len()).map(|index| Group {
-                max_bound: find_max_bound(&bounds[index]),
+                max_bound: find_max_bound(&bounds[index]).into(),
                 index: index as u32,
                 selection_index,
                 first_rank: ((index - first_group) * GROUP_LENGTH) as u32,
@@ -84,36 +116,54 @@ impl<'a> CandidateQueue<'a> {
 
     /// Takes the best candidate, unless its bound is below `threshold`. Equal bounds come in
     /// scan order, which within a segment is id order.
-    pub fn pop_candidate(&mut self, threshold: f64) -> Option<Candidate<'a>> {
-        let mut group = self.heap.peek_mut().filter(|top| f64::from(top.max_bound) >= threshold)?;
-        let (bound, bounds) = (group.max_bound, &mut self.bounds[group.index as usize]);
-        let offset = bounds.iter().position(|other| *other == bound).expect("it is the maximum");
-        let selection = &self.selections[group.selection_index as usize];
-        let slot_index = selection.slots.find_by_rank(group.first_rank as usize + offset);
-        bounds[offset] = NO_BOUND;
-        group.max_bound = find_max_bound(bounds);
-        if group.max_bound == NO_BOUND {
-            PeekMut::pop(group);
+    ///
+    /// If `is_excluded` is true for a candidate, it must be true for each one with a lower bound,
+    /// or an equal bound and a greater id. Those of its group are then dropped with it.
+    pub fn pop_candidate(
+        &mut self,
+        threshold: f64,
+        is_excluded: impl Fn(Candidate<'a, B>) -> bool,
+    ) -> Option<Candidate<'a, B>> {
+        loop {
+            let mut group = self.heap.peek_mut().filter(|top| top.max_bound >= threshold)?;
+            let bounds = &mut self.bounds[group.index as usize];
+            let offset = bounds.iter().position(|other| (*other).into() == group.max_bound);
+            let offset = offset.expect("it is the maximum");
+            let selection_index = group.selection_index as usize;
+            let selection = &self.selections[selection_index];
+            let slot_index = selection.slots.find_by_rank(group.first_rank as usize + offset);
+            let slot_index = slot_index.expect("each bound has a slot");
+            let bound = std::mem::replace(&mut bounds[offset], B::NONE);
+            let candidate = Candidate { selection, selection_index, slot_index, bound };
+            if is_excluded(candidate) {
+                PeekMut::pop(group);
+                continue;
+            }
+            group.max_bound = find_max_bound(bounds).into();
+            if group.max_bound == f64::NONE {
+                PeekMut::pop(group);
+            }
+            return Some(candidate);
         }
-        Some(Candidate { selection, slot_index: slot_index.expect("each bound has a slot"), bound })
     }
 }
 
-fn compute_bounds(
+/// Writes an upper bound of the cosine of each of `slots`, which all have a code, to `bounds`.
+pub(crate) fn compute_vector_bounds(
     query: &Query,
-    selection: &Selection<'_>,
+    &ChunkData { codes, factors, extents, .. }: &ChunkData<'_>,
+    slots: &Bitmap,
     code_indexes: &mut Vec<u16>,
     bounds: &mut [f32],
 ) {
-    let ChunkData { codes, factors, extents, .. } = selection.data;
-    if selection.slot_count == factors.len() {
+    if bounds.len() == factors.len() {
         return query.compute_upper_bounds(codes, factors, bounds);
     }
     code_indexes.clear();
-    code_indexes.reserve(selection.slot_count);
+    code_indexes.reserve(bounds.len());
     // If every slot has a code, the extents need not be loaded from memory.
     let is_identity = extents.len() == factors.len();
-    selection.slots.iter().for_each(|index| {
+    slots.iter().for_each(|index| {
         code_indexes.push(if is_identity { index as u16 } else { extents[index].code_index });
     });
     query.compute_selected_upper_bounds(codes, factors, code_indexes, bounds);
@@ -121,11 +171,11 @@ fn compute_bounds(
 
 /// Folds in halves, and avoids the NaN handling of `f32::max`, so that it vectorizes.
 #[inline]
-fn find_max_bound(bounds: &[f32; GROUP_LENGTH]) -> f32 {
-    let select_max = |left: f32, right: f32| if left > right { left } else { right };
-    let half: [f32; 16] = std::array::from_fn(|lane| select_max(bounds[lane], bounds[lane + 16]));
-    let quarter: [f32; 8] = std::array::from_fn(|lane| select_max(half[lane], half[lane + 8]));
-    let last: [f32; 4] = std::array::from_fn(|lane| select_max(quarter[lane], quarter[lane + 4]));
+fn find_max_bound<B: Bound>(bounds: &[B; GROUP_LENGTH]) -> B {
+    let select_max = |left: B, right: B| if left > right { left } else { right };
+    let half: [B; 16] = std::array::from_fn(|lane| select_max(bounds[lane], bounds[lane + 16]));
+    let quarter: [B; 8] = std::array::from_fn(|lane| select_max(half[lane], half[lane + 8]));
+    let last: [B; 4] = std::array::from_fn(|lane| select_max(quarter[lane], quarter[lane + 4]));
     select_max(select_max(last[0], last[2]), select_max(last[1], last[3]))
 }
 

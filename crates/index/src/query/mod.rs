@@ -1,9 +1,16 @@
-//! Exact search and listing over views.
+//! Exact search, listing and counting over views.
 
 mod candidates;
+mod count;
 mod listing;
 mod matcher;
+mod ranking;
 mod search;
 
+pub(crate) use candidates::{Candidate, CandidateQueue, Selection, compute_vector_bounds};
+pub use count::Counting;
 pub use listing::{ListCursor, ListOrder, ListPage, Listing};
-pub use search::{Search, SearchHit, SearchResults};
+pub(crate) use matcher::Matcher;
+pub(crate) use ranking::{Ranking, Scorer};
+pub use ranking::{SearchHit, SearchResults};
+pub use search::{Search, VectorQuery};

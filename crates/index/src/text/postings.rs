@@ -1,0 +1,150 @@
+//! Finds the slots of one chunk that have the terms of a query.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use recallstore_model::filter::Bitmap;
+use recallstore_storage::StorageResult;
+
+use super::KeywordQuery;
+use super::terms::{TermHash, TermLists};
+use crate::budget::{Work, WorkBudget};
+
+/// A scan of fewer terms takes about as long as the cache misses of a lookup.
+const MIN_INVERTED_TERM_COUNT: usize = 1024;
+/// Inverting a chunk costs about this many scans, so it is scanned that often first.
+const SCANS_PER_INVERSION: usize = 4;
+const POSTINGS_PER_BUCKET: usize = 8;
+
+/// One term of a query in one slot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct TermMatch {
+    pub term_index: u16,
+    pub slot_index: u16,
+    pub frequency: u32,
+}
+
+/// The inverted index of one chunk, which is built once the chunk is searched often enough.
+#[derive(Default)]
+pub(crate) struct PostingsCache {
+    scan_count: AtomicUsize,
+    postings: OnceLock<Box<Postings>>,
+}
+
+impl PostingsCache {
+    pub fn byte_count(&self) -> usize {
+        self.postings.get().map_or(0, |postings| {
+            size_of_val(&*postings.bucket_starts) + size_of_val(&*postings.postings)
+        })
+    }
+
+    /// Appends the matches in `slots` of the chunk with `terms`, ordered by term and then by slot.
+    /// Returns whether the cache has grown.
+    pub(super) fn append_matches(
+        &self,
+        terms: TermLists<'_>,
+        query: &KeywordQuery,
+        slots: Bitmap,
+        budget: &mut WorkBudget,
+        matches: &mut Vec<TermMatch>,
+    ) -> StorageResult<bool> {
+        let (term_count, start) = (terms.count_terms(), matches.len());
+        let should_invert = self.postings.get().is_none()
+            && term_count >= MIN_INVERTED_TERM_COUNT
+            && self.scan_count.fetch_add(1, Ordering::Relaxed) >= SCANS_PER_INVERSION;
+        let scan_count = if should_invert { SCANS_PER_INVERSION } else { 1 };
+        if self.postings.get().is_none() {
+            budget.reserve_work(Work::ScanTerms(scan_count * term_count))?;
+        }
+        if should_invert {
+            self.postings.get_or_init(|| Box::new(Postings::new(terms)));
+        }
+        // Consecutive occurrences of one term in one slot become one match.
+        let add_occurrence =
+            |(term_index, slot_index): (u16, u16)| match matches[start..].last_mut() {
+                Some(last) if (last.term_index, last.slot_index) == (term_index, slot_index) => {
+                    last.frequency += 1;
+                }
+                _ if slots.contains(slot_index.into()) => {
+                    matches.push(TermMatch { term_index, slot_index, frequency: 1 });
+                }
+                _ => {}
+            };
+        match self.postings.get() {
+            Some(postings) => postings.visit_occurrences(query, add_occurrence),
+            None => scan_occurrences(terms, query).into_iter().for_each(add_occurrence),
+        }
+        Ok(should_invert)
+    }
+}
+
+/// Returns the term index and the slot index of each occurrence, in ascending order.
+fn scan_occurrences(terms: TermLists<'_>, query: &KeywordQuery) -> Vec<(u16, u16)> {
+    let (mut occurrences, mut slot_index) = (Vec::new(), 0);
+    // One loop over all slots avoids a mispredicted branch at the end of each text.
+    for (index, term) in (0..).zip(&terms.terms[..terms.count_terms()]) {
+        if let Some(term_index) = query.find_term(term) {
+            slot_index += terms.ends[slot_index..].iter().take_while(|end| **end <= index).count();
+            occurrences.push((term_index, slot_index as u16));
+        }
+    }
+    occurrences
+        .sort_unstable_by_key(|&(term, slot)| u32::from(term) << u16::BITS | u32::from(slot));
+    occurrences
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(8))]
+struct Posting {
+    term: TermHash,
+    slot_index: u16,
+}
+
+/// A hash table with one posting for each occurrence. Each bucket is ordered by slot.
+struct Postings {
+    /// Has one element more than there are buckets.
+    bucket_starts: Box<[u32]>,
+    postings: Box<[Posting]>,
+}
+
+impl Postings {
+    /// Performs one counting sort.
+    fn new(terms: TermLists<'_>) -> Self {
+        let term_count = terms.count_terms();
+        let bucket_count = term_count.div_ceil(POSTINGS_PER_BUCKET);
+        let mut bucket_starts = vec![0_u32; bucket_count + 1].into_boxed_slice();
+        for term in &terms.terms[..term_count] {
+            bucket_starts[get_bucket_index(term, bucket_count)] += 1;
+        }
+        for index in 1..bucket_starts.len() {
+            bucket_starts[index] += bucket_starts[index - 1];
+        }
+        // Each bucket is filled from its end, which leaves its start in `bucket_starts`.
+        let mut postings = vec![Posting::default(); term_count].into_boxed_slice();
+        for slot_index in (0..terms.ends.len()).rev() {
+            for term in terms.get_terms(slot_index) {
+                let start = &mut bucket_starts[get_bucket_index(term, bucket_count)];
+                *start -= 1;
+                postings[*start as usize] = Posting { term: *term, slot_index: slot_index as u16 };
+            }
+        }
+        Self { bucket_starts, postings }
+    }
+
+    /// Visits what `scan_occurrences` returns.
+    fn visit_occurrences(&self, query: &KeywordQuery, mut visit: impl FnMut((u16, u16))) {
+        for (term_index, term) in (0..).zip(&query.terms) {
+            let index = get_bucket_index(term, self.bucket_starts.len() - 1);
+            let range = self.bucket_starts[index] as usize..self.bucket_starts[index + 1] as usize;
+            for posting in self.postings[range].iter().filter(|posting| posting.term == *term) {
+                visit((term_index, posting.slot_index));
+            }
+        }
+    }
+}
+
+#[inline]
+fn get_bucket_index(term: &TermHash, bucket_count: usize) -> usize {
+    let hash = u32::from_le_bytes([term[0], term[1], term[2], term[3]]);
+    ((u64::from(hash) * bucket_count as u64) >> u32::BITS) as usize
+}
