@@ -44,13 +44,13 @@ pub use members::{Member, MemberReceipt, MembersResponse, RemovalMode, RemoveMem
 pub use memory::{EntryId, FieldSources, LogEntry, Memory};
 pub use parse::parse_object;
 pub use read::{
-    AssistantSelection, AssistantsResponse, DEFAULT_K, DEFAULT_LIMIT, GetResponse, ListOrder,
-    ListRequest, ListResponse, LogResponse, ReadFields, SearchRequest, SearchResponse,
-    TraceResponse, Watermark,
+    AssistantSelection, AssistantsResponse, CountRequest, CountResponse, DEFAULT_K, DEFAULT_LIMIT,
+    GetResponse, ListOrder, ListRequest, ListResponse, LogResponse, ReadFields, SearchRequest,
+    SearchResponse, TraceResponse, Watermark,
 };
 pub use recallstore_model::ImportOutcome;
 pub use record::MemoryRecord;
-pub use render::MemoryRenderer;
+pub use render::{MemoryRenderer, Scores};
 pub use serde_adapters::deserialize_optional_integer;
 pub use shards::{ShardDescription, ShardMember, ShardPhase, ShardsResponse};
 pub use status::{

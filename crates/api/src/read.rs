@@ -20,10 +20,18 @@ use crate::{Embedding, FieldSources, LogEntry, Memory};
 pub const DEFAULT_K: usize = 10;
 pub const DEFAULT_LIMIT: usize = 100;
 
-/// The body of `POST A/search` and `POST /v1/search`. It needs either `text` or `embedding`.
+/// The body of `POST A/search` and `POST /v1/search`. It needs `keywords`, one of `text` and
+/// `embedding`, or both for a hybrid search.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct SearchRequest {
+    /// Ranks the memories' texts by BM25, whatever their embeddings.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keywords: Option<String>,
+    /// The share of `vector_score` in the `score` of a hybrid search.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub vector_weight: Option<f64>,
+    /// Is compared with the built-in embeddings.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub text: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -68,6 +76,23 @@ pub struct ListRequest {
     #[serde(skip_serializing_if = "is_false")]
     pub include_client_embedding: bool,
     /// Only for `/v1/list`, which needs this or `assistant_prefix`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assistants: Option<AssistantSelection>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub assistant_prefix: Option<String>,
+    /// Merged with `Recall-Token`. It has room for the parts of all shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+}
+
+/// The body of `POST A/count` and `POST /v1/count`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct CountRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Filter>)]
+    pub filter: Option<Box<RawValue>>,
+    /// Only for `/v1/count`, which needs this or `assistant_prefix`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub assistants: Option<AssistantSelection>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -217,7 +242,8 @@ impl<'de> Deserialize<'de> for GetResponse<'_> {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SearchResponse<'a> {
     pub results: Vec<Memory<'a>>,
-    /// Memories that were not scored because their embedding is of the other kind.
+    /// Memories whose embedding is of the other kind than the query's. A search without `keywords`
+    /// omits them, and a hybrid search gives them a `vector_score` of 0.
     pub skipped_count: usize,
     #[serde(flatten)]
     pub read: ReadFields,
@@ -227,6 +253,13 @@ pub struct SearchResponse<'a> {
 pub struct ListResponse<'a> {
     pub memories: Vec<Memory<'a>>,
     pub next_cursor: Option<String>,
+    #[serde(flatten)]
+    pub read: ReadFields,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CountResponse {
+    pub count: usize,
     #[serde(flatten)]
     pub read: ReadFields,
 }

@@ -11,6 +11,15 @@ use crate::ReadFields;
 use crate::embedding::{Embedding, decode_f32_values};
 use crate::serde_adapters::MIN_DATE_TIME;
 
+/// The scores of one search result. See the fields of [`Memory`](crate::Memory).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Scores {
+    pub score: f64,
+    pub vector_score: Option<f64>,
+    pub keyword_score: Option<f64>,
+    pub bm25_score: Option<f64>,
+}
+
 pub struct MemoryRenderer {
     output: Vec<u8>,
     include_embedding: bool,
@@ -33,12 +42,12 @@ impl MemoryRenderer {
     /// Returns a [`SearchResponse`](crate::SearchResponse).
     pub fn render_search<'a>(
         mut self,
-        hits: impl Iterator<Item = (Entry<'a>, f64)>,
+        hits: impl Iterator<Item = (Entry<'a>, Scores)>,
         skipped_count: usize,
         read: &ReadFields,
     ) -> Vec<u8> {
         self.write_raw(r#"{"results":"#);
-        self.write_memories(hits.map(|(entry, score)| (entry, Some(score))));
+        self.write_memories(hits.map(|(entry, scores)| (entry, Some(scores))));
         self.write_value(r#","skipped_count":"#, &skipped_count);
         self.finish_response(read)
     }
@@ -86,21 +95,28 @@ impl MemoryRenderer {
         self.output
     }
 
-    fn write_memories<'a>(&mut self, memories: impl Iterator<Item = (Entry<'a>, Option<f64>)>) {
+    fn write_memories<'a>(&mut self, memories: impl Iterator<Item = (Entry<'a>, Option<Scores>)>) {
         self.write_raw("[");
-        for (entry, score) in memories {
-            self.write_open_memory(entry, score);
+        for (entry, scores) in memories {
+            self.write_open_memory(entry, scores);
             self.write_raw("},");
         }
         self.close_container("]");
     }
 
     /// Writes an object without its closing brace.
-    fn write_open_memory(&mut self, entry: Entry<'_>, score: Option<f64>) {
+    fn write_open_memory(&mut self, entry: Entry<'_>, scores: Option<Scores>) {
         self.write_string(r#"{"assistant":"#, entry.assistant());
         self.write_string(r#","id":"#, entry.id());
-        if let Some(score) = score {
+        if let Some(Scores { score, vector_score, keyword_score, bm25_score }) = scores {
             self.write_value(r#","score":"#, &score);
+            for (prefix, component) in [
+                (r#","vector_score":"#, vector_score),
+                (r#","keyword_score":"#, keyword_score),
+                (r#","bm25_score":"#, bm25_score),
+            ] {
+                component.inspect(|score| self.write_value(prefix, score));
+            }
         }
         self.write_string(r#","text":"#, entry.text());
         self.write_raw(r#","metadata":"#);
@@ -252,7 +268,10 @@ mod tests {
                 || MemoryRenderer::new(0, count > 2).with_client_embedding(count > 2),
                 || frame.iter().take(count),
             );
-            let hits = entries().map(|entry| (entry, 0.25));
+            let [vector_score, keyword_score, bm25_score] =
+                [-0.5, 1.0, 7.5].map(|score| (count > 2).then_some(score));
+            let scores = Scores { score: 0.25, vector_score, keyword_score, bm25_score };
+            let hits = entries().map(|entry| (entry, scores));
             let search: SearchResponse = parse_canonical(renderer().render_search(hits, 3, &read));
             let list: ListResponse =
                 parse_canonical(renderer().render_list(entries(), None, &read));

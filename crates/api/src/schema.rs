@@ -5,8 +5,8 @@ use recallstore_model::Origin;
 use recallstore_model::limits::{
     MAX_ASSISTANT_BYTES, MAX_BATCH_OPERATIONS, MAX_FILTER_BYTES, MAX_FILTER_CONDITIONS,
     MAX_FILTER_CONVERSIONS, MAX_FILTER_DEPTH, MAX_FILTER_VALUES, MAX_ID_BYTES, MAX_K,
-    MAX_LIST_LIMIT, MAX_MERGED_METADATA_BYTES, MAX_METADATA_BYTES, MAX_METADATA_DEPTH,
-    MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
+    MAX_KEYWORDS_BYTES, MAX_LIST_LIMIT, MAX_MERGED_METADATA_BYTES, MAX_METADATA_BYTES,
+    MAX_METADATA_DEPTH, MAX_NAMED_ASSISTANTS, MAX_TEXT_BYTES,
 };
 use serde_json::{Value, json};
 use utoipa::openapi::{RefOr, Schema};
@@ -52,6 +52,8 @@ pub fn describe_limit() -> Value {
 pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
     let text = describe_string(0, MAX_TEXT_BYTES);
     let name_limits = json!({"minLength": 1, "maxLength": MAX_ASSISTANT_BYTES});
+    let search_text = require_field("text", json!("string"));
+    let search_embedding = require_field("embedding", json!(["array", "string"]));
     let names = json!({
         "type": "array",
         "items": describe_string(1, MAX_ASSISTANT_BYTES),
@@ -94,13 +96,23 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
         },
         "EraseRequest": {"properties": {"assistant": name_limits}},
         "SearchRequest": {
-            "oneOf": [require_field("text", json!("string")), require_field("embedding", json!(["array", "string"]))],
+            "anyOf": [require_field("keywords", json!("string")), search_text, search_embedding],
+            "not": {"anyOf": [
+                {"allOf": [search_text, search_embedding]},
+                {"allOf": [
+                    require_field("vector_weight", json!("number")),
+                    {"not": {"allOf": [require_field("keywords", json!("string")), {"anyOf": [search_text, search_embedding]}]}},
+                ]},
+            ]},
             "properties": {
+                "keywords": {"minLength": 1, "maxLength": MAX_KEYWORDS_BYTES, "pattern": r"\S"},
+                "vector_weight": {"minimum": 0, "maximum": 1},
                 "text": allow_null(text.clone()),
                 "k": {"minimum": 1, "maximum": MAX_K, "default": DEFAULT_K},
                 "assistant_prefix": name_limits,
             },
         },
+        "CountRequest": {"properties": {"assistant_prefix": name_limits}},
         "CreateKeyRequest": {
             "anyOf": (["assistant", "prefix"].map(|name| json!({"properties": {name: {"type": "null"}}}))),
             "properties": {"assistant": name_limits, "prefix": name_limits},
@@ -118,6 +130,7 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
     split_batch_operation(schemas, non_null_metadata);
     split_by_scope(schemas, "SearchRequest");
     split_by_scope(schemas, "ListRequest");
+    split_by_scope(schemas, "CountRequest");
 }
 
 /// Makes `BatchOperation` a choice of one schema for each `op`.
@@ -202,7 +215,7 @@ fn describe_filter() -> Value {
     json!({
         "type": "object",
         "description": format!(
-            "Conditions on `metadata`, by dotted path, and on `$text`, `$created_at` and \
+            "Conditions on `metadata`, by dotted path, and on `$id`, `$text`, `$created_at` and \
              `$updated_at`. The last two take an RFC 3339 timestamp or a UTC period, YYYY[-MM[-DD]]. \
              At most {MAX_FILTER_CONVERSIONS} metadata conditions have `$icontains`, or an array or object as a value. \
              At most {MAX_FILTER_BYTES} bytes, {MAX_FILTER_CONDITIONS} conditions, \
@@ -210,7 +223,7 @@ fn describe_filter() -> Value {
         ),
         "examples": [{"kind": "fact", "source.rank": {"$gte": 3}}],
         "properties": {"$and": filters, "$or": filters, "$not": filter},
-        "patternProperties": {r"^([^$]|$|\$(text|created_at|updated_at)$)": condition},
+        "patternProperties": {r"^([^$]|$|\$(id|text|created_at|updated_at)$)": condition},
         "additionalProperties": false,
     })
 }

@@ -110,6 +110,9 @@ pub struct BatchOperation {
 pub struct DeleteMatchingRequest {
     #[schema(value_type = Filter)]
     pub filter: Box<RawValue>,
+    /// Deletes nothing, and returns the number of all matches as `deleted_count`.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub dry_run: bool,
 }
 
 /// The body of `POST A/erase`.
@@ -158,6 +161,9 @@ pub struct BatchResponse<'a> {
 pub struct DeleteMatchingResponse {
     pub deleted_count: usize,
     pub has_more: bool,
+    /// Whether the request had `dry_run`, so that nothing was deleted.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub dry_run: bool,
     #[serde(default, skip_serializing_if = "is_false")]
     pub replayed: bool,
     #[serde(flatten)]

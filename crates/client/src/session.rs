@@ -4,9 +4,9 @@ use bytes::Bytes;
 use http::{Method, StatusCode};
 use recallstore_api::{
     AssistantSelection, AssistantsResponse, BatchOperation, BatchOperationKind, BatchRequest,
-    BatchResponse, ConflictsResponse, DeleteMatchingRequest, DeleteMatchingResponse, EraseRequest,
-    GetResponse, ImportRequest, ImportResponse, ListRequest, ListResponse, MemoryBody, MemoryPatch,
-    Receipt, SearchRequest, SearchResponse, TraceResponse,
+    BatchResponse, ConflictsResponse, CountRequest, CountResponse, DeleteMatchingRequest,
+    DeleteMatchingResponse, EraseRequest, GetResponse, ImportRequest, ImportResponse, ListRequest,
+    ListResponse, MemoryBody, MemoryPatch, Receipt, SearchRequest, SearchResponse, TraceResponse,
 };
 use recallstore_model::{EntityTag, ErrorCode, choose_request_timestamp, limits};
 use serde::de::DeserializeOwned;
@@ -211,15 +211,20 @@ impl Session {
     }
 
     /// Deletes up to 10,000 matches atomically. Repeat it while `has_more` is set.
+    /// With `selection.dry_run`, it is a read, and `options` do not apply.
     pub async fn delete_matching(
         &self,
         assistant: &str,
         selection: &DeleteMatchingRequest,
         options: WriteOptions<'_>,
     ) -> Result<DeleteMatchingResponse, Error> {
-        let request = build_assistant_request(assistant, "/delete")?
-            .with_write_set(WriteSet { is_filter_delete: true, ..WriteSet::new(assistant) });
-        let request = request.with_body(selection)?.mark_long_if(true).require_new_time_sample();
+        let request = build_assistant_request(assistant, "/delete")?;
+        let request = request.with_body(selection)?.mark_long_if(true);
+        if selection.dry_run {
+            return self.send_request(request).await;
+        }
+        let write_set = WriteSet { is_filter_delete: true, ..WriteSet::new(assistant) };
+        let request = request.with_write_set(write_set).require_new_time_sample();
         self.send_request(request.into_write(options)?).await
     }
 
@@ -324,6 +329,23 @@ impl Session {
             token.as_deref(),
         );
         self.send_request(request.with_body(listing)?.mark_long_if(true)).await
+    }
+
+    pub async fn count_memories(
+        &self,
+        assistant: &str,
+        count: &CountRequest,
+    ) -> Result<CountResponse, Error> {
+        self.send_request(build_assistant_request(assistant, "/count")?.with_body(count)?).await
+    }
+
+    /// Counts the memories of `count.assistants` or `count.assistant_prefix`.
+    pub async fn count_across_assistants(
+        &self,
+        count: &CountRequest,
+    ) -> Result<CountResponse, Error> {
+        let request = Request::new(Method::POST, "/v1/count".to_owned())?.with_body(count)?;
+        self.send_request(request.mark_long_if(true)).await
     }
 
     /// Returns a page of the names of assistants that have a live memory.
@@ -508,6 +530,7 @@ implement_session_response! {
     TraceResponse<'static> => read.token,
     SearchResponse<'static> => read.token,
     ListResponse<'static> => read.token,
+    CountResponse => read.token,
     AssistantsResponse => read.token,
     ConflictsResponse => read.token,
     ImportResponse => token,

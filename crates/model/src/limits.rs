@@ -23,6 +23,10 @@ pub const MAX_TOKEN_BYTES: usize = 1 << 20;
 pub const MAX_BATCH_OPERATIONS: usize = 1000;
 pub const MAX_BODY_BYTES: usize = 32 << 20;
 pub const MAX_K: usize = 1000;
+/// Each term of a query costs one lookup in each chunk of the index.
+pub const MAX_KEYWORDS_BYTES: usize = 4 << 10;
+/// The share of the vector score in a hybrid score, unless a search sets `vector_weight`.
+pub const DEFAULT_VECTOR_WEIGHT: f64 = 0.3;
 pub const MAX_LIST_LIMIT: usize = 10_000;
 /// A page of a list ends before its stored entries exceed this.
 pub const MAX_PAGE_BYTES: usize = 32 << 20;

@@ -1,10 +1,11 @@
-//! `get`, `search`, `list` and `trace`.
+//! `get`, `search`, `list`, `count` and `trace`.
 
 use anyhow::{Context, Result};
 use clap::Args;
 use recallstore_client::DateTime;
 use recallstore_client::api::{
-    DEFAULT_K, Embedding, EntryId, FieldSources, ListOrder, ListRequest, Memory, SearchRequest,
+    AssistantSelection, CountRequest, DEFAULT_K, Embedding, EntryId, FieldSources, ListOrder,
+    ListRequest, Memory, SearchRequest,
 };
 use recallstore_model::ReplicaName;
 use serde_json::value::RawValue;
@@ -47,19 +48,25 @@ pub struct GetArguments {
 pub struct SearchArguments {
     /// Name of the assistant
     assistant: String,
+    /// Words to find in the memories' texts. With --embedding or --text, the search is hybrid
+    #[arg(required_unless_present_any = ["embedding", "text"])]
+    keywords: Option<String>,
     /// Text to compare with the built-in embeddings
-    #[arg(required_unless_present = "embedding", conflicts_with = "embedding")]
+    #[arg(long, conflicts_with = "embedding")]
     text: Option<String>,
     /// A JSON array or base64 of f32 values to compare with clients' embeddings
     #[arg(long, value_parser = parse_embedding)]
     embedding: Option<Embedding>,
+    /// Share of the vector score in a hybrid score, from 0 to 1 [default: 0.3]
+    #[arg(long, value_name = "WEIGHT", value_parser = parse_score, allow_negative_numbers = true)]
+    vector_weight: Option<f64>,
     /// Number of results
     #[arg(short, long, default_value_t = DEFAULT_K)]
     k: usize,
     /// Condition on the metadata, such as '{"kind": "fact"}'
     #[arg(long, value_name = "JSON", value_parser = parse_json)]
     filter: Option<Box<RawValue>>,
-    /// Leave out results with a lower cosine similarity
+    /// Leave out results with a lower score
     #[arg(long, value_name = "SCORE", value_parser = parse_score, allow_negative_numbers = true)]
     min_score: Option<f64>,
     /// Search every assistant whose name starts with ASSISTANT
@@ -86,6 +93,20 @@ pub struct ListArguments {
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
     /// List the memories of every assistant whose name starts with ASSISTANT
+    #[arg(long, requires = "assistant")]
+    prefix: bool,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+#[derive(Args)]
+pub struct CountArguments {
+    /// Name of the assistant. Without it, the memories of all assistants are counted
+    assistant: Option<String>,
+    /// Condition on the metadata, such as '{"kind": "fact"}'
+    #[arg(long, value_name = "JSON", value_parser = parse_json)]
+    filter: Option<Box<RawValue>>,
+    /// Count the memories of every assistant whose name starts with ASSISTANT
     #[arg(long, requires = "assistant")]
     prefix: bool,
     #[command(flatten)]
@@ -124,11 +145,29 @@ pub async fn run_get(arguments: GetArguments) -> Result<()> {
 }
 
 pub async fn run_search(arguments: SearchArguments) -> Result<()> {
-    let SearchArguments { assistant, text, embedding, k, filter, min_score, prefix, client } =
-        arguments;
+    let SearchArguments {
+        assistant,
+        keywords,
+        text,
+        embedding,
+        vector_weight,
+        k,
+        filter,
+        min_score,
+        prefix,
+        client,
+    } = arguments;
     let session = client.create_session()?;
-    let mut request =
-        SearchRequest { text, embedding, k: Some(k), filter, min_score, ..Default::default() };
+    let mut request = SearchRequest {
+        keywords,
+        text,
+        embedding,
+        vector_weight,
+        k: Some(k),
+        filter,
+        min_score,
+        ..Default::default()
+    };
     let response = if prefix {
         request.assistant_prefix = Some(assistant);
         session.search_across_assistants(&request).await?
@@ -140,8 +179,9 @@ pub async fn run_search(arguments: SearchArguments) -> Result<()> {
     }
     warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
     if response.skipped_count > 0 {
+        let effect = if request.keywords.is_some() { "ranked only by keywords" } else { "skipped" };
         print_diagnostic(&format!(
-            "warning: {} memories were skipped, because built-in embeddings and clients' \
+            "warning: {} memories were {effect}, because built-in embeddings and clients' \
              embeddings are not comparable",
             response.skipped_count
         ));
@@ -171,6 +211,25 @@ pub async fn run_list(arguments: ListArguments) -> Result<()> {
     print_memories("UPDATED", &response.memories, |memory| format!("{:.0}", memory.updated_at))?;
     print_cursor(response.next_cursor);
     Ok(())
+}
+
+pub async fn run_count(arguments: CountArguments) -> Result<()> {
+    let CountArguments { assistant, filter, prefix, client } = arguments;
+    let session = client.create_session()?;
+    let mut request = CountRequest { filter, ..CountRequest::default() };
+    let response = match assistant {
+        Some(assistant) if !prefix => session.count_memories(&assistant, &request).await?,
+        assistant_prefix => {
+            request.assistants = assistant_prefix.is_none().then_some(AssistantSelection::All);
+            request.assistant_prefix = assistant_prefix;
+            session.count_across_assistants(&request).await?
+        }
+    };
+    if client.json {
+        return print_json(&response);
+    }
+    warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
+    print_line(&response.count.to_string())
 }
 
 async fn list_assistants(cursor: Option<&str>, client: &ClientArguments) -> Result<()> {

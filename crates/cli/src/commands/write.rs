@@ -13,6 +13,7 @@ use recallstore_model::TimestampedKey;
 use serde_json::json;
 use serde_json::value::RawValue;
 
+use super::read::warn_about_unreached;
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_fields, print_json, print_line};
 use crate::partial_write::PartialWrite;
@@ -56,7 +57,7 @@ pub struct AddArguments {
     /// A JSON array or base64 of f32 values, instead of the built-in embedding of the text
     #[arg(long, value_parser = parse_embedding)]
     embedding: Option<Embedding>,
-    /// Store no embedding: the memory is listed but never searched
+    /// Store no embedding: the memory is found only by keywords
     #[arg(long, conflicts_with = "embedding")]
     no_embedding: bool,
     #[command(flatten)]
@@ -103,6 +104,9 @@ pub struct DeleteArguments {
     #[arg(long, value_name = "JSON", value_parser = parse_json)]
     #[arg(group = "selection")]
     filter: Option<Box<RawValue>>,
+    /// Print how many memories --filter would delete, and delete none
+    #[arg(long, conflicts_with_all = ["id", "all"])]
+    dry_run: bool,
     /// Erase all of the assistant's memories
     #[arg(long, group = "selection")]
     all: bool,
@@ -154,10 +158,20 @@ pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
 }
 
 pub async fn run_delete(arguments: DeleteArguments) -> Result<()> {
-    let DeleteArguments { assistant, id, filter, all, write } = arguments;
+    let DeleteArguments { assistant, id, filter, dry_run, all, write } = arguments;
     let session = write.client.create_session()?;
     let result = match (id, filter, all) {
         (Some(id), ..) => session.delete_memory(&assistant, &id, write.to_options()).await,
+        (_, Some(filter), _) if dry_run => {
+            let request = DeleteMatchingRequest { filter, dry_run };
+            let response =
+                session.delete_matching(&assistant, &request, write.to_options()).await?;
+            if write.client.json {
+                return print_json(&response);
+            }
+            warn_about_unreached(response.read.replica, &response.read.unreached_replicas);
+            return print_line(&format!("Would delete {} memories", response.deleted_count));
+        }
         (_, Some(filter), _) => {
             return delete_matches(&session.token().export(), &assistant, filter, &write).await;
         }
@@ -179,7 +193,7 @@ async fn delete_matches(
     filter: Box<RawValue>,
     write: &WriteArguments,
 ) -> Result<()> {
-    let request = DeleteMatchingRequest { filter };
+    let request = DeleteMatchingRequest { filter, dry_run: false };
     let (mut key, mut deleted_count) = (write.idempotency_key.clone(), 0);
     let client = write.client.create_client()?;
     let resume_session =

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use recallstore_client::api::{
-    BatchOperation, BatchOperationKind, BatchRequest, ListOrder, ListRequest, Memory, MemoryBody,
-    ReadFields, Receipt, SearchRequest, deserialize_optional_integer,
+    BatchOperation, BatchOperationKind, BatchRequest, CountRequest, ListOrder, ListRequest, Memory,
+    MemoryBody, ReadFields, Receipt, SearchRequest, deserialize_optional_integer,
 };
 use recallstore_client::{Error, Session, WriteOptions};
 use recallstore_model::limits::{MAX_K, MAX_LIST_LIMIT, check_assistant};
@@ -93,7 +93,8 @@ struct UpdateInput {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct SearchInput {
-    /// Words that the memory's text is likely to contain.
+    /// Words that the memory's text is likely to contain. One must occur, in any inflection, so add
+    /// synonyms.
     query: String,
     /// The maximum number of results. The default is 10.
     #[schemars(range(min = 1, max = MAX_K))]
@@ -106,8 +107,8 @@ struct SearchInput {
 #[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct ListInput {
-    /// A MongoDB-style condition on the metadata, such as {"kind": "preference"}. The keys $text,
-    /// $created_at and $updated_at name the memory's own fields: {"$text": {"$icontains": "tea"}}.
+    /// A MongoDB-style condition on the metadata, such as {"kind": "preference"}. The keys $id,
+    /// $text, $created_at and $updated_at name the memory's own fields: {"$text": {"$icontains": "tea"}}.
     filter: Option<JsonObject>,
     /// The maximum number of memories. The default is 20.
     #[schemars(range(min = 1, max = MAX_LIST_LIMIT))]
@@ -115,6 +116,13 @@ struct ListInput {
     limit: Option<usize>,
     /// The next_cursor of the previous page.
     cursor: Option<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct CountInput {
+    /// A condition, as for list_memories. Without it, all memories are counted.
+    filter: Option<JsonObject>,
 }
 
 #[derive(Deserialize, JsonSchema)]
@@ -140,7 +148,7 @@ struct MemoryOutput {
     metadata: JsonObject,
     created_at: String,
     updated_at: String,
-    /// The cosine similarity to the query.
+    /// How well the text matches the query. It is about 1 if the text has all of its words.
     #[serde(skip_serializing_if = "Option::is_none")]
     score: Option<f64>,
 }
@@ -158,6 +166,14 @@ struct ListOutput {
     memories: Vec<MemoryOutput>,
     /// Null on the last page.
     next_cursor: Option<String>,
+    /// Why memories may be missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    warnings: Vec<String>,
+}
+
+#[derive(Serialize, JsonSchema)]
+struct CountOutput {
+    count: usize,
     /// Why memories may be missing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     warnings: Vec<String>,
@@ -210,23 +226,17 @@ impl MemoryServer {
         convert_receipt(result.await.map(|mut response| response.receipts.remove(0)))
     }
 
-    /// Find the memories whose words are most similar to a query, best first.
+    /// Find the memories that contain words of a query, best first. Rare words count most.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn search_memories(
         &self,
         Parameters(input): Parameters<SearchInput>,
     ) -> Result<Json<SearchOutput>, ToolError> {
-        let (text, filter) = (Some(input.query), input.filter.map(JsonObject::into_raw));
-        let request = SearchRequest { text, k: input.k, filter, ..SearchRequest::default() };
+        let (keywords, filter) = (Some(input.query), input.filter.map(JsonObject::into_raw));
+        let request = SearchRequest { keywords, k: input.k, filter, ..SearchRequest::default() };
         let response = self.session.search_memories(&self.assistant, &request).await;
         let response = response.map_err(|error| error.to_string())?;
-        let mut warnings = list_warnings(&response.read);
-        if response.skipped_count > 0 {
-            warnings.push(format!(
-                "{} memories with client embeddings were not searched; list_memories returns them",
-                response.skipped_count
-            ));
-        }
+        let warnings = list_warnings(&response.read);
         Ok(Json(SearchOutput { results: convert_memories(response.results), warnings }))
     }
 
@@ -250,6 +260,19 @@ impl MemoryServer {
             next_cursor: response.next_cursor,
             warnings: list_warnings(&response.read),
         }))
+    }
+
+    /// Count the memories that match a filter.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn count_memories(
+        &self,
+        Parameters(input): Parameters<CountInput>,
+    ) -> Result<Json<CountOutput>, ToolError> {
+        let filter = input.filter.map(JsonObject::into_raw);
+        let request = CountRequest { filter, ..CountRequest::default() };
+        let response = self.session.count_memories(&self.assistant, &request).await;
+        let response = response.map_err(|error| error.to_string())?;
+        Ok(Json(CountOutput { count: response.count, warnings: list_warnings(&response.read) }))
     }
 
     /// Delete a memory. It also succeeds if no memory has the id.

@@ -97,7 +97,8 @@ async fn erase_delete_by_filter_and_new_key_fetch_the_time() {
     let ([mut replica], session) = start_replicas(build_untimed_options());
     session.generate_idempotency_key().await.unwrap();
     session.generate_idempotency_key().await.unwrap();
-    let selection = DeleteMatchingRequest { filter: serde_json::from_str("{}").unwrap() };
+    let selection =
+        DeleteMatchingRequest { filter: serde_json::from_str("{}").unwrap(), dry_run: false };
     let send_writes = async {
         session.erase_assistant("a", Default::default()).await.unwrap_err();
         session.delete_matching("a", &selection, Default::default()).await.unwrap_err();

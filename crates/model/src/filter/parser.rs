@@ -84,7 +84,7 @@ impl Parser {
             increment_count(&mut self.condition_count, MAX_FILTER_CONDITIONS, "conditions")?;
             let (predicate, is_negative) =
                 self.parse_predicate(Operand { name, operator, json })?;
-            if predicate.needs_term_conversion() && matches!(field, Field::Column(_)) {
+            if predicate.needs_term_conversion() && !matches!(field, Field::Text) {
                 let subject = "metadata conditions with $icontains or an array or object operand";
                 increment_count(&mut self.conversion_count, MAX_FILTER_CONVERSIONS, subject)?;
             }
@@ -156,7 +156,13 @@ impl Operand<'_> {
         if measure_depth("filter", self.json)? > MAX_METADATA_DEPTH {
             return Err(self.build_type_error(&format!("at most {MAX_METADATA_DEPTH} levels deep")));
         }
-        Ok(Value::decode(self.json).into_owned())
+        let value = Value::decode(self.json).into_owned();
+        if self.name != "$id" || self.operator == b"$exists" {
+            return Ok(value);
+        }
+        // An id that looks like a timestamp is still compared as a string.
+        let text = value.as_text().ok_or_else(|| self.build_type_error("a string"))?;
+        Ok(Value::String(text.to_vec().into()))
     }
 
     fn is_for_date(self) -> bool {
@@ -211,10 +217,11 @@ fn parse_field_name(name: &str) -> ParseResult<Field> {
     match name {
         "$created_at" => Ok(Field::Column(ColumnName::CreatedAt)),
         "$updated_at" => Ok(Field::Column(ColumnName::UpdatedAt)),
+        "$id" => Ok(Field::Id),
         "$text" => Ok(Field::Text),
         _ if name.starts_with('$') => Err(StoreError::invalid_request(format!(
             "filter has the unknown key {:?}; the keys that start with $ are $and, $or, $not, \
-             $created_at, $updated_at and $text",
+             $id, $created_at, $updated_at and $text",
             abbreviate_text(name.as_bytes()),
         ))),
         _ => Ok(Field::Column(ColumnName::Metadata(name.into()))),

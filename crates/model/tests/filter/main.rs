@@ -46,6 +46,14 @@ impl Rows<'_> {
 impl RowGroup for Rows<'_> {
     type Error = Infallible;
 
+    fn count_rows(&self) -> usize {
+        self.entries.len()
+    }
+
+    fn get_id(&self, row: usize) -> &[u8] {
+        self.entries[row].as_entry().id().as_bytes()
+    }
+
     fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
         let entries = self.entries.iter().map(OwnedEntry::as_entry);
         let summaries =

@@ -17,6 +17,14 @@ pub struct PathRows<'a>(pub &'a [OwnedEntry]);
 impl RowGroup for PathRows<'_> {
     type Error = Infallible;
 
+    fn count_rows(&self) -> usize {
+        self.0.len()
+    }
+
+    fn get_id(&self, row: usize) -> &[u8] {
+        self.0[row].as_entry().id().as_bytes()
+    }
+
     fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
         let ColumnName::Metadata(path) = name else {
             return Rows { entries: self.0, unknown_rows: Bitmap::default() }.get_column(name);

@@ -30,11 +30,13 @@ impl Route {
                 ReadRoute::Get { assistant, .. }
                 | ReadRoute::Trace { assistant, .. }
                 | ReadRoute::Search { assistant: Some(assistant) }
-                | ReadRoute::List { assistant: Some(assistant) },
+                | ReadRoute::List { assistant: Some(assistant) }
+                | ReadRoute::Count { assistant: Some(assistant) },
             ) => Access::Assistant(Role::Read, assistant),
             Self::Read(
                 ReadRoute::Search { assistant: None }
                 | ReadRoute::List { assistant: None }
+                | ReadRoute::Count { assistant: None }
                 | ReadRoute::Assistants
                 | ReadRoute::Export
                 | ReadRoute::Conflicts,

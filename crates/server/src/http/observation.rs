@@ -43,7 +43,9 @@ impl<'a> Observation<'a> {
     pub fn set_route(&mut self, route: &Route) {
         self.operation = match route {
             Route::Read(ReadRoute::Search { assistant: Some(_) }) => Operation::Search,
-            Route::Read(ReadRoute::List { assistant: Some(_) }) => Operation::List,
+            Route::Read(
+                ReadRoute::List { assistant: Some(_) } | ReadRoute::Count { assistant: Some(_) },
+            ) => Operation::List,
             Route::Read(ReadRoute::Get { .. }) => Operation::Get,
             Route::Read(ReadRoute::Trace { .. }) => Operation::Trace,
             Route::Read(_) => Operation::Scan,

@@ -47,10 +47,11 @@ macro_rules! define_label {
 
 define_label!(Operation {
     Search = "search",
+    /// A list or count of one assistant.
     List = "list",
     Get = "get",
     Trace = "trace",
-    /// A search or list of several assistants, or the list of assistants.
+    /// A search, list or count of several assistants, or the list of assistants.
     Scan = "scan",
     Add = "add",
     Put = "put",

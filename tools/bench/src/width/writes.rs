@@ -24,7 +24,7 @@ impl Fixture<'_> {
         let delete_batch = async |index| {
             let filter =
                 to_raw_json(json!({"turn": {"$lt": (index + 1) * BATCH_SIZE}}).to_string());
-            let request = DeleteMatchingRequest { filter };
+            let request = DeleteMatchingRequest { filter, dry_run: false };
             let deletion =
                 self.session.delete_matching(&assistant, &request, WriteOptions::default());
             check_count(deletion.await?.deleted_count, BATCH_SIZE)

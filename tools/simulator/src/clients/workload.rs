@@ -103,7 +103,7 @@ impl Simulation {
             1 => Scope::Named(vec![assistant.clone(), self.draw_assistant()]),
             _ => Scope::Named(vec![assistant.clone()]),
         };
-        match self.rng.u32(..10) {
+        match self.rng.u32(..14) {
             0..2 => Query::Get { assistant, id },
             2 => Query::Trace { assistant, id },
             3 if self.rng.draw_percent(20) => Query::Conflicts {
@@ -120,14 +120,28 @@ impl Simulation {
                 let cursor = self.rng.bool().then_some(ListCursor { assistant, id, updated_at });
                 Query::List(ListRequest { scope, filter, limit, order, cursor }, condition)
             }
+            6 => Query::Count(scope, condition),
             choice => {
                 let query = match choice {
-                    6..8 => QueryInput::Text(self.draw_text()),
-                    _ => QueryInput::Embedding(self.draw_embedding()),
+                    7 => None,
+                    8..11 => Some(QueryInput::Text(self.draw_text())),
+                    _ => Some(QueryInput::Embedding(self.draw_embedding())),
                 };
+                let keywords = matches!(choice, 7 | 8 | 11).then(|| self.draw_keywords());
+                let is_hybrid = query.is_some() && keywords.is_some();
+                let vector_weight = (self.rng.draw_item(&[None, Some(0.0), Some(0.8), Some(1.0)]))
+                    .filter(|_| is_hybrid);
                 let min_score = self.rng.draw_item(&[None, None, Some(0.0), Some(0.6)]);
                 Query::Search(
-                    SearchRequest { scope, query, k: limit, filter, min_score },
+                    SearchRequest {
+                        scope,
+                        query,
+                        keywords,
+                        vector_weight,
+                        k: limit,
+                        filter,
+                        min_score,
+                    },
                     condition,
                 )
             }
@@ -238,6 +252,12 @@ impl Simulation {
         format!("{} {first} {second}", self.clients.writes.len())
     }
 
+    /// Has one common word, and the index of a recent write, which few texts or none contain.
+    fn draw_keywords(&mut self) -> String {
+        let write_index = self.clients.writes.len().saturating_sub(self.rng.usize(..30));
+        format!("{} {write_index}", self.rng.draw_item(&WORDS).to_uppercase())
+    }
+
     /// Vectors form a few clusters with exact duplicates, so that scores are close or tie.
     fn draw_embedding(&mut self) -> Vec<f32> {
         let mut center = fastrand::Rng::with_seed(self.rng.u64(..4));
@@ -247,11 +267,13 @@ impl Simulation {
     }
 
     fn draw_condition(&mut self) -> Condition {
-        match self.rng.u32(..4) {
+        match self.rng.u32(..5) {
             0 => Condition::LevelEquals(self.rng.u8(..4)),
             1 => Condition::LevelAtLeast(self.rng.u8(..4)),
             2 => Condition::LevelMissing,
-            _ => Condition::TextContains(self.rng.draw_item(&WORDS)),
+            3 => Condition::TextContains(self.rng.draw_item(&WORDS)),
+            _ if self.rng.bool() => Condition::IdEquals(self.rng.draw_item(&["m0", "m1"])),
+            _ => Condition::IdBelow(self.rng.draw_item(&["m", "m2"])),
         }
     }
 }

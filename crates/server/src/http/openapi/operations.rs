@@ -81,7 +81,7 @@ fn add_reads(document: &mut Document) {
         .with_response::<TraceResponse>();
     document
         .add_operation("POST", &format!("{ASSISTANT}/search"), "search_memories")
-        .with_summary("Find an assistant's most similar memories")
+        .with_summary("Rank an assistant's memories by keywords, by a vector or by both")
         .with_request::<SearchRequest>()
         .with_response::<SearchResponse>()
         .with_errors(&[422]);
@@ -92,7 +92,7 @@ fn add_reads(document: &mut Document) {
         .with_response::<ListResponse>();
     document
         .add_operation("POST", "/v1/search", "search_across_assistants")
-        .with_summary("Find the most similar memories of several assistants")
+        .with_summary("Rank the memories of several assistants")
         .with_request_schema(schema::build_reference("WideSearchRequest"))
         .with_response::<SearchResponse>()
         .with_errors(&[422]);
@@ -101,6 +101,16 @@ fn add_reads(document: &mut Document) {
         .with_summary("List a page of the memories of several assistants")
         .with_request_schema(schema::build_reference("WideListRequest"))
         .with_response::<ListResponse>();
+    document
+        .add_operation("POST", &format!("{ASSISTANT}/count"), "count_memories")
+        .with_summary("Count an assistant's memories")
+        .with_optional_request::<CountRequest>()
+        .with_response::<CountResponse>();
+    document
+        .add_operation("POST", "/v1/count", "count_across_assistants")
+        .with_summary("Count the memories of several assistants")
+        .with_request_schema(schema::build_reference("WideCountRequest"))
+        .with_response::<CountResponse>();
     document
         .add_operation("GET", "/v1/assistants", "list_assistants")
         .with_summary("List a page of the assistants that have a live memory")
