@@ -39,6 +39,7 @@ async def test_memories_are_added_searched_listed_and_deleted(cluster, mode):
         tools = (await client.list_tools()).tools
         assert {tool.name: bool(tool.annotations.read_only_hint) for tool in tools} == {
             "add_memory": False,
+            "count_memories": True,
             "delete_memory": False,
             "list_memories": True,
             "search_memories": True,
@@ -53,8 +54,12 @@ async def test_memories_are_added_searched_listed_and_deleted(cluster, mode):
 
         [best] = (await call_tool(client, "search_memories", query=seat, k=1.0))["results"]
         assert (best["id"], best["text"], best["metadata"]) == (added["id"], seat, metadata)
-        assert best["score"] == pytest.approx(1)
-        found = await call_tool(client, "search_memories", query="tea", filter={"rank": {"$gt": 1}})
+        # The text has 6 terms, and the mean is 4.
+        assert best["score"] == pytest.approx(2.2 / (1 + 1.2 * (0.25 + 0.75 * 6 / 4)))
+        ranked = {"rank": {"$gt": 1}}
+        assert await call_tool(client, "count_memories") == {"count": 2}
+        assert await call_tool(client, "count_memories", filter=ranked) == {"count": 1}
+        found = await call_tool(client, "search_memories", query="tea seats", filter=ranked)
         assert [memory["id"] for memory in found["results"]] == [added["id"]]
 
         first = await call_tool(client, "list_memories", limit=1)

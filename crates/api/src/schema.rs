@@ -105,7 +105,7 @@ pub fn constrain_schemas(schemas: &mut Value, dimension: usize) {
                 ]},
             ]},
             "properties": {
-                "keywords": {"minLength": 1, "maxLength": MAX_KEYWORDS_BYTES, "pattern": r"\S"},
+                "keywords": {"minLength": 1, "maxLength": MAX_KEYWORDS_BYTES, "pattern": r"[^ \t\n\f\r]"},
                 "vector_weight": {"minimum": 0, "maximum": 1},
                 "text": allow_null(text.clone()),
                 "k": {"minimum": 1, "maximum": MAX_K, "default": DEFAULT_K},
@@ -222,8 +222,8 @@ fn describe_filter() -> Value {
              {MAX_FILTER_VALUES} listed values and {MAX_FILTER_DEPTH} levels."
         ),
         "examples": [{"kind": "fact", "source.rank": {"$gte": 3}}],
-        "properties": {"$and": filters, "$or": filters, "$not": filter},
-        "patternProperties": {r"^([^$]|$|\$(id|text|created_at|updated_at)$)": condition},
+        "properties": {"$and": filters, "$or": filters, "$not": filter, "$id": describe_id_condition()},
+        "patternProperties": {r"^([^$]|$|\$(text|created_at|updated_at)$)": condition},
         "additionalProperties": false,
     })
 }
@@ -244,6 +244,15 @@ fn describe_condition() -> Value {
             values,
         ],
     })
+}
+
+fn describe_id_condition() -> Value {
+    let id = json!({"type": "string"});
+    let ids = json!({"type": "array", "items": id});
+    json!({"anyOf": [id, {"type": "object", "minProperties": 1, "additionalProperties": false, "properties": {
+        "$eq": id, "$ne": id, "$in": ids, "$nin": ids, "$gt": id, "$gte": id, "$lt": id, "$lte": id,
+        "$exists": {"type": "boolean"}, "$contains": id, "$icontains": id,
+    }}]})
 }
 
 fn allow_null(mut schema: Value) -> Value {

@@ -345,6 +345,12 @@ impl Session {
         count: &CountRequest,
     ) -> Result<CountResponse, Error> {
         let request = Request::new(Method::POST, "/v1/count".to_owned())?.with_body(count)?;
+        let CountRequest { assistants, assistant_prefix, token, .. } = count;
+        let request = request.with_scan_fields(
+            assistants.as_ref(),
+            assistant_prefix.as_deref(),
+            token.as_deref(),
+        );
         self.send_request(request.mark_long_if(true)).await
     }
 

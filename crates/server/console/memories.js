@@ -84,8 +84,8 @@ export class MemoryBrowser {
     const filterText = getInput("query-filter").value.trim();
     this.#results.showQuery(async (signal, cursor) => {
       const filter = parseFilter(filterText);
-      if (text && mode === "similar") {
-        return this.#searchMemories({ assistants, text, filter, k: PAGE_SIZE }, signal);
+      if (text.trim() && mode === "keywords") {
+        return this.#searchMemories({ assistants, keywords: text, filter, k: PAGE_SIZE }, signal);
       }
       const conditions = filter === undefined ? [] : [filter];
       if (text) conditions.push({ $text: { $icontains: text } });
@@ -105,15 +105,11 @@ export class MemoryBrowser {
    * @param {AbortSignal} signal
    */
   async #searchMemories(request, signal) {
-    /** @type {{results: Memory[], skipped_count: number}} */
-    const { results, skipped_count } = await sendRequest("/v1/search", signal, request);
+    /** @type {{results: Memory[]}} */
+    const { results } = await sendRequest("/v1/search", signal, request);
     const nodes = results.map((memory) => this.#createMemory(memory));
-    if (skipped_count > 0) {
-      nodes.push(
-        createPlaceholder(
-          `Not compared, because they have client embeddings: ${formatCount(skipped_count)}`,
-        ),
-      );
+    if (nodes.length === PAGE_SIZE) {
+      nodes.push(createPlaceholder(`Only the top ${formatCount(PAGE_SIZE)} matches are shown.`));
     }
     return { nodes };
   }

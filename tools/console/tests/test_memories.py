@@ -79,9 +79,10 @@ async def test_memories_can_be_paged_searched_and_filtered(cluster, page):
     await page.get_by_role("button", name="Load more").click()
     await expect(texts).to_have_count(61)
 
-    await run_query(page, "Similar to", "prefers the window")
+    await run_query(page, "Keywords", "notes that prefer the window")
     await expect(page.locator("#results .badge")).to_have_count(50)
     await expect(texts.first).to_have_text("Prefers a window seat")
+    await expect(page.locator("#results")).to_contain_text("Only the top 50 matches are shown.")
     await run_query(page, "Contains", "NOTE 59")
     await expect(texts).to_have_text(["Note 59"])
     # A JavaScript number would round this integer to that of the other memories.

@@ -23,7 +23,12 @@ class Memory(Struct, frozen=True, kw_only=True):
 
 class ScoredMemory(Memory, frozen=True, kw_only=True):
     score: float
-    """The cosine similarity to the query."""
+    """The cosine similarity, the keyword score, or in a hybrid search their weighted sum."""
+    vector_score: float | None = None
+    """In a hybrid search: the cosine similarity, or 0 without a comparable embedding."""
+    keyword_score: float | None = None
+    """In a search with keywords: `bm25_score` divided by the sum of the query's IDFs."""
+    bm25_score: float | None = None
 
 
 class SearchResponse(Struct, frozen=True):
@@ -61,6 +66,8 @@ class Deletion(Struct, frozen=True):
     has_more: bool
     unreached_replicas: list[str] = field(default_factory=list)
     """The members that were out of contact. Matches that only they hold remain."""
+    dry_run: bool = False
+    """Whether nothing was deleted, and `deleted_count` is the number of all matches."""
 
 
 class EntryId(Struct, frozen=True):
@@ -125,6 +132,10 @@ class Trace(Struct, frozen=True):
 class ConflictPage(Struct):
     conflicts: list[Conflict]
     next_cursor: str | None
+
+
+class CountResponse(Struct):
+    count: int
 
 
 class BatchResponse(Struct):

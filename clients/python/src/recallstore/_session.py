@@ -44,6 +44,7 @@ from recallstore._responses import (
     ClusterResponse,
     Conflict,
     ConflictPage,
+    CountResponse,
     Deletion,
     EraseReceipt,
     Memory,
@@ -194,9 +195,22 @@ class Session:
         return (yield from self._send_write(request, BatchResponse, **options)).receipts
 
     def delete_matching(
-        self, assistant: str, filter: JsonObject, **options: Unpack[WriteOptions]
+        self,
+        assistant: str,
+        filter: JsonObject,
+        *,
+        dry_run: bool = False,
+        **options: Unpack[WriteOptions],
     ) -> Steps[Deletion]:
-        """Deletes up to 10,000 matches of `filter` atomically. Repeat it while `has_more`."""
+        """Deletes up to 10,000 matches of `filter` atomically. Repeat it while `has_more`.
+
+        With `dry_run`, it only counts all matches, and `options` do not apply.
+        """
+        if dry_run:
+            body = {"filter": filter, "dry_run": True}
+            request = build_request(b"POST", assistant, "/delete", body)
+            request.is_long = True
+            return self._send_request(request, Deletion)
         request = build_request(b"POST", assistant, "/delete", {"filter": filter})
         request.is_filter_delete = request.is_long = request.requires_new_time_sample = True
         return self._send_write(request, Deletion, **options)
@@ -228,15 +242,23 @@ class Session:
         text: str | None = None,
         *,
         embedding: Embedding | None = None,
+        keywords: str | None = None,
+        vector_weight: float | None = None,
         k: int = 10,
         filter: JsonObject | None = None,
         min_score: float | None = None,
         include_embedding: bool = False,
     ) -> Steps[SearchResponse]:
-        """Finds the `k` matches of `filter` that are nearest to either `text` or `embedding`."""
+        """Finds the `k` matches of `filter` that rank best.
+
+        `keywords` ranks by BM25. `text` or `embedding` ranks by cosine similarity. With both, the
+        score is `vector_weight` (0.3) times the cosine plus the rest times the keyword score.
+        """
         body = {
             "text": text,
             "embedding": None if embedding is None else encode_embedding(embedding),
+            "keywords": keywords,
+            "vector_weight": vector_weight,
             "k": k,
             "filter": filter,
             "min_score": min_score,
@@ -271,6 +293,12 @@ class Session:
             return Page(page.memories, fetch_next if page.next_cursor else None)
 
         return fetch_page(None, 0)
+
+    def count_memories(self, scope: Scope, *, filter: JsonObject | None = None) -> Steps[int]:
+        """Returns the exact number of matches of `filter`."""
+        request = build_scan_request(scope, "/count", {"filter": filter})
+        response = yield from self._send_request(request, CountResponse)
+        return response.count
 
     def list_assistants(self, prefix: str = "", *, page_size: int = PAGE_SIZE) -> Steps[Page[str]]:
         """Iterates over the assistants that start with `prefix` and have a live memory."""

@@ -15,6 +15,7 @@ from recallstore import Client, Delete, Memory, Put, RefusedError, ScoredMemory
 from recallstore._batches import write_operations
 from recallstore._cancellation import propagate_cancellation
 from recallstore._inputs import JsonObject
+from recallstore._keywords import convert_to_keywords
 from recallstore._limits import MAX_ID_BYTES
 from recallstore._partial_writes import report_partial_writes
 
@@ -42,14 +43,27 @@ class _CancellableMethod:
 class RecallVectorStore(VectorStore):
     """Keeps each document as a memory of `assistant`.
 
-    Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines.
+    Searches take a `filter` of the HTTP API and a `score_threshold`. Scores are cosines. With
+    `hybrid`, a search by text also ranks by its words, and `vector_weight` is the cosine's share.
     """
 
     aadd_texts = _CancellableMethod(VectorStore.aadd_texts)
     aadd_documents = _CancellableMethod(VectorStore.aadd_documents)
     adelete = _CancellableMethod(VectorStore.adelete)
 
-    def __init__(self, embedding: Embeddings, *, client: Client, assistant: str) -> None:
+    def __init__(
+        self,
+        embedding: Embeddings,
+        *,
+        client: Client,
+        assistant: str,
+        hybrid: bool = False,
+        vector_weight: float | None = None,
+    ) -> None:
+        if vector_weight is not None and not hybrid:
+            raise ValueError(f"vector_weight is {vector_weight}, but needs hybrid=True")
+        self._is_hybrid = hybrid
+        self._vector_weight = vector_weight
         self._embedding = embedding
         self._client = client
         self._assistant = assistant
@@ -131,7 +145,8 @@ class RecallVectorStore(VectorStore):
         return [to_document(memory) for memory in memories if memory]
 
     def similarity_search(self, query: str, k: int = 4, **kwargs: Any) -> list[Document]:
-        return self.similarity_search_by_vector(self._embedding.embed_query(query), k, **kwargs)
+        embedding = self._embedding.embed_query(query)
+        return self.similarity_search_by_vector(embedding, k, **self._add_keywords(query, kwargs))
 
     def similarity_search_by_vector(
         self, embedding: list[float], k: int = 4, **kwargs: Any
@@ -141,12 +156,14 @@ class RecallVectorStore(VectorStore):
     def similarity_search_with_score(
         self, query: str, k: int = 4, **kwargs: Any
     ) -> list[tuple[Document, float]]:
-        memories = self._search_memories(self._embedding.embed_query(query), k, **kwargs)
+        embedding = self._embedding.embed_query(query)
+        memories = self._search_memories(embedding, k, **self._add_keywords(query, kwargs))
         return [(to_document(memory), memory.score) for memory in memories]
 
     def max_marginal_relevance_search(
         self, query: str, k: int = 4, fetch_k: int = 20, lambda_mult: float = 0.5, **kwargs: Any
     ) -> list[Document]:
+        kwargs = self._add_keywords(query, kwargs)
         return self.max_marginal_relevance_search_by_vector(
             self._embedding.embed_query(query), k, fetch_k, lambda_mult, **kwargs
         )
@@ -162,13 +179,18 @@ class RecallVectorStore(VectorStore):
         memories = self._search_memories(
             embedding, max(k, fetch_k), include_embedding=True, **kwargs
         )
+        # A hybrid search also returns documents without an embedding.
+        memories = [memory for memory in memories if memory.embedding]
         vectors = [memory.embedding or [] for memory in memories]
         indexes = maximal_marginal_relevance(np.array(embedding), vectors, lambda_mult, k)
         return [to_document(memories[index]) for index in indexes]
 
     def _select_relevance_score_fn(self) -> Callable[[float], float]:
         # LangChain requires a relevance from 0 to 1.
-        return lambda cosine: min(max(cosine, 0.0), 1.0)
+        return lambda score: min(max(score, 0.0), 1.0)
+
+    def _add_keywords(self, query: str, arguments: dict[str, Any]) -> dict[str, Any]:
+        return {"keywords": query} | arguments if self._is_hybrid else arguments
 
     def _search_memories(
         self,
@@ -176,6 +198,7 @@ class RecallVectorStore(VectorStore):
         k: int,
         *,
         filter: JsonObject | None = None,
+        keywords: str | None = None,
         score_threshold: float | None = None,
         include_embedding: bool = False,
         **kwargs: Any,
@@ -185,9 +208,12 @@ class RecallVectorStore(VectorStore):
             raise TypeError(f"a search got the unknown arguments {sorted(names)}")
         if k == 0:
             return []
+        keywords = convert_to_keywords(keywords)
         response = self._client.search_memories(
             self._assistant,
             embedding=embedding,
+            keywords=keywords,
+            vector_weight=self._vector_weight if keywords else None,
             k=k,
             filter=filter,
             min_score=score_threshold,

@@ -11,8 +11,8 @@ use crate::backup::restore_pair;
 use crate::support::*;
 
 const FORMAT_VERSIONS: [u32; 4] = [1, 2, 3, 4];
-const SEARCH_ARGUMENTS: [&str; 6] =
-    ["search", "ada", "green tea", "--filter", r#"{"round": 2}"#, "--json"];
+const SEARCH_ARGUMENTS: [&str; 7] =
+    ["search", "ada", "--text", "green tea", "--filter", r#"{"round": 2}"#, "--json"];
 
 fn locate_fixture(version: u32) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{version}"))

@@ -14,8 +14,32 @@ fn memory_is_added_found_in_another_region_traced_and_deleted() {
 
     let search = run_json(&["search", "a/b", "seat", "--replica", "r2-1", "--token", token]);
     assert_eq!((&search["replica"], &search["results"][0]["id"]), (&json!("r2-1"), &json!(id)));
-    let search = run_json(&["search", "a", "tea", "--prefix", "--filter", r#"{"n": 1}"#]);
+    let search = run_json(&["search", "a", "--text", "tea", "--prefix", "--filter", r#"{"n": 1}"#]);
     assert_eq!(search["results"][0]["id"], id);
+    let search = run_json(&[
+        "search",
+        "a/b",
+        "teas",
+        "--text",
+        "tea",
+        "--vector-weight",
+        "1",
+        "--token",
+        token,
+    ]);
+    let best = &search["results"][0];
+    assert_eq!((&best["id"], &best["score"]), (&json!("tea"), &best["vector_score"]));
+    let run_text = |arguments: &[&str]| {
+        run_command(cluster.directory(), &[arguments, &["--token", token]].concat())
+            .expect_success()
+    };
+    assert_eq!(
+        run_text(&["delete", "a/b", "--filter", r#"{"$id": "tea"}"#, "--dry-run"]),
+        "Would delete 1 memories\n"
+    );
+    assert_eq!(run_text(&["count"]), "2\n");
+    assert_eq!(run_text(&["count", "a"]), "0\n");
+    assert_eq!(run_text(&["count", "a", "--prefix", "--filter", r#"{"n": 1}"#]), "1\n");
     assert_eq!(run_json(&["get", "a/b", id])["metadata"], json!({"n": 1}));
     assert_eq!(run_json(&["trace", "a/b", id])["current"]["op"], "add");
     assert_eq!(run_json(&["list"])["assistants"], json!(["a/b"]));

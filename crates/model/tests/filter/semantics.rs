@@ -92,6 +92,14 @@ struct HourlyDates {
 impl RowGroup for HourlyDates {
     type Error = Infallible;
 
+    fn count_rows(&self) -> usize {
+        unreachable!("only a condition on $id needs it")
+    }
+
+    fn get_id(&self, _row: usize) -> &[u8] {
+        unreachable!("only a condition on $id needs it")
+    }
+
     fn get_column(&mut self, _name: &ColumnName) -> Result<Arc<Column>, Infallible> {
         let dates = (0..Bitmap::CAPACITY as i64).map(|hour| DateTime(hour * 3_600_000_000));
         Ok(Arc::new(Column::from_dates(dates)))

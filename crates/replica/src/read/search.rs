@@ -73,7 +73,7 @@ fn prepare_vector(
 
 fn prepare_keywords(keywords: &str) -> Result<KeywordQuery, StoreError> {
     check_range("keywords length in bytes", keywords.len(), 1, MAX_KEYWORDS_BYTES)?;
-    if keywords.trim().is_empty() {
+    if keywords.trim_ascii().is_empty() {
         return Err(StoreError::invalid_request("keywords has only whitespace"));
     }
     Ok(KeywordQuery::new(keywords))

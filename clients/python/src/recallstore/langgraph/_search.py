@@ -1,6 +1,7 @@
 """Answers a `SearchOp`."""
 
 import itertools
+from dataclasses import dataclass
 
 from langgraph.store.base import SearchItem, SearchOp
 
@@ -18,10 +19,18 @@ from recallstore.langgraph._items import (
 from recallstore.langgraph._orphans import list_primaries, try_delete_orphans
 
 
+@dataclass(frozen=True)
+class Query:
+    """Has at least one of its fields."""
+
+    embedding: Embedding | None
+    keywords: str | None
+
+
 def search_items(
-    client: Client, scope: Prefix, op: SearchOp, query: Embedding | None
+    client: Client, scope: Prefix, op: SearchOp, query: Query | None
 ) -> list[SearchItem]:
-    """Items rank by their best vector. Those without a score follow, the latest update first."""
+    """Items rank by their best memory. Those without a score follow, the latest update first."""
     conditions = translate_filter(op.filter)
     count = op.offset + op.limit
     ranked: list[SearchItem] = []
@@ -47,7 +56,7 @@ def select_unranked(primaries: list[Memory], ranked: list[SearchItem]) -> list[M
 
 
 def rank_items(
-    client: Client, scope: Prefix, query: Embedding, conditions: list[JsonObject], count: int
+    client: Client, scope: Prefix, query: Query, conditions: list[JsonObject], count: int
 ) -> list[SearchItem]:
     """Searches again, without the versions found so far, until it has `count` distinct items."""
     if count > MAX_FILTER_VALUES:
@@ -59,7 +68,9 @@ def rank_items(
     k = min(count, MAX_K)
     while missing_count := count - len(items):
         filter = {"$and": [{"version": {"$nin": seen_versions}}, *conditions]}
-        hits = client.search_memories(scope, embedding=query, k=k, filter=filter).results
+        hits = client.search_memories(
+            scope, embedding=query.embedding, keywords=query.keywords, k=k, filter=filter
+        ).results
         best_hits: dict[str, ScoredMemory] = {}
         for hit in hits:
             if len(best_hits) < missing_count:

@@ -27,6 +27,7 @@ from recallstore import Client, Embedding, Memory, Prefix
 from recallstore._adapter_reads import create_update_reader
 from recallstore._batches import write_groups
 from recallstore._cancellation import propagate_cancellation
+from recallstore._keywords import convert_to_keywords
 from recallstore._limits import MAX_BATCH_OPERATIONS, MAX_FILTER_VALUES
 from recallstore._partial_writes import report_partial_writes
 from recallstore.langgraph._filters import compute_digest
@@ -39,7 +40,7 @@ from recallstore.langgraph._items import (
     plan_write,
 )
 from recallstore.langgraph._orphans import delete_orphans, try_delete_orphans
-from recallstore.langgraph._search import search_items
+from recallstore.langgraph._search import Query, search_items
 
 Namespace = tuple[str, ...]
 
@@ -56,16 +57,23 @@ class Batch:
 class RecallStore(BaseStore):
     """Keeps each namespace as an assistant whose name starts with `name` and a dot.
 
-    `index` configures search by meaning, as it does for LangGraph's own stores.
+    `index` configures search by meaning, as it does for LangGraph's own stores. With `hybrid`,
+    a query also ranks the items by the words of their values, or without `index` only by those.
     """
 
     def __init__(
-        self, client: Client, *, name: str = "langgraph", index: IndexConfig | None = None
+        self,
+        client: Client,
+        *,
+        name: str = "langgraph",
+        index: IndexConfig | None = None,
+        hybrid: bool = False,
     ) -> None:
         if not name or "." in name:
             raise ValueError(f"name is {name!r}, but must be non-empty and without dots")
         self._client = client
         self._name = name
+        self._is_hybrid = hybrid
         self._indexed_fields = (index or {}).get("fields") or ["$"]
         self._dimension = (index or {}).get("dims")
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
@@ -141,7 +149,10 @@ class RecallStore(BaseStore):
             return Item(**parse_item_fields(primary)) if primary else None
         if isinstance(op, SearchOp):
             scope = Prefix(build_assistant(self._name, op.namespace_prefix))
-            return search_items(self._client, scope, op, query_vectors.get(op.query or ""))
+            embedding = query_vectors.get(op.query or "")
+            keywords = convert_to_keywords(op.query) if self._is_hybrid else None
+            query = None if embedding is None and keywords is None else Query(embedding, keywords)
+            return search_items(self._client, scope, op, query)
         if isinstance(op, ListNamespacesOp):
             return self._list_namespaces(op)
         return None

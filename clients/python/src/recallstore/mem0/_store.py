@@ -17,6 +17,7 @@ from recallstore._adapter_reads import (
 )
 from recallstore._batches import write_operations, write_puts
 from recallstore._inputs import JsonObject
+from recallstore._keywords import convert_to_keywords
 from recallstore._limits import MAX_K
 from recallstore._partial_writes import report_partial_writes
 from recallstore._write_times import WriteTime
@@ -151,6 +152,23 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     def search(
         self, query: str, vectors: Embedding, top_k: int = 5, filters: JsonObject | None = None
     ) -> builtins.list[Record]:
+        return self._search_records(top_k, filters, embedding=vectors)
+
+    def keyword_search(
+        self, query: str, top_k: int = 5, filters: JsonObject | None = None
+    ) -> builtins.list[Record]:
+        """Returns raw BM25 scores, which mem0 normalizes itself."""
+        keywords = convert_to_keywords(query)
+        return self._search_records(top_k, filters, keywords=keywords) if keywords else []
+
+    def _search_records(
+        self,
+        top_k: int,
+        filters: JsonObject | None,
+        *,
+        embedding: Embedding | None = None,
+        keywords: str | None = None,
+    ) -> builtins.list[Record]:
         if top_k > MAX_K:
             raise ValueError(
                 f"the search needs {top_k} candidates, but the limit is {MAX_K}; "
@@ -161,12 +179,13 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         for layout in self._open_layouts():
             scope = layout.select_partitions(filters or {}, self._client)
             response = self._client.search_memories(
-                scope, embedding=vectors, k=top_k, filter=filter
+                scope, embedding=embedding, keywords=keywords, k=top_k, filter=filter
             )
             layout.record_results(response.results)
             memories += self._remove_unlinked(layout, response.results)
-        memories.sort(key=lambda memory: memory.score, reverse=True)
-        return [self._to_record(memory, memory.score) for memory in memories[:top_k]]
+        hits = [(memory.bm25_score or memory.score, memory) for memory in memories]
+        hits.sort(key=lambda hit: hit[0], reverse=True)
+        return [self._to_record(memory, score) for score, memory in hits[:top_k]]
 
     def list(
         self, filters: JsonObject | None = None, top_k: int | None = None
