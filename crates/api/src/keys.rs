@@ -1,6 +1,6 @@
 //! Bodies of the routes that manage API keys.
 
-use recallstore_model::{DateTime, KeyId, ReplicaName, Role};
+use recallstore_model::{DateTime, KeyId, ReplicaName, Role, ShardId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -55,8 +55,12 @@ pub struct RevokeKeyRequest {
 pub struct KeyReceipt {
     #[serde(with = "text")]
     pub id: KeyId,
-    /// The members that have not confirmed the change yet. It is in force on all others.
+    /// The members of the answering shard that have not confirmed the change yet.
     pub pending_replicas: Vec<ReplicaName>,
+    /// The other shards that have not confirmed it for all their members. It is in force on all
+    /// replicas that neither list covers.
+    #[serde(default)]
+    pub pending_shards: Vec<ShardId>,
     pub token: String,
 }
 

@@ -16,6 +16,7 @@ mod paths;
 mod reads;
 mod replication;
 mod retries;
+mod shard_gossip;
 mod shard_ownership;
 mod support;
 mod timeouts;

@@ -124,7 +124,7 @@ pub fn assert_error(response: &Response, status: u16, code: &str, fragment: &str
     assert!(response.text.len() < 4096, "the error has {} bytes", response.text.len());
     assert_eq!(error["outcome"], if status == 504 { "unknown" } else { "refused" });
     assert_eq!(error["retryable"], matches!(status, 421 | 429 | 503 | 504));
-    assert_eq!(response.get_header("retry-after").is_some(), matches!(status, 421 | 429 | 503));
+    assert_eq!(response.get_header("retry-after").is_some(), matches!(status, 429 | 503));
 }
 
 #[track_caller]

@@ -8,10 +8,12 @@ use tokio::time::timeout;
 
 use super::body::RequestBody;
 use super::connection::serve_connection;
+use super::response::build_response;
 use super::{Api, ApiResult};
 use crate::peer::PeerStream;
 use crate::runtime::connection_table::ConnectionTable;
 use crate::runtime::event_loops::EventLoops;
+use crate::sharding::gossip;
 use crate::sharding::transport::{PEER_PATH_PREFIX, ShardPeer};
 
 const INTRODUCTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,8 +47,12 @@ impl Api {
         &'static self,
         name: &str,
         peer: ShardPeer,
-        _body: &mut RequestBody,
+        body: &mut RequestBody,
     ) -> ApiResult {
+        if name == gossip::CALL_NAME {
+            let response = self.gossip.handle_call(peer, &body.receive_bytes().await?).await?;
+            return Ok(build_response(response));
+        }
         let message = format!("{} has called the unknown path {PEER_PATH_PREFIX}{name}", peer.name);
         Err(StoreError::new(ErrorCode::NotFound, message))
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::added_members::read_configured_members;
 use super::replace_file;
-use crate::config::{ServerConfig, check_address, parse_member_url, read_file};
+use crate::config::{ServerConfig, check_addresses, read_file};
 
 const HEADING: &str = "# The replica updates this file. If you edit it, delete the checksum.\n";
 
@@ -96,10 +96,7 @@ impl ShardMapFile {
             let ShardTable { id, start, end, removed, address_versions, members } = table;
             let shard = Shard { id, range: ShardRange { start, end } };
             shard.validate()?;
-            for member in &members {
-                parse_member_url(member)?;
-                check_address("peer_address", &member.peer_address)?;
-            }
+            members.iter().try_for_each(check_addresses)?;
             Ok(ShardRecord { removed, address_versions, ..ShardRecord::new(shard, members) })
         };
         Ok(ShardMap::new(self.shards.into_iter().map(build_record).collect::<Result<_>>()?)?)

@@ -1,6 +1,7 @@
 //! What a replica does for the other shards, and what it knows about them.
 
 mod directory;
+pub(crate) mod gossip;
 pub(crate) mod router;
 pub(crate) mod transport;
 

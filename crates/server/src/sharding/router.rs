@@ -68,13 +68,13 @@ pub(crate) enum Attempt {
 /// A write goes to a further member only if the previous one has certainly not executed it. Once it
 /// may have, every failure is `replication_timeout`, whose outcome is unknown.
 pub(crate) struct ShardRouter {
-    pub transport: ShardTransport,
+    pub transport: Arc<ShardTransport>,
     replica: Arc<Replica>,
     region: String,
 }
 
 impl ShardRouter {
-    pub fn new(transport: ShardTransport, replica: Arc<Replica>, region: String) -> Self {
+    pub fn new(transport: Arc<ShardTransport>, replica: Arc<Replica>, region: String) -> Self {
         Self { transport, replica, region }
     }
 

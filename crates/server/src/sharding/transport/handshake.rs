@@ -28,7 +28,6 @@ pub(crate) fn build_alpn_protocol() -> Vec<u8> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct ShardPeer {
     pub name: ReplicaName,
-    #[allow(dead_code, reason = "gossip is its only reader")]
     pub has_proven_token_key: bool,
 }
 

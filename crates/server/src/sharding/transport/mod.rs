@@ -67,7 +67,6 @@ impl ShardTransport {
 
     /// Sends `body` to `POST /peer/NAME` on `member`, and returns the body of a response with status
     /// 200. It fails if `member` is silent for 2 s, and has no other timeout.
-    #[allow(dead_code, reason = "gossip is its only caller")]
     pub async fn call_member(&self, member: &Member, name: &str, body: Bytes) -> Result<Bytes> {
         let connection = self.get_connection(member).wait_until_open().await?;
         let request = Request::post(format!("{PEER_PATH_PREFIX}{name}")).body(body)?;

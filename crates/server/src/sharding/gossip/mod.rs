@@ -1,0 +1,265 @@
+//! Spreads the shard map, the API keys and the version time between shards
+//! (journal/shard-gossip.md).
+//!
+//! Each second, a replica compares digests with one random member of another shard, and fetches
+//! what it lacks. So its cost does not depend on the number of shards.
+
+mod key_push;
+mod message;
+mod responder;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use recallstore_model::{Member, ShardRecord};
+use recallstore_replica::{KEY_BUCKET_COUNT, KeyCopy, Replica};
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, oneshot};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use self::key_push::PushQueue;
+pub(crate) use self::message::CALL_NAME;
+use self::message::{Call, Comparison, Digests};
+use super::ShardDirectory;
+use super::transport::ShardTransport;
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// One round in this many chooses among all regions, and the others within the replica's own.
+const REMOTE_ROUND_PERIOD: u32 = 10;
+/// The transport detects a silent member sooner. This ends a call to one that only answers pings.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// With 300,000 keys, a call then has 60 KB of summaries, and its response up to 500 KB of keys.
+const BUCKETS_PER_CALL: usize = 16;
+/// How long a starting replica looks for a ready one. After that it may be cut off, and must serve.
+const READY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// The interval between the calls of that search, and at which a replica checks whether it is due.
+const READY_SEARCH_INTERVAL: Duration = Duration::from_millis(25);
+/// The interval at which a ready replica checks whether a pause has made it catch up again.
+const READY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+
+pub(crate) struct Gossip {
+    replica: Arc<Replica>,
+    shards: Arc<ShardDirectory>,
+    transport: Arc<ShardTransport>,
+    region: String,
+    push_queue: Mutex<PushQueue>,
+    /// Holds a permit if the replica may have key copies that its log lacks.
+    unlogged_keys: Notify,
+    next_warning_at: Mutex<Instant>,
+}
+
+impl Gossip {
+    pub fn new(
+        replica: Arc<Replica>,
+        shards: Arc<ShardDirectory>,
+        transport: Arc<ShardTransport>,
+        region: String,
+    ) -> Self {
+        let (push_queue, unlogged_keys) = Default::default();
+        let next_warning_at = Instant::now().into();
+        Self { replica, shards, transport, region, push_queue, unlogged_keys, next_warning_at }
+    }
+
+    /// Never returns in a cluster with several shards, and otherwise returns at once.
+    pub async fn run_tasks(&'static self) {
+        if self.shards.borrow_view().map.shard_count() > 1 {
+            tokio::join!(self.run_rounds(), self.run_readiness_exchanges(), self.run_key_logger());
+        }
+    }
+
+    async fn run_rounds(&'static self) {
+        // Replicas that start together must not call at the same instants.
+        sleep(ROUND_INTERVAL.mul_f64(fastrand::f64())).await;
+        loop {
+            let next_round_at = Instant::now() + ROUND_INTERVAL;
+            if let Some(partner) = self.choose_partner().filter(|_| !self.replica.is_leaving()) {
+                let exchange = async {
+                    let bucket_digests = self.compare_digests(&partner).await?;
+                    self.pull_keys(&partner, &bucket_digests.unwrap_or_default()).await
+                };
+                if let Err(error) = exchange.await {
+                    tracing::debug!("gossip with {} failed: {error:#}", partner.name);
+                }
+            }
+            if self.replica.load_key_table().has_unlogged_copies() {
+                self.unlogged_keys.notify_one();
+            }
+            sleep_until(next_round_at).await;
+        }
+    }
+
+    /// Returns a random member of a random other shard.
+    fn choose_partner(&self) -> Option<Member> {
+        let view = self.shards.borrow_view();
+        let (records, own_id) = (view.map.records(), view.own_record().id);
+        let index = fastrand::choice(0..records.len() - 1)?;
+        let members = &records[index + usize::from(records[index].id >= own_id)].members;
+        let is_local = |member: &&Member| member.region == self.region;
+        let local_members = Vec::from_iter(members.iter().filter(is_local));
+        let local =
+            fastrand::choice(local_members).filter(|_| fastrand::u32(..REMOTE_ROUND_PERIOD) > 0);
+        local.or_else(|| fastrand::choice(members)).cloned()
+    }
+
+    /// Gives the replica the keys and the time of a ready replica whenever its readiness waits for that.
+    async fn run_readiness_exchanges(&'static self) {
+        loop {
+            if self.replica.check_ready().is_ok() {
+                sleep(READY_CHECK_INTERVAL).await;
+                continue;
+            }
+            if self.replica.is_awaiting_shard_exchange() {
+                if !self.exchange_with_ready_replica().await {
+                    tracing::info!("no replica of any shard is ready to supply keys and the time");
+                }
+                self.replica.finish_shard_exchange();
+            }
+            sleep(READY_SEARCH_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether it has succeeded. A transfer of keys that has begun outlasts the timeout.
+    async fn exchange_with_ready_replica(&'static self) -> bool {
+        let deadline = Instant::now() + READY_SEARCH_TIMEOUT;
+        let members = self.list_search_order();
+        let (mut candidates, mut calls) = (members.iter().cycle(), FuturesUnordered::new());
+        let mut next_call_at = Instant::now();
+        loop {
+            tokio::select! {
+                biased;
+                Some((member, result)) = calls.next() => {
+                    let result: Result<Option<Vec<u64>>> = result;
+                    if let Ok(Some(bucket_digests)) = result
+                        && self.pull_keys(member, &bucket_digests).await.is_ok()
+                    {
+                        return true;
+                    }
+                }
+                () = sleep_until(deadline) => return false,
+                () = sleep_until(next_call_at) => {
+                    next_call_at = Instant::now() + READY_SEARCH_INTERVAL;
+                    let compare = |member| async move { (member, self.compare_digests(member).await) };
+                    calls.extend(candidates.next().map(compare));
+                }
+            }
+        }
+    }
+
+    /// Returns the other members of all shards. It takes them in turn from four shuffled groups, so
+    /// that neither a partition nor the restart of one shard or region hides the ready ones.
+    fn list_search_order(&self) -> Vec<Member> {
+        let (view, own_name) = (self.shards.load_view(), self.replica.config().origin.replica);
+        let list_group = |is_own_shard: bool, is_own_region: bool| {
+            let is_selected =
+                |record: &&ShardRecord| (record.id == view.own_record().id) == is_own_shard;
+            let members =
+                view.map.records().iter().filter(is_selected).flat_map(|record| &record.members);
+            let mut group = Vec::from_iter(members.filter(|member| {
+                (member.region == self.region) == is_own_region && member.name != own_name
+            }));
+            fastrand::shuffle(&mut group);
+            group.into_iter()
+        };
+        let other_shards = list_group(false, true).interleave(list_group(false, false));
+        let own_shard = list_group(true, true).interleave(list_group(true, false));
+        other_shards.interleave(own_shard).cloned().collect()
+    }
+
+    fn build_digests(&self) -> Digests {
+        Digests {
+            version_clock: self.replica.build_version_report(),
+            map_digest: self.shards.borrow_view().map_digest,
+            key_digest: self.replica.load_key_table().compute_digest(),
+        }
+    }
+
+    /// Gives both replicas the later time and the merged map. Returns `Comparison::bucket_digests`.
+    async fn compare_digests(&self, member: &Member) -> Result<Option<Vec<u64>>> {
+        let Comparison { digests, records, bucket_digests } =
+            self.call_member(member, &Call::Compare(self.build_digests())).await?;
+        self.replica.handle_version_report(digests.version_clock);
+        if !records.is_empty() {
+            let result = self.shards.merge_records(&records);
+            let view = self.shards.load_view();
+            if let Err(error) = result {
+                // The keys are still exchanged, so that a wrong map delays no revocation.
+                self.warn_rarely(&format!(
+                    "cannot merge the shard map of {}: {error:#}",
+                    member.name
+                ));
+            } else if view.map_digest != digests.map_digest {
+                self.call_member::<()>(member, &Call::MergeMap(view.map.records().to_vec()))
+                    .await?;
+            }
+        }
+        Ok(bucket_digests)
+    }
+
+    /// Fetches what `member` has in the buckets whose digests differ from `bucket_digests`.
+    async fn pull_keys(&'static self, member: &Member, bucket_digests: &[u64]) -> Result<()> {
+        let mut buckets = Vec::from_iter(0..bucket_digests.len().min(KEY_BUCKET_COUNT));
+        // The members of one shard then start with different buckets, and log each key about once.
+        fastrand::shuffle(&mut buckets);
+        let mut buckets = buckets.into_iter();
+        loop {
+            let table = self.replica.load_key_table();
+            let differs =
+                |bucket: &usize| table.get_bucket_digests()[*bucket] != bucket_digests[*bucket];
+            let selected = buckets.by_ref().filter(differs).take(BUCKETS_PER_CALL);
+            let known = Vec::from_iter(
+                selected.map(|bucket| (bucket as u16, table.list_summaries(bucket))),
+            );
+            if known.is_empty() {
+                return Ok(());
+            }
+            let copies: Vec<KeyCopy> = self.call_member(member, &Call::PullKeys(known)).await?;
+            if !copies.is_empty() {
+                spawn_blocking(move || self.add_key_copies(&copies)).await?;
+            }
+        }
+    }
+
+    fn add_key_copies(&self, copies: &[KeyCopy]) {
+        self.replica.add_key_copies(copies);
+        self.unlogged_keys.notify_one();
+    }
+
+    /// Writes the copies from other shards to the log, one batch at a time. They are already in
+    /// force, so a refusal only postpones the write until the next round.
+    async fn run_key_logger(&'static self) {
+        loop {
+            self.unlogged_keys.notified().await;
+            while let Ok(Ok(Some(write))) =
+                spawn_blocking(|| self.replica.prepare_key_copies()).await
+            {
+                let (sender, receiver) = oneshot::channel();
+                self.replica.submit_write(write, Box::new(|result| _ = sender.send(result)));
+                if !matches!(receiver.await, Ok(Ok(_))) {
+                    break;
+                }
+            }
+        }
+    }
+
+    async fn call_member<T: DeserializeOwned>(&self, member: &Member, call: &Call) -> Result<T> {
+        let call = self.transport.call_member(member, CALL_NAME, postcard::to_stdvec(call)?.into());
+        let response = timeout(CALL_TIMEOUT, call).await.context("the call has timed out")??;
+        Ok(postcard::from_bytes(&response)?)
+    }
+
+    /// Logs at most one `message` in each `WARNING_INTERVAL`, because every round can repeat it.
+    fn warn_rarely(&self, message: &str) {
+        let (mut next_warning_at, now) = (self.next_warning_at.lock(), Instant::now());
+        if now >= *next_warning_at {
+            *next_warning_at = now + WARNING_INTERVAL;
+            tracing::warn!("{message}");
+        }
+    }
+}
