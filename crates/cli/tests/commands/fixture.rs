@@ -107,8 +107,8 @@ fn check_data_directory(version: u32) {
     for message in ["unusable run", "truncating", "damaged", "corrupt"] {
         assert!(!output.contains(message), "{output}");
     }
-    let has_discarded_rows = output.contains(r#"another format version directory="rows""#);
-    assert_eq!(has_discarded_rows, version == 1, "{output}");
+    // The row runs of every earlier release have an older layout, and are derived again.
+    assert!(output.contains(r#"another format version directory="rows""#), "{output}");
     // Older releases refuse a log in which any file with a segment's name has a newer version.
     let guard = fs::read(cluster["r1-1"].directory.join("data/log/0-0.log")).unwrap();
     assert_eq!(guard[16..20], DISK_FORMAT_VERSION.to_le_bytes());
