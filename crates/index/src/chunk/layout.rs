@@ -36,6 +36,14 @@ impl BlockBuffer {
         cast_slice(&self.0)
     }
 
+    /// Returns the first `byte_count` bytes. If the buffer must grow for that, it loses its content.
+    pub fn reserve_prefix(&mut self, byte_count: usize) -> &mut [u8] {
+        if self.as_bytes().len() < byte_count {
+            *self = Self::new(byte_count);
+        }
+        &mut self.as_bytes_mut()[..byte_count]
+    }
+
     pub fn as_bytes_mut(&mut self) -> &mut [u8] {
         bytemuck::cast_slice_mut(&mut self.0)
     }

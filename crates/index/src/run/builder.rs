@@ -1,60 +1,83 @@
 //! Writes a run from winning records in (assistant, id) order.
 
-use recallstore_model::{LogPosition, Timestamp};
-use recallstore_storage::{BlockHandle, RunWriter, StorageResult};
+use recallstore_model::LogPosition;
+use recallstore_storage::{RunWriter, StorageResult};
 
-use super::IndexRun;
-use super::directory::{BlockSuffix, FooterEncoder};
-use crate::chunk::ChunkBuilder;
+use super::directory::{AssistantEntry, Block, BlockSuffix, FooterEncoder};
+use super::{BlockKind, IndexRun};
+use crate::chunk::{ChunkBuilder, MAX_CHUNK_SLOTS};
 use crate::record::Record;
 
 /// A chunk ends early when it has this many terms, so that long texts do not make blocks huge.
 const MAX_CHUNK_TERM_COUNT: usize = 128 << 10;
+/// This many tombstones of an assistant stay in the main blocks of the log's first run. They hide
+/// no older record, so a search needs none of them, but a summary of so few would waste RAM.
+const FIRST_RUN_MAIN_TOMBSTONE_COUNT: usize = 4;
+/// The same for a later run. Its tombstones usually hide records of an older one, so a search
+/// needs them, and another block would cost another read.
+const LATER_RUN_MAIN_TOMBSTONE_COUNT: usize = MAX_CHUNK_SLOTS;
+/// Main blocks get a summary if the first has this many records. Reading fewer costs little, even
+/// if they are all erased.
+const MIN_SUMMARIZED_RECORD_COUNT: usize = 256;
 
 pub(crate) struct RunBuilder {
     writer: RunWriter,
     footer: FooterEncoder,
+    max_main_tombstone_count: usize,
     // The remaining fields belong to the current assistant.
-    chunk: ChunkBuilder,
-    blocks: Vec<(BlockHandle, BlockSuffix, LogPosition)>,
-    erase: Timestamp,
-    may_have_memory: bool,
+    assistant: AssistantEntry,
+    /// One for each `BlockKind`.
+    chunks: [ChunkBuilder; 2],
+    tombstone_count: usize,
 }
 
 impl RunBuilder {
     pub fn new(writer: RunWriter) -> Self {
-        let (footer, chunk, blocks, erase, may_have_memory) = Default::default();
-        Self { writer, footer, chunk, blocks, erase, may_have_memory }
+        let max_main_tombstone_count = match writer.range().start {
+            LogPosition(0) => FIRST_RUN_MAIN_TOMBSTONE_COUNT,
+            _ => LATER_RUN_MAIN_TOMBSTONE_COUNT,
+        };
+        let (footer, assistant, chunks, tombstone_count) = Default::default();
+        Self { writer, footer, max_main_tombstone_count, assistant, chunks, tombstone_count }
     }
 
     #[inline]
     pub fn push_record(&mut self, record: Record<'_>) -> StorageResult<()> {
-        self.erase = record.get_erase_timestamp().unwrap_or(self.erase);
-        self.may_have_memory |= !record.slot.is_tombstone(self.erase);
-        self.chunk.push_record(record, self.erase);
-        let is_full = self.chunk.is_full() || self.chunk.count_terms() >= MAX_CHUNK_TERM_COUNT;
-        if is_full { self.write_chunk() } else { Ok(()) }
+        let AssistantEntry { erase, may_have_memory, .. } = &mut self.assistant;
+        *erase = record.get_erase_timestamp().unwrap_or(*erase);
+        let is_tombstone = record.slot.is_tombstone(*erase);
+        *may_have_memory |= !is_tombstone;
+        self.tombstone_count += usize::from(is_tombstone);
+        // An erase is the first record, so it is always in a main block.
+        let is_separate = is_tombstone && self.tombstone_count > self.max_main_tombstone_count;
+        let kind = if is_separate { BlockKind::Tombstones } else { BlockKind::Main };
+        let chunk = &mut self.chunks[kind as usize];
+        chunk.push_record(record, *erase);
+        let is_full = chunk.is_full() || chunk.count_terms() >= MAX_CHUNK_TERM_COUNT;
+        if is_full { self.write_chunk(kind, false) } else { Ok(()) }
     }
 
-    /// Copies an encoded chunk. One assistant uses either this or `push_record`.
-    pub(super) fn copy_block(
-        &mut self,
-        block: &[u8],
-        suffix: BlockSuffix,
-        last_position: LogPosition,
-        may_have_memory: bool,
-    ) -> StorageResult<()> {
-        self.may_have_memory |= may_have_memory;
-        self.blocks.push((self.writer.append_block(&[block])?, suffix, last_position));
+    /// Starts the copy of an assistant whose blocks `copy_block` will add. One assistant uses either
+    /// these two or `push_record`.
+    pub(super) fn start_copy(&mut self, run: &IndexRun, assistant_index: usize) {
+        let (directory, assistant) = (&run.directory, &mut self.assistant);
+        assistant.may_have_memory = !directory.has_only_tombstones[assistant_index];
+        assistant.erase = directory.get_erase(assistant_index);
+        assistant.summaries =
+            BlockKind::ALL.map(|kind| directory.find_summary(assistant_index, kind).cloned());
+    }
+
+    /// Adds an encoded chunk. `block` describes it in the run that it comes from.
+    pub(super) fn copy_block(&mut self, bytes: &[u8], block: Block) -> StorageResult<()> {
+        self.assistant.blocks.push(Block { handle: self.writer.append_block(&[bytes])?, ..block });
         Ok(())
     }
 
     /// Assigns everything since the previous call, at least one record, to `name`.
     pub fn finish_assistant(&mut self, name: &[u8]) -> StorageResult<()> {
-        self.write_chunk()?;
-        self.footer.push_assistant(name, &self.blocks, !std::mem::take(&mut self.may_have_memory));
-        self.blocks.clear();
-        self.erase = Timestamp(0);
+        BlockKind::ALL.into_iter().try_for_each(|kind| self.write_chunk(kind, true))?;
+        self.footer.push_assistant(name, &mut self.assistant);
+        self.tombstone_count = 0;
         Ok(())
     }
 
@@ -62,15 +85,22 @@ impl RunBuilder {
         self.writer.finish_run(&self.footer.finish_footer())
     }
 
-    fn write_chunk(&mut self) -> StorageResult<()> {
-        let data = self.chunk.data();
-        if let Some(last_position) = data.slots.iter().map(|slot| slot.position).max() {
-            let (block, suffix) = data.encode_block(|parts| {
-                (self.writer.append_block(parts), BlockSuffix::new(parts, data.count_term_bytes()))
-            });
-            self.blocks.push((block?, suffix, last_position));
-            self.chunk.clear();
+    fn write_chunk(&mut self, kind: BlockKind, is_last: bool) -> StorageResult<()> {
+        let chunk = &mut self.chunks[kind as usize];
+        let data = chunk.data();
+        let Some(last_position) = data.slots.iter().map(|slot| slot.position).max() else {
+            return Ok(());
+        };
+        let summary = &mut self.assistant.summaries[kind as usize];
+        let is_large = !is_last || data.slots.len() >= MIN_SUMMARIZED_RECORD_COUNT;
+        if kind == BlockKind::Tombstones || is_large || summary.is_some() {
+            summary.get_or_insert_default().add_chunk(data);
         }
+        let (handle, suffix) = data.encode_block(|parts| {
+            (self.writer.append_block(parts), BlockSuffix::new(parts, data.count_term_bytes()))
+        });
+        self.assistant.blocks.push(Block { handle: handle?, suffix, last_position, kind });
+        chunk.clear();
         Ok(())
     }
 }

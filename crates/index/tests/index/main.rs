@@ -5,3 +5,4 @@ mod model;
 mod properties;
 mod scenarios;
 mod store;
+mod tombstones;

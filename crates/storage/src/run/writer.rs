@@ -1,7 +1,7 @@
 //! Writes a run: blocks, then the footer and the trailer.
 
 use super::file::{BlockHandle, RunFile, Trailer};
-use super::{Coverage, Run};
+use super::{Coverage, LogRange, Run};
 use crate::staged_file::StagedFile;
 use crate::{CachePolicy, Directory, StorageResult, Volume};
 
@@ -30,6 +30,10 @@ impl RunWriter {
     pub fn with_cache_policy(mut self, cache_policy: CachePolicy) -> Self {
         self.staged.cache_policy = cache_policy;
         self
+    }
+
+    pub fn range(&self) -> LogRange {
+        self.coverage.range
     }
 
     pub fn cache_policy(&self) -> CachePolicy {
