@@ -3,10 +3,11 @@
 mod builder;
 mod columns;
 mod layout;
+mod statistics;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 pub(crate) use builder::{ChunkBuilder, build_chunks};
 pub(crate) use columns::CachedColumn;
@@ -15,6 +16,7 @@ use layout::ChunkTrailer;
 pub(crate) use layout::{BlockBuffer, ChunkData};
 use parking_lot::RwLock;
 use recallstore_model::filter::{Bitmap, Column, ColumnName};
+use statistics::ChunkStatistics;
 
 use crate::text::PostingsCache;
 
@@ -26,6 +28,7 @@ const BASE_COLUMN_BYTES: usize = 16 << 10;
 pub(crate) struct Chunk {
     buffer: BlockBuffer,
     trailer: ChunkTrailer,
+    statistics: OnceLock<ChunkStatistics>,
     columns: RwLock<ColumnCache>,
     /// A copy that needs no lock.
     column_bytes: AtomicUsize,
@@ -38,8 +41,17 @@ impl Chunk {
     /// Returns `None` if the length of `buffer` does not match its trailer.
     pub fn from_block(buffer: BlockBuffer) -> Option<Self> {
         let trailer = ChunkTrailer::parse(buffer.as_bytes())?;
-        let (columns, column_bytes, rejected_entry_count, postings) = Default::default();
-        Some(Self { buffer, trailer, columns, column_bytes, rejected_entry_count, postings })
+        let (statistics, columns, column_bytes, rejected_entry_count, postings) =
+            Default::default();
+        Some(Self {
+            buffer,
+            trailer,
+            statistics,
+            columns,
+            column_bytes,
+            rejected_entry_count,
+            postings,
+        })
     }
 
     #[inline]
@@ -52,6 +64,15 @@ impl Chunk {
             + self.buffer.as_bytes().len()
             + self.column_bytes.load(Ordering::Relaxed)
             + self.postings.byte_count()
+    }
+
+    pub fn has_statistics(&self) -> bool {
+        self.statistics.get().is_some()
+    }
+
+    /// The first call visits every slot.
+    pub fn get_statistics(&self) -> &ChunkStatistics {
+        self.statistics.get_or_init(|| ChunkStatistics::new(&self.data()))
     }
 
     pub fn find_column(&self, name: &ColumnName) -> Option<CachedColumn> {

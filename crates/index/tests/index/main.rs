@@ -1,5 +1,6 @@
 //! Tests of the index against a plain model.
 
+mod chunk_skipping;
 mod filter_work;
 mod model;
 mod properties;
