@@ -146,6 +146,31 @@ impl<'a, B: Bound> CandidateQueue<'a, B> {
             return Some(candidate);
         }
     }
+
+    /// Drops the candidates with `bound` for which `is_excluded` is true. No candidate may have a
+    /// greater bound.
+    pub fn drop_ties(&mut self, bound: B, is_excluded: impl Fn(Candidate<'a, B>) -> bool) {
+        let mut remaining_groups = Vec::new();
+        while self.heap.peek().is_some_and(|top| top.max_bound == bound.into()) {
+            let mut group = self.heap.pop().expect("the heap has a top");
+            let selection_index = group.selection_index as usize;
+            let selection = &self.selections[selection_index];
+            let first_slot = selection.slots.find_by_rank(group.first_rank as usize);
+            let slots =
+                std::iter::successors(first_slot, |index| selection.slots.find_next(index + 1));
+            let bounds = &mut self.bounds[group.index as usize];
+            for (other, slot_index) in bounds.iter_mut().zip(slots) {
+                if *other == bound
+                    && is_excluded(Candidate { selection, selection_index, slot_index, bound })
+                {
+                    *other = B::NONE;
+                }
+            }
+            group.max_bound = find_max_bound(bounds).into();
+            remaining_groups.extend((group.max_bound != f64::NONE).then_some(group));
+        }
+        self.heap.extend(remaining_groups);
+    }
 }
 
 /// Writes an upper bound of the cosine of each of `slots`, which all have a code, to `bounds`.

@@ -1,5 +1,6 @@
 //! Exact top-k ranking: scores candidates best first, until the bound excludes the rest.
 
+use foldhash::HashMap;
 use recallstore_model::{Entry, OwnedEntry};
 use recallstore_storage::{StorageResult, reduce_memory_charge};
 use recallstore_vector::prefetch_bytes;
@@ -42,6 +43,8 @@ pub struct SearchResults {
 /// Defines the score of one kind of search.
 pub(crate) trait Scorer {
     type Bound: Bound;
+    /// Whether memories with equal embeddings have equal scores.
+    const DEPENDS_ONLY_ON_EMBEDDING: bool = false;
 
     /// Returns a value that is usually just below the score. It only affects the batch sizes.
     fn estimate_score(&self, candidate: Candidate<'_, Self::Bound>) -> f64;
@@ -60,12 +63,15 @@ pub(crate) struct Ranking<'a> {
     min_score: f64,
     pub matcher: Matcher<'a>,
     pub results: SearchResults,
+    /// The score of each embedding hash that was read after a first batch. It is never iterated.
+    known_scores: HashMap<u64, f64>,
 }
 
 impl<'a> Ranking<'a> {
     pub fn new(k: usize, min_score: Option<f64>, matcher: Matcher<'a>) -> Self {
         let min_score = min_score.unwrap_or(f64::NEG_INFINITY);
-        Self { k, min_score, matcher, results: SearchResults::default() }
+        let (results, known_scores) = Default::default();
+        Self { k, min_score, matcher, results, known_scores }
     }
 
     /// Reserves the `work` of computing the bounds of `slot_count` candidates of `view`.
@@ -100,7 +106,11 @@ impl<'a> Ranking<'a> {
                 batch.iter().map(|candidate| (&candidate.selection.data, candidate.slot_index));
             let entries = self.matcher.read_memories(records)?;
             for (candidate, entry) in batch.into_iter().zip(entries) {
-                self.score_candidate(assistant, candidate, entry, scorer)?;
+                let score = self.score_candidate(assistant, candidate, entry, scorer)?;
+                // A search without many ties ends after its first batch, and so needs no table.
+                if let Some(score) = score.filter(|_| S::DEPENDS_ONLY_ON_EMBEDDING && !is_first) {
+                    self.known_scores.insert(candidate.get_slot().embedding_hash, score);
+                }
             }
             let hits = self.results.hits.iter();
             reduce_memory_charge(hits.map(|hit| hit.entry.as_entry().byte_count()).sum());
@@ -126,10 +136,23 @@ impl<'a> Ranking<'a> {
                         && hit.ranks_before(hit.score, assistant, selection.data.get_id(slot_index))
                 })
             };
-        let mut batch = Vec::with_capacity(max_length);
+        let is_losing_copy = |candidate: Candidate<'_, S::Bound>| {
+            let id = candidate.selection.data.get_id(candidate.slot_index);
+            let score = self.known_scores.get(&candidate.get_slot().embedding_hash);
+            score.is_some_and(|score| self.is_excluded(*score, assistant, id))
+        };
+        let (mut batch, mut copy_count) = (Vec::with_capacity(max_length), 0_usize);
         while batch.len() < max_length
             && let Some(candidate) = queue.pop_candidate(threshold, is_losing_tie)
         {
+            if !self.known_scores.is_empty() && is_losing_copy(candidate) {
+                copy_count += 1;
+                // A pass over all ties is cheaper for each, and this bounds the number of passes.
+                if copy_count >= MAX_BATCH_LENGTH && copy_count.is_power_of_two() {
+                    queue.drop_ties(candidate.bound, is_losing_copy);
+                }
+                continue;
+            }
             prefetch_bytes(std::slice::from_ref(candidate.get_slot()));
             batch.push(candidate);
             // After the first batch, hits are missing because the filter rejects entries.
@@ -140,20 +163,21 @@ impl<'a> Ranking<'a> {
         batch
     }
 
+    /// Adds the candidate to the hits if it belongs there. Returns its score, if that was needed.
     fn score_candidate<S: Scorer>(
         &mut self,
         assistant: &str,
         candidate: Candidate<'_, S::Bound>,
         entry: OwnedEntry,
         scorer: &S,
-    ) -> StorageResult<()> {
+    ) -> StorageResult<Option<f64>> {
         let Candidate { selection, slot_index, bound, .. } = candidate;
         // The k-th hit may have improved since the candidate was taken.
         if self.get_kth_hit().is_some_and(|hit| hit.score > bound.into())
             || selection.undecided_slots.contains(slot_index)
                 && !self.matcher.check_entry(selection.chunk, entry.as_entry())?
         {
-            return Ok(());
+            return Ok(None);
         }
         let (score, keyword_scores) = scorer.compute_score(candidate, entry.as_entry())?;
         let id = entry.as_entry().id().as_bytes();
@@ -163,7 +187,7 @@ impl<'a> Ranking<'a> {
             hits.insert(rank, SearchHit { entry, score, keyword_scores });
             hits.truncate(self.k);
         }
-        Ok(())
+        Ok(Some(score))
     }
 
     fn get_kth_hit(&self) -> Option<&SearchHit> {
