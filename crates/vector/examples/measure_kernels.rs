@@ -8,7 +8,9 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use fastrand::Rng;
-use recallstore_vector::{CodeFactors, Kernel, Query, embed_text, encode_vector, get_code_bytes};
+use recallstore_vector::{
+    CoarseCodes, CoarseQuery, CodeFactors, Kernel, Query, embed_text, encode_vector, get_code_bytes,
+};
 
 const DIMENSION: usize = 384;
 const TOP_K: usize = 10;
@@ -111,6 +113,20 @@ fn report_kernel_times(kernel: Kernel) {
                 &factors[..count],
                 &mut bounds[..count],
             );
+        });
+    }
+    let encode_chunk = |index: usize| {
+        let codes = &codes[index * 1_000 * code.len()..][..1_000 * code.len()];
+        CoarseCodes::with_kernel(codes, &factors[..1_000], kernel)
+    };
+    report_time("encode coarse", 1_000, || _ = black_box(encode_chunk(0)));
+    let (chunks, coarse_query) =
+        (Vec::from_iter((0..1_000).map(encode_chunk)), CoarseQuery::new(&query));
+    for count in [3_000, 30_000, 1_000_000] {
+        report_time(&format!("coarse scan {count}"), count, || {
+            for (chunk, bounds) in chunks.iter().zip(bounds[..count].chunks_mut(1_000)) {
+                coarse_query.compute_upper_bounds(chunk, bounds);
+            }
         });
     }
     let mut rng = Rng::with_seed(2);

@@ -39,6 +39,14 @@ pub(crate) type QueryBlock = [i16; BLOCK_LENGTH];
 /// The bytes are i8 values.
 pub(crate) type CodeBlock = [u8; BLOCK_LENGTH];
 
+impl CodeFactors {
+    /// Returns D of the proof, for the factors of a query.
+    #[inline(always)]
+    pub(crate) fn compute_query_margin(self) -> f32 {
+        self.error_norm + self.error_norm * self.error_norm + ROUNDING_MARGIN
+    }
+}
+
 /// The inputs of one scan.
 pub(crate) struct Scan<'a> {
     pub query_code: &'a [i16],
@@ -95,8 +103,8 @@ impl Scan<'_> {
         }
 
         // A separate pass, so that the square roots vectorize.
-        let CodeFactors { scale: query_scale, error_norm: query_error } = self.query_factors;
-        let margin = query_error + query_error * query_error + ROUNDING_MARGIN;
+        let (query_scale, margin) =
+            (self.query_factors.scale, self.query_factors.compute_query_margin());
         for (index, bound) in bounds.iter_mut().enumerate() {
             let CodeFactors { scale, error_norm } = self.factors[get_slot(index)];
             let cosine = *bound * query_scale * scale;

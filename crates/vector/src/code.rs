@@ -9,7 +9,7 @@ use crate::lanes::sum_lanes;
 use crate::rotation::{BLOCK_LENGTH, ROW_LENGTH, rotate_block};
 
 /// Adding 1.5 * 2^23 rounds a small f32 to an integer, left in the low bits in two's complement.
-const ROUNDING_OFFSET: f32 = 12_582_912.0;
+pub(crate) const ROUNDING_OFFSET: f32 = 12_582_912.0;
 const MANTISSA_BITS: u32 = f32::MANTISSA_DIGITS - 1;
 
 /// The per-vector values that turn a code's dot product into an upper bound on the score.

@@ -5,6 +5,7 @@
 //! bounds and scores have the same bits on every CPU.
 
 mod bound;
+mod coarse;
 mod code;
 mod embedder;
 mod kernel;
@@ -14,6 +15,7 @@ mod query;
 mod rotation;
 mod score;
 
+pub use coarse::{CoarseCodes, CoarseQuery};
 pub use code::{CodeFactors, get_code_bytes};
 pub use embedder::embed_text;
 pub use kernel::{Kernel, encode_vector, get_kernel_name};

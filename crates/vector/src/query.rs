@@ -9,10 +9,10 @@ use crate::kernel::Kernel;
 /// Its methods panic if slice lengths disagree with each other or with the query's dimension.
 #[derive(Clone, Debug)]
 pub struct Query {
-    kernel: Kernel,
+    pub(crate) kernel: Kernel,
     embedding_le_bytes: Vec<u8>,
-    code: Vec<i16>,
-    factors: CodeFactors,
+    pub(crate) code: Vec<i16>,
+    pub(crate) factors: CodeFactors,
 }
 
 impl Query {
@@ -47,6 +47,11 @@ impl Query {
     /// Returns the cosine, in -1..=1 and never -0.0. It is 0 if a vector is zero or not finite.
     pub fn compute_score(&self, embedding_le_bytes: &[u8]) -> f64 {
         self.kernel.compute_cosine(&self.embedding_le_bytes, embedding_le_bytes)
+    }
+
+    /// Whether a `CoarseQuery` scans faster than this query does on this CPU.
+    pub fn has_fast_coarse_scan(&self) -> bool {
+        self.kernel.has_fast_coarse_scan()
     }
 
     fn scan_codes(

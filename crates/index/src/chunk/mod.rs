@@ -1,6 +1,7 @@
 //! Chunks: up to `MAX_CHUNK_SLOTS` records of one assistant, sorted by id, with distinct ids.
 
 mod builder;
+mod coarse;
 mod columns;
 mod layout;
 mod statistics;
@@ -10,6 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 pub(crate) use builder::{ChunkBuilder, build_chunks};
+use coarse::CoarseCache;
 pub(crate) use columns::CachedColumn;
 use columns::ColumnCache;
 use layout::ChunkTrailer;
@@ -35,13 +37,14 @@ pub(crate) struct Chunk {
     /// The entries that filters have read and rejected since columns were last completed.
     rejected_entry_count: AtomicUsize,
     pub postings: PostingsCache,
+    pub coarse: CoarseCache,
 }
 
 impl Chunk {
     /// Returns `None` if the length of `buffer` does not match its trailer.
     pub fn from_block(buffer: BlockBuffer) -> Option<Self> {
         let trailer = ChunkTrailer::parse(buffer.as_bytes())?;
-        let (statistics, columns, column_bytes, rejected_entry_count, postings) =
+        let (statistics, columns, column_bytes, rejected_entry_count, postings, coarse) =
             Default::default();
         Some(Self {
             buffer,
@@ -51,6 +54,7 @@ impl Chunk {
             column_bytes,
             rejected_entry_count,
             postings,
+            coarse,
         })
     }
 
@@ -64,6 +68,7 @@ impl Chunk {
             + self.buffer.as_bytes().len()
             + self.column_bytes.load(Ordering::Relaxed)
             + self.postings.byte_count()
+            + self.coarse.byte_count()
     }
 
     pub fn has_statistics(&self) -> bool {

@@ -10,7 +10,7 @@ use recallstore_vector::{CodeFactors, Query};
 use crate::chunk::{Chunk, ChunkData};
 use crate::record::Slot;
 
-const GROUP_LENGTH: usize = 32;
+pub(super) const GROUP_LENGTH: usize = 32;
 
 /// An upper bound of a score. It is `f64` where it can be the exact score.
 pub(crate) trait Bound: Copy + PartialOrd + Into<f64> {
@@ -196,7 +196,7 @@ pub(crate) fn compute_vector_bounds(
 
 /// Folds in halves, and avoids the NaN handling of `f32::max`, so that it vectorizes.
 #[inline]
-fn find_max_bound<B: Bound>(bounds: &[B; GROUP_LENGTH]) -> B {
+pub(super) fn find_max_bound<B: Bound>(bounds: &[B; GROUP_LENGTH]) -> B {
     let select_max = |left: B, right: B| if left > right { left } else { right };
     let half: [B; 16] = std::array::from_fn(|lane| select_max(bounds[lane], bounds[lane + 16]));
     let quarter: [B; 8] = std::array::from_fn(|lane| select_max(half[lane], half[lane + 8]));

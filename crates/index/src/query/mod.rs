@@ -1,6 +1,7 @@
 //! Exact search, listing and counting over views.
 
 mod candidates;
+mod coarse;
 mod count;
 mod listing;
 mod matcher;

@@ -59,7 +59,7 @@ pub(crate) trait Scorer {
 
 /// The best `k` matches among the candidates so far.
 pub(crate) struct Ranking<'a> {
-    k: usize,
+    pub k: usize,
     min_score: f64,
     pub matcher: Matcher<'a>,
     pub results: SearchResults,
@@ -125,7 +125,7 @@ impl<'a> Ranking<'a> {
         scorer: &S,
         is_first: bool,
     ) -> Vec<Candidate<'q, S::Bound>> {
-        let mut threshold = self.get_kth_hit().map_or(self.min_score, |hit| hit.score);
+        let mut threshold = self.get_threshold();
         let missing_count = self.k - self.results.hits.len();
         let max_length = MAX_BATCH_LENGTH.min(missing_count + MAX_SPECULATIVE_COUNT);
         // A keyword bound can be the exact score, and then ties are decided without a read.
@@ -188,6 +188,11 @@ impl<'a> Ranking<'a> {
             hits.truncate(self.k);
         }
         Ok(Some(score))
+    }
+
+    /// Returns the score that a further hit must reach.
+    pub fn get_threshold(&self) -> f64 {
+        self.get_kth_hit().map_or(self.min_score, |hit| hit.score)
     }
 
     fn get_kth_hit(&self) -> Option<&SearchHit> {

@@ -1,6 +1,7 @@
 //! Tests of the index against a plain model.
 
 mod chunk_skipping;
+mod coarse_codes;
 mod filter_work;
 mod model;
 mod properties;

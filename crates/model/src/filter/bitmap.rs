@@ -23,6 +23,12 @@ impl Bitmap {
         self.0[index / 64] |= 1 << (index % 64);
     }
 
+    /// Inserts `32 * group_index + i` for each bit `i` of `mask`.
+    #[inline]
+    pub fn insert_mask(&mut self, group_index: usize, mask: u32) {
+        self.0[group_index / 2] |= u64::from(mask) << (group_index % 2 * 32);
+    }
+
     #[inline]
     pub fn remove(&mut self, index: usize) {
         self.0[index / 64] &= !(1 << (index % 64));

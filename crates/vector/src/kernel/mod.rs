@@ -1,19 +1,22 @@
 //! Run-time selection of an instruction set.
 //!
-//! A kernel implements only the integer dot product and the prefetch. All float code is written
+//! A kernel implements only the integer dot products and the prefetch. All float code is written
 //! once and compiled for each instruction set. Rust neither reorders nor fuses float operations,
 //! so every kernel returns the same bits.
 
 use std::sync::LazyLock;
 
 use crate::bound::Scan;
+use crate::coarse::{CoarseCodes, CoarseQuery};
 use crate::code::CodeFactors;
 
-/// Defines `detect_kernel` from the calling module's `compute_dot_product` and `prefetch_line`.
+/// Defines `detect_kernel` from the calling module's `compute_dot_product`,
+/// `compute_coarse_product`, `prefetch_line` and `HAS_FAST_COARSE_SCAN`.
 macro_rules! define_kernel {
     ($name:literal $(, $is_detected:ident, [$($feature:tt),+])?) => {
         pub(super) fn detect_kernel() -> Option<$crate::Kernel> {
-            use $crate::{CodeFactors, bound::Scan, code, kernel::Functions, score};
+            use $crate::{CoarseCodes, CoarseQuery, CodeFactors};
+            use $crate::{bound::Scan, coarse, code, kernel::Functions, score};
 
             $($(#[target_feature(enable = $feature)])+)?
             fn encode_vector(embedding: &[u8], code: &mut [u8]) -> CodeFactors {
@@ -35,9 +38,30 @@ macro_rules! define_kernel {
                     |byte| prefetch_line(byte),
                 );
             }
+            $($(#[target_feature(enable = $feature)])+)?
+            fn encode_coarse_codes(codes: &[u8], factors: &[CodeFactors]) -> CoarseCodes {
+                coarse::encode_codes(codes, factors)
+            }
+            $($(#[target_feature(enable = $feature)])+)?
+            fn compute_coarse_bounds(query: &CoarseQuery, codes: &CoarseCodes, bounds: &mut [f32]) {
+                query.scan_codes(
+                    codes,
+                    bounds,
+                    |query, code| compute_coarse_product(query, code),
+                    |byte| prefetch_line(byte),
+                );
+            }
 
-            static FUNCTIONS: Functions =
-                Functions { name: $name, encode_vector, encode_query, compute_cosine, compute_bounds };
+            static FUNCTIONS: Functions = Functions {
+                name: $name,
+                has_fast_coarse_scan: HAS_FAST_COARSE_SCAN,
+                encode_vector,
+                encode_query,
+                compute_cosine,
+                compute_bounds,
+                encode_coarse_codes,
+                compute_coarse_bounds,
+            };
             $($(std::arch::$is_detected!($feature).then_some(())?;)+)?
             Some($crate::kernel::Kernel(&FUNCTIONS))
         }
@@ -56,10 +80,13 @@ mod portable;
 #[derive(Debug)]
 struct Functions {
     name: &'static str,
+    has_fast_coarse_scan: bool,
     encode_vector: unsafe fn(&[u8], &mut [u8]) -> CodeFactors,
     encode_query: unsafe fn(&[u8], &mut [i16]) -> CodeFactors,
     compute_cosine: unsafe fn(&[u8], &[u8]) -> f64,
     compute_bounds: unsafe fn(&Scan, &mut [f32]),
+    encode_coarse_codes: unsafe fn(&[u8], &[CodeFactors]) -> CoarseCodes,
+    compute_coarse_bounds: unsafe fn(&CoarseQuery, &CoarseCodes, &mut [f32]),
 }
 
 /// An instruction set that this CPU supports. Only tests and benchmarks need to choose one.
@@ -90,6 +117,10 @@ impl Kernel {
         self.0.name
     }
 
+    pub(crate) fn has_fast_coarse_scan(self) -> bool {
+        self.0.has_fast_coarse_scan
+    }
+
     /// Runs [`encode_vector`] with this kernel.
     pub fn encode_vector(self, embedding_le_bytes: &[u8], code: &mut [u8]) -> CodeFactors {
         // SAFETY: `detect_kernel` constructs a `Kernel` only if the CPU has its features.
@@ -109,6 +140,21 @@ impl Kernel {
     pub(crate) fn compute_bounds(self, scan: &Scan, bounds: &mut [f32]) {
         // SAFETY: as in `encode_vector`.
         unsafe { (self.0.compute_bounds)(scan, bounds) }
+    }
+
+    pub(crate) fn encode_coarse_codes(self, codes: &[u8], factors: &[CodeFactors]) -> CoarseCodes {
+        // SAFETY: as in `encode_vector`.
+        unsafe { (self.0.encode_coarse_codes)(codes, factors) }
+    }
+
+    pub(crate) fn compute_coarse_bounds(
+        self,
+        query: &CoarseQuery,
+        codes: &CoarseCodes,
+        bounds: &mut [f32],
+    ) {
+        // SAFETY: as in `encode_vector`.
+        unsafe { (self.0.compute_coarse_bounds)(query, codes, bounds) }
     }
 }
 

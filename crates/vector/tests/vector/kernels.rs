@@ -1,5 +1,7 @@
 use fastrand::Rng;
-use recallstore_vector::{CodeFactors, Kernel, Query, encode_vector, get_code_bytes};
+use recallstore_vector::{
+    CoarseCodes, CoarseQuery, CodeFactors, Kernel, Query, encode_vector, get_code_bytes,
+};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::generators::{generate_dimension, generate_vector, to_le_bytes};
@@ -9,6 +11,7 @@ struct Outputs {
     codes: Vec<u8>,
     factors: Vec<CodeFactors>,
     bounds: Vec<f32>,
+    coarse_bounds: Vec<f32>,
     scores: Vec<f64>,
 }
 
@@ -22,7 +25,10 @@ fn run_kernel(kernel: Kernel, query: &[f32], vectors: &[Vec<f32>]) -> Outputs {
     let mut bounds = vec![f32::NAN; vectors.len()];
     query.compute_upper_bounds(&codes, &factors, &mut bounds);
     let scores = embeddings.iter().map(|bytes| query.compute_score(bytes)).collect();
-    Outputs { codes, factors, bounds, scores }
+    let mut coarse_bounds = vec![f32::NAN; vectors.len()];
+    let coarse_codes = CoarseCodes::with_kernel(&codes, &factors, kernel);
+    CoarseQuery::new(&query).compute_upper_bounds(&coarse_codes, &mut coarse_bounds);
+    Outputs { codes, factors, bounds, coarse_bounds, scores }
 }
 
 /// Checks that all kernels agree with the portable one, and that every bound holds.
@@ -37,6 +43,10 @@ fn check_kernels(query: &[f32], vectors: &[Vec<f32>], seed: u64) -> Outputs {
             bound < 2.0 && f64::from(bound) >= score,
             "bound {bound}, score {score}, seed {seed}"
         );
+    }
+    // The proof derives a coarse bound from the other one.
+    for (&coarse_bound, &bound) in expected.coarse_bounds.iter().zip(&expected.bounds) {
+        assert!((bound..5.0).contains(&coarse_bound), "{coarse_bound} < {bound}, seed {seed}");
     }
     expected
 }
@@ -151,4 +161,25 @@ fn code_and_score_match_golden_values() {
         (xxh3_64(&outputs.codes), outputs.bounds[0], outputs.scores[0]),
         (8531584082401640732, 0.22451198, 0.21828375199331077)
     );
+}
+
+#[test]
+fn coarse_bounds_exclude_other_topics_also_if_all_vectors_are_close() {
+    for shared_weight in [0.0, 3.0] {
+        let rng = &mut Rng::with_seed(0);
+        let [shared, topic] = [(); 2].map(|()| generate_uniform_vector(rng, 384));
+        let mut generate_memory = |topic_weight: f32| {
+            let components = generate_uniform_vector(rng, 384).into_iter().zip(&shared).zip(&topic);
+            let mix = |((own, shared), topic)| own + shared_weight * shared + topic_weight * topic;
+            components.map(mix).collect::<Vec<f32>>()
+        };
+        let query = generate_memory(2.0);
+        let vectors = Vec::from_iter(
+            (0..1000).map(|index| generate_memory(if index < 10 { 2.0 } else { 0.0 })),
+        );
+        let Outputs { coarse_bounds, scores, .. } = check_kernels(&query, &vectors, 0);
+        let tenth_score = scores[..10].iter().copied().fold(1.0, f64::min);
+        let remaining = coarse_bounds.iter().filter(|bound| f64::from(**bound) >= tenth_score);
+        assert_eq!(remaining.count(), 10, "shared weight {shared_weight}");
+    }
 }
