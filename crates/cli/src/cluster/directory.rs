@@ -103,11 +103,13 @@ impl LocalCluster {
     }
 }
 
-/// Returns the map of the first of `replicas`, or `None` if there is none. A shard that has one of
-/// `replicas` gets the first one's `[[members]]`, which `cluster add` and `cluster remove` update.
+/// Returns the first valid map of `replicas`, or `None` if they are empty. A shard that has one of
+/// them gets the first one's `[[members]]`, which `cluster add` and `cluster remove` update.
 fn build_shard_map(replicas: &[LocalReplica]) -> Result<Option<ShardMap>> {
-    let Some(first) = replicas.first() else { return Ok(None) };
-    let mut records = read_shard_map(&first.config)?.records().to_vec();
+    let mut maps = replicas.iter().map(|replica| read_shard_map(&replica.config));
+    let Some(first) = maps.next() else { return Ok(None) };
+    let map = first.or_else(|error| maps.find_map(Result::ok).ok_or(error))?;
+    let mut records = map.records().to_vec();
     for LocalReplica { config, .. } in replicas.iter().rev() {
         let id = config.get_shard().id;
         if let Some(record) = records.iter_mut().find(|record| record.id == id) {
