@@ -27,7 +27,9 @@ class Cluster:
         self.shard_count, region_count, replica_count = map(int, shape.split("x"))
         options = f"--shards {self.shard_count} --regions {region_count} --base-port {base_port}"
         options += f" --replicas-per-region {replica_count} --dir {self.directory}"
-        subprocess.run([binary, "cluster", "init", *options.split()], check=True, capture_output=True)
+        subprocess.run(
+            [binary, "cluster", "init", *options.split()], check=True, capture_output=True
+        )
         self.admin_key = (self.directory / "admin.key").read_text().strip()
         self.ports, self.processes = [], []
         for region in range(1, region_count + 1):
