@@ -23,7 +23,7 @@ pub struct ProtocolSettings {
     pub stall_timeout: Duration,
     /// How long a replica may apply nothing of what its peers offer before it stops serving.
     pub stale_timeout: Duration,
-    /// Minimum time between small messages of a stream that no local acknowledgement waits for.
+    /// Minimum time between small messages of an origin whose entries no request waits for.
     pub batch_interval: Duration,
     /// Bytes of one origin that may be in flight or waiting for a commit.
     pub stream_window_bytes: u64,

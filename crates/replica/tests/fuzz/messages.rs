@@ -29,7 +29,8 @@ fn draw_message(rng: &mut Rng, harness: &Harness, peer: u64) -> Message {
             heartbeat.durable.push((origin, sequence));
             Message::Heartbeat(heartbeat.into())
         }
-        2 | 3 => Message::Subscribe { stream, after: sequence, credit },
+        2 => Message::Expedite { origin: origin.incarnation, sequence },
+        3 | 8 => Message::Subscribe { stream, after: sequence, credit },
         4 => Message::Progress { stream, durable: sequence, credit },
         5 => Message::Unsubscribe { stream },
         6 => {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use recallstore_model::{Incarnation, Sequence};
 
 use crate::peer::{Peer, find_connection, find_peer, select_channel};
+use crate::stream::expedite::ConfirmationTimer;
 use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream};
 
 /// A log read for a stream stops at the first frame boundary after this size.
@@ -33,12 +34,30 @@ pub(crate) struct Outbound {
     is_reading: bool,
     next_batch_at: Duration,
     retry_read_at: Duration,
+    /// A request waits for the entries up to this sequence.
+    awaited: Sequence,
+    /// The value of `awaited` that the receiver was last told.
+    announced: Sequence,
+    pub confirmation: ConfirmationTimer,
 }
 
 impl Outbound {
+    pub fn await_sequence(&mut self, sequence: Sequence) {
+        self.awaited = self.awaited.max(sequence);
+    }
+
+    /// Tells the receiver of newly awaited entries. It precedes their frames on the same channel, so
+    /// that both share a write to the socket.
+    fn announce_awaited(&mut self, link: Link, durable: Sequence) -> Option<Action> {
+        let sequence = Some(self.awaited.min(durable)).filter(|last| *last > self.announced)?;
+        self.announced = sequence;
+        let message = Message::Expedite { origin: self.stream.origin.incarnation, sequence };
+        Some(Action::Send { link, channel: self.channel, message })
+    }
+
     fn is_due(&self, durable: Sequence, now: Duration) -> bool {
         let waiting_count = durable.0.saturating_sub(self.sent.0);
-        let is_batch_due = self.channel == Channel::Control
+        let is_batch_due = self.sent < self.awaited
             || now >= self.next_batch_at
             || waiting_count >= FULL_BATCH_ENTRY_COUNT;
         waiting_count > 0 && is_batch_due && self.sent_bytes < self.credit && !self.is_reading
@@ -122,6 +141,9 @@ impl Replicator {
             is_reading: false,
             next_batch_at: now,
             retry_read_at: now,
+            awaited: Sequence(0),
+            announced: Sequence(0),
+            confirmation: ConfirmationTimer::default(),
         };
         connection.outbound.insert(stream.origin.incarnation, outbound);
         self.send_frames(now);
@@ -139,6 +161,7 @@ impl Replicator {
             peer.durable.advance_to(stream.origin, durable);
         }
         if let Some(outbound) = self.find_outbound(link, stream) {
+            outbound.confirmation.record_confirmation(durable, now);
             let was_exhausted = outbound.sent_bytes >= outbound.credit;
             outbound.credit = outbound.credit.max(credit);
             if was_exhausted {
@@ -154,7 +177,7 @@ impl Replicator {
     }
 
     pub(crate) fn send_frames(&mut self, now: Duration) {
-        // Batches of all streams fall due together, so that they share a write and a commit.
+        // Batches of all streams fall due together, so that one wake-up sends them.
         let interval = self.settings.batch_interval.as_nanos() as u64;
         let next_batch_at =
             Duration::from_nanos((now.as_nanos() as u64 + 1).next_multiple_of(interval));
@@ -163,6 +186,7 @@ impl Replicator {
             for outbound in connection.outbound.values_mut() {
                 let stream = outbound.stream;
                 let durable = self.durable.get(stream.origin.incarnation);
+                self.actions.extend(outbound.announce_awaited(link, durable));
                 while outbound.is_due(durable, now) {
                     let (after, max_bytes) =
                         (outbound.sent, (outbound.credit - outbound.sent_bytes) as usize);
@@ -183,7 +207,8 @@ impl Replicator {
                     } else {
                         break;
                     }
-                    if outbound.sent == durable {
+                    // A relay forwards at once, because the origin has batched the entries already.
+                    if outbound.sent == durable && stream.origin == self.origin {
                         outbound.next_batch_at = next_batch_at;
                     }
                 }
