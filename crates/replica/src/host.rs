@@ -72,6 +72,9 @@ pub trait Host: Send + Sync {
     fn handle_call(&self, _link: Link, _call: Call) {}
     /// Closes both channels. The host then establishes a new link to the same peer.
     fn close_link(&self, link: Link);
+    /// Makes a thread call `Replica::handle_tick` once, at the monotonic `time`. It replaces a
+    /// scheduled call that has not started.
+    fn schedule_tick(&self, time: Duration);
     /// Makes at least one thread of this kind call `Replica::run_worker` again.
     fn wake_worker(&self, worker: Worker);
     /// Signals that the watermark advanced, so a request refused as `behind_token` may now pass.

@@ -24,6 +24,7 @@ pub struct ProtocolSettings {
     /// How long a replica may apply nothing of what its peers offer before it stops serving.
     pub stale_timeout: Duration,
     /// Minimum time between small messages of an origin whose entries no request waits for.
+    /// It is also the interval of the ticks, each of which commits such entries.
     pub batch_interval: Duration,
     /// Bytes of one origin that may be in flight or waiting for a commit.
     pub stream_window_bytes: u64,
@@ -45,7 +46,7 @@ impl Default for ProtocolSettings {
             contact_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_millis(400),
             stale_timeout: Duration::from_secs(3),
-            batch_interval: Duration::from_millis(20),
+            batch_interval: Duration::from_millis(50),
             stream_window_bytes: 8 << 20,
             replay_entry_count: 100_000,
             replay_window_bytes: 0,

@@ -19,6 +19,7 @@ pub fn compute_wall_time(now: Duration, offset_nanoseconds: i64) -> Timestamp {
 pub enum Output {
     Send(Link, Channel, Message),
     CloseLink(Link),
+    ScheduleTick(Duration),
     WakeWorker(Worker),
     WatermarkChanged,
     WriteResult(AttemptIndex, Box<Result<WriteResponse, StoreError>>),
@@ -71,6 +72,10 @@ impl Host for SimulatedHost {
 
     fn close_link(&self, link: Link) {
         self.push_output(Output::CloseLink(link));
+    }
+
+    fn schedule_tick(&self, time: Duration) {
+        self.push_output(Output::ScheduleTick(self.started_at + time));
     }
 
     fn wake_worker(&self, worker: Worker) {

@@ -103,6 +103,8 @@ pub struct Process {
     pub pause_ends_at: Duration,
     pub has_paused_since_ready: bool,
     pub last_tick_at: Duration,
+    /// Identifies the scheduled tick that no later one has replaced.
+    tick_schedule_count: u64,
     pub apply_delays: ApplyDelays,
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
@@ -180,6 +182,7 @@ impl Simulation {
                     pause_ends_at: Duration::ZERO,
                     has_paused_since_ready: false,
                     last_tick_at: self.now,
+                    tick_schedule_count: 0,
                     apply_delays: ApplyDelays::default(),
                     logged: watermark.clone(),
                     watermark_at_start: watermark.clone(),
@@ -313,6 +316,7 @@ impl Simulation {
                     self.send_message(node, link, channel, &message)
                 }
                 Output::CloseLink(link) => self.close_link(node, link),
+                Output::ScheduleTick(time) => self.schedule_tick(node, time),
                 Output::WakeWorker(worker) => self.wake_worker(node, worker),
                 Output::WatermarkChanged => {
                     checkers::observe_commit(self, node);
@@ -327,10 +331,22 @@ impl Simulation {
         self.nodes[node].process.as_mut().filter(|process| process.incarnation == incarnation)
     }
 
+    /// Replaces the scheduled tick by one that runs shortly after `time`.
+    fn schedule_tick(&mut self, node: usize, time: Duration) {
+        let lateness = self.parameters.tick_lateness + self.rng.draw_micros(1, 1000);
+        let delay = time.saturating_sub(self.now) + lateness;
+        let process = self.get_process_mut(node);
+        process.tick_schedule_count += 1;
+        let schedule_count = process.tick_schedule_count;
+        self.schedule_on_process(node, delay, move |this| {
+            if this.get_process(node).tick_schedule_count == schedule_count {
+                this.run_tick(node);
+            }
+        });
+    }
+
     fn run_tick(&mut self, node: usize) {
         self.call_replica(node, Replica::handle_tick);
         checkers::observe_tick(self, node);
-        let delay = self.parameters.tick_interval + self.rng.draw_micros(1, 1000);
-        self.schedule_on_process(node, delay, move |this| this.run_tick(node));
     }
 }

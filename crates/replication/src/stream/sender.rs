@@ -6,7 +6,7 @@ use recallstore_model::{Incarnation, Sequence};
 
 use crate::peer::{Peer, find_connection, find_peer, select_channel};
 use crate::stream::expedite::ConfirmationTimer;
-use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream};
+use crate::{Action, Channel, FrameSpan, Link, Message, Replicator, Stream, find_next_period};
 
 /// A log read for a stream stops at the first frame boundary after this size.
 pub const TARGET_MESSAGE_BYTES: usize = 512 << 10;
@@ -178,9 +178,7 @@ impl Replicator {
 
     pub(crate) fn send_frames(&mut self, now: Duration) {
         // Batches of all streams fall due together, so that one wake-up sends them.
-        let interval = self.settings.batch_interval.as_nanos() as u64;
-        let next_batch_at =
-            Duration::from_nanos((now.as_nanos() as u64 + 1).next_multiple_of(interval));
+        let next_batch_at = find_next_period(now, self.settings.batch_interval);
         for connection in self.peers.iter_mut().filter_map(|peer| peer.connection.as_mut()) {
             let link = connection.link;
             for outbound in connection.outbound.values_mut() {
