@@ -68,6 +68,13 @@ pub trait Host: Send + Sync {
     /// Queues `message` for in-order delivery on one channel, or drops it if `link` is closed.
     /// The protocol's flow control bounds the queue.
     fn send_message(&self, link: Link, channel: Channel, message: Message);
+    /// Like `send_message`, but the message may wait for the next `flush_messages`.
+    fn queue_message(&self, link: Link, channel: Channel, message: Message) {
+        self.send_message(link, channel, message);
+    }
+    /// Sends the messages of `queue_message`. It may write to sockets without blocking, because the
+    /// replica has released the lock of its protocol state.
+    fn flush_messages(&self) {}
     /// Receives what the host of a peer sent as `Message::Call`.
     fn handle_call(&self, _link: Link, _call: Call) {}
     /// Closes both channels. The host then establishes a new link to the same peer.

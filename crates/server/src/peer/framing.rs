@@ -3,8 +3,8 @@
 use std::io;
 use std::time::{Duration, Instant};
 
-use bytes::{BufMut, Bytes};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufWriter};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
 /// Smaller parts are coalesced into one write. Larger ones are not copied.
@@ -12,23 +12,56 @@ const COALESCING_BYTES: usize = 64 << 10;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 
-pub(super) struct MessageWriter<W>(BufWriter<W>);
+pub(super) struct MessageWriter<W> {
+    stream: W,
+    /// The bytes that `stream` has not accepted yet.
+    buffer: BytesMut,
+    has_content: bool,
+}
 
 impl<W: AsyncWrite + Unpin> MessageWriter<W> {
-    pub fn new(writer: W) -> Self {
-        Self(BufWriter::with_capacity(COALESCING_BYTES, writer))
+    pub fn new(stream: W) -> Self {
+        Self { stream, buffer: BytesMut::new(), has_content: false }
+    }
+
+    /// Buffers the concatenation of `head` and `payload` if it fits, and returns whether it did.
+    pub fn try_buffer_message(&mut self, head: &[u8], payload: &[u8]) -> bool {
+        let byte_count = head.len() + payload.len();
+        let has_capacity = self.buffer.len() + byte_count <= COALESCING_BYTES;
+        if has_capacity {
+            self.buffer_head(byte_count as u32, head);
+            self.buffer.put_slice(payload);
+        }
+        has_capacity
     }
 
     /// Appends the concatenation of `head` and `payload`. It may stay buffered until `flush`.
     pub async fn append_message(&mut self, head: &[u8], payload: &[u8]) -> io::Result<()> {
-        let byte_count = u32::try_from(head.len() + payload.len()).map_err(io::Error::other)?;
-        self.0.write_u32_le(byte_count).await?;
-        self.0.write_all(head).await?;
-        self.0.write_all(payload).await
+        if self.try_buffer_message(head, payload) {
+            return Ok(());
+        }
+        self.buffer_head(
+            u32::try_from(head.len() + payload.len()).map_err(io::Error::other)?,
+            head,
+        );
+        self.stream.write_all_buf(&mut (&mut self.buffer).chain(payload)).await
     }
 
+    /// If it is cancelled, the next call continues with the remaining bytes.
     pub async fn flush(&mut self) -> io::Result<()> {
-        self.0.flush().await
+        self.stream.write_all_buf(&mut self.buffer).await?;
+        self.stream.flush().await
+    }
+
+    /// Returns whether a message that is not empty was appended since the last call.
+    pub fn take_has_content(&mut self) -> bool {
+        std::mem::take(&mut self.has_content)
+    }
+
+    fn buffer_head(&mut self, byte_count: u32, head: &[u8]) {
+        self.has_content |= byte_count > 0;
+        self.buffer.put_u32_le(byte_count);
+        self.buffer.put_slice(head);
     }
 }
 

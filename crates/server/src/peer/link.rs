@@ -6,19 +6,19 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use recallstore_replica::{Channel, Link, MAX_MESSAGE_BYTES, Message, Replica};
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
-use tokio::time::timeout;
 
-use super::framing::{MessageWriter, read_message};
+use super::framing::read_message;
 use super::handshake::{Connection, PeerStream, is_disconnection};
+use super::outbox::Outbox;
 use crate::host::ProcessHost;
 
 /// A message of this size costs about 0.1 ms of CPU, several times a thread hand-off.
-const LARGE_MESSAGE_BYTES: usize = 128 << 10;
+pub(super) const LARGE_MESSAGE_BYTES: usize = 128 << 10;
 /// Each side sends an empty message on an idle connection, which detects one that a firewall has
 /// dropped. Heartbeats test only the control connection.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,28 +26,53 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 static NEXT_LINK_ID: AtomicU64 = AtomicU64::new(1);
 
+type PeerOutbox = Arc<Outbox<WriteHalf<PeerStream>>>;
+
 struct OpenLink {
-    /// The protocol's flow control bounds the queues.
-    queues: Vec<(Channel, mpsc::UnboundedSender<Message>)>,
+    outboxes: Vec<(Channel, PeerOutbox)>,
     /// Dropping it ends the link, even if a writer is blocked on a full socket.
     _close_signal: oneshot::Sender<()>,
 }
 
-/// The sending ends of the open links, by link id.
+/// The sending ends of the open links.
 #[derive(Default)]
-pub(crate) struct LinkTable(RwLock<HashMap<u64, OpenLink>>);
+pub(crate) struct LinkTable {
+    links_by_id: RwLock<HashMap<u64, OpenLink>>,
+    /// The outboxes that wait for `flush_messages`.
+    unflushed: Mutex<Vec<PeerOutbox>>,
+}
 
 impl LinkTable {
-    pub fn send_message(&self, link: Link, channel: Channel, message: Message) {
-        if let Some(link) = self.0.read().get(&link.id)
-            && let Some((_, queue)) = link.queues.iter().find(|queue| queue.0 == channel)
+    pub fn send_message(&self, link: Link, channel: Channel, message: &Message) {
+        if let Some(outbox) = self.find_outbox(link, channel)
+            && outbox.queue_message(message)
         {
-            _ = queue.send(message);
+            outbox.wake_task();
         }
     }
 
+    /// Like `send_message`, but the caller must call `flush_messages` soon.
+    pub fn queue_message(&self, link: Link, channel: Channel, message: &Message) {
+        if let Some(outbox) = self.find_outbox(link, channel)
+            && outbox.queue_message(message)
+        {
+            self.unflushed.lock().push(outbox);
+        }
+    }
+
+    pub fn flush_messages(&self) {
+        let outboxes = std::mem::take(&mut *self.unflushed.lock());
+        outboxes.iter().for_each(|outbox| outbox.flush_queue());
+    }
+
     pub fn close_link(&self, link: Link) {
-        self.0.write().remove(&link.id);
+        self.links_by_id.write().remove(&link.id);
+    }
+
+    fn find_outbox(&self, link: Link, channel: Channel) -> Option<PeerOutbox> {
+        let links = self.links_by_id.read();
+        let (_, outbox) = links.get(&link.id)?.outboxes.iter().find(|each| each.0 == channel)?;
+        Some(outbox.clone())
     }
 }
 
@@ -59,14 +84,23 @@ pub(super) async fn run_link(
 ) {
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
     let handshake_start = connections[0].handshake_start.min(connections[1].handshake_start);
-    let mut queues = Vec::new();
-    let channels = connections.map(|connection| {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        queues.push((connection.channel, sender));
-        run_channel(replica.clone(), link, connection.channel, connection.stream, receiver)
+    let mut outboxes = Vec::new();
+    let channels = connections.map(|Connection { channel, stream, .. }| {
+        let (reader, writer) = tokio::io::split(stream);
+        let (outbox, replica) = (Arc::new(Outbox::new(writer)), replica.clone());
+        outboxes.push((channel, outbox.clone()));
+        async move {
+            tokio::select! {
+                result = receive_messages(replica, link, channel, reader) => result,
+                result = outbox.run_task(KEEPALIVE_INTERVAL) => Ok(result?),
+            }
+        }
     });
     let (close_signal, closed) = oneshot::channel();
-    host.links.0.write().insert(link.id, OpenLink { queues, _close_signal: close_signal });
+    host.links
+        .links_by_id
+        .write()
+        .insert(link.id, OpenLink { outboxes, _close_signal: close_signal });
     replica.handle_connect(link);
 
     // The replica takes what arrives on a new link as current. After a pause between the
@@ -87,42 +121,6 @@ pub(super) async fn run_link(
         Ok(()) => tracing::info!("closed the link to {}", link.peer),
         Err(error) if is_disconnection(&error) => tracing::info!("{} closed its link", link.peer),
         Err(error) => tracing::warn!("the link to {} failed: {error:#}", link.peer),
-    }
-}
-
-async fn run_channel(
-    replica: Arc<Replica>,
-    link: Link,
-    channel: Channel,
-    stream: PeerStream,
-    queue: mpsc::UnboundedReceiver<Message>,
-) -> Result<()> {
-    let (reader, writer) = tokio::io::split(stream);
-    tokio::select! {
-        result = receive_messages(replica, link, channel, reader) => result,
-        result = send_messages(queue, writer) => result,
-    }
-}
-
-async fn send_messages(
-    mut queue: mpsc::UnboundedReceiver<Message>,
-    writer: WriteHalf<PeerStream>,
-) -> Result<()> {
-    let mut writer = MessageWriter::new(writer);
-    loop {
-        let (head, payload) = match timeout(KEEPALIVE_INTERVAL, queue.recv()).await {
-            Ok(Some(message)) => message.encode(),
-            Ok(None) => return Ok(()),
-            Err(_) => Default::default(),
-        };
-        writer.append_message(&head, &payload).await?;
-        if queue.is_empty() {
-            writer.flush().await?;
-        }
-        if payload.len() >= LARGE_MESSAGE_BYTES {
-            // Control channels on this thread wait for the encryption of one message at most.
-            tokio::task::yield_now().await;
-        }
     }
 }
 
