@@ -15,6 +15,8 @@ pub enum Durability {
 #[derive(Clone, Debug)]
 pub struct ProtocolSettings {
     pub heartbeat_interval: Duration,
+    /// The interval of an idle replica's ticks and heartbeats. It must be below `stall_timeout`.
+    pub idle_interval: Duration,
     /// Silence after which a link is closed. A longer pause makes a replica catch up again.
     pub peer_timeout: Duration,
     /// How long a starting replica waits for all members before it settles for those in contact.
@@ -42,6 +44,7 @@ impl Default for ProtocolSettings {
     fn default() -> Self {
         Self {
             heartbeat_interval: Duration::from_millis(100),
+            idle_interval: Duration::from_millis(250),
             peer_timeout: Duration::from_secs(2),
             contact_timeout: Duration::from_secs(1),
             stall_timeout: Duration::from_millis(400),

@@ -34,6 +34,7 @@ impl Replicator {
 
     pub fn start_report_round(&mut self) -> LossCheck {
         self.round += 1;
+        self.schedule.record_change();
         LossCheck { round: self.round }
     }
 
