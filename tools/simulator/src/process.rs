@@ -105,6 +105,8 @@ pub struct Process {
     pub last_tick_at: Duration,
     /// Identifies the scheduled tick that no later one has replaced.
     tick_schedule_count: u64,
+    tick_count: usize,
+    commit_count: usize,
     pub apply_delays: ApplyDelays,
     /// The entries that were recovered or that the disk saw appended.
     pub logged: VersionVector,
@@ -183,6 +185,8 @@ impl Simulation {
                     has_paused_since_ready: false,
                     last_tick_at: self.now,
                     tick_schedule_count: 0,
+                    tick_count: 0,
+                    commit_count: 0,
                     apply_delays: ApplyDelays::default(),
                     logged: watermark.clone(),
                     watermark_at_start: watermark.clone(),
@@ -278,6 +282,16 @@ impl Simulation {
         self.nodes[node].process.as_mut().expect("the process is running")
     }
 
+    /// Counts the ticks of the running process.
+    pub fn get_tick_count(&self, node: usize) -> usize {
+        self.get_process(node).tick_count
+    }
+
+    /// Counts the groups that the running process has committed.
+    pub fn get_commit_count(&self, node: usize) -> usize {
+        self.get_process(node).commit_count
+    }
+
     /// Returns the running replica, with its clocks set to the present.
     pub fn get_replica(&self, node: usize) -> &Arc<Replica> {
         let process = self.get_process(node);
@@ -319,6 +333,7 @@ impl Simulation {
                 Output::ScheduleTick(time) => self.schedule_tick(node, time),
                 Output::WakeWorker(worker) => self.wake_worker(node, worker),
                 Output::WatermarkChanged => {
+                    self.get_process_mut(node).commit_count += 1;
                     checkers::observe_commit(self, node);
                     self.probe_new_entry(node);
                 }
@@ -346,6 +361,7 @@ impl Simulation {
     }
 
     fn run_tick(&mut self, node: usize) {
+        self.get_process_mut(node).tick_count += 1;
         self.call_replica(node, Replica::handle_tick);
         checkers::observe_tick(self, node);
     }

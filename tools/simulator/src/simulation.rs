@@ -79,6 +79,10 @@ impl Simulation {
         simulation
     }
 
+    pub fn get_time(&self) -> Duration {
+        self.now
+    }
+
     /// Omits the retired nodes.
     pub fn list_nodes(&self) -> std::vec::IntoIter<usize> {
         Vec::from_iter((0..self.nodes.len()).filter(|node| !self.nodes[*node].is_retired))
