@@ -101,12 +101,14 @@ impl Api {
         let Ok(Ok(target)) = timeout_at(deadline, call).await else { return false };
         let held = self.replica.get_status().watermark;
         let (waiters, max_count) = (&self.host.token_waiters, self.pools.max_token_waiter_count);
-        for (origin, sequence) in VersionVector::from(&target).iter() {
-            if !held.contains(origin.incarnation, sequence)
-                && !waiters
-                    .wait_for_entry((origin.incarnation, sequence), max_count, deadline)
-                    .await
-            {
+        let missing = VersionVector::from(&target)
+            .iter()
+            .map(|(origin, last)| (origin.incarnation, last))
+            .filter(|&(origin, last)| !held.contains(origin, last))
+            .collect::<Vec<_>>();
+        missing.iter().for_each(|entry| self.replica.expedite_entry(*entry));
+        for entry in missing {
+            if !waiters.wait_for_entry(entry, max_count, deadline).await {
                 return false;
             }
         }
