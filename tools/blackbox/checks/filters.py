@@ -28,7 +28,11 @@ def matches_condition(name: str, operand: Any, body: Json) -> bool:
         return any(matches_filter(each, body) for each in operand)
     if name == "$not":
         return not matches_filter(operand, body)
-    values = [body["text"]] if name == "$text" else list(iterate_values(body["metadata"], name))
+    values = (
+        [body[name[1:]]]
+        if name in ("$text", "$id")
+        else list(iterate_values(body["metadata"], name))
+    )
     tests = parse_tests(operand)
     return all(apply_operator(test, values, argument) for test, argument in tests.items())
 

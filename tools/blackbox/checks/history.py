@@ -30,7 +30,16 @@ from tools.blackbox.recording import (
     get_result_code,
 )
 
-DETAIL_FIELDS = ("skipped_count", "next_cursor", "deleted_count", "has_more", "embedding", "fields")
+SCORE_COMPONENTS = ("vector_score", "keyword_score", "bm25_score")
+DETAIL_FIELDS = (
+    "count",
+    "skipped_count",
+    "next_cursor",
+    "deleted_count",
+    "has_more",
+    "embedding",
+    "fields",
+)
 
 RequestFields = tuple[str, str, str, float | None, float, float, int]
 
@@ -254,6 +263,11 @@ class TenantHistory:
         if "vector_id" in response:
             rows = [response]
         details = {name: response[name] for name in DETAIL_FIELDS if name in response}
+        if "results" in response:
+            details["score_components"] = [
+                {name: row[name] for name in SCORE_COMPONENTS if row.get(name) is not None}
+                for row in rows
+            ]
         if "server_time" in event:
             details["server_time"] = event["server_time"]
         if "history" in response:

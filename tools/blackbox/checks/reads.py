@@ -5,7 +5,9 @@ import hashlib
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
+from types import NoneType
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -14,6 +16,7 @@ from tools.blackbox.checks.events import Entry, EntryId, Read, encode_canonical,
 from tools.blackbox.checks.fields import Change
 from tools.blackbox.checks.filters import matches_filter
 from tools.blackbox.checks.history import ClusterHistory, TenantHistory
+from tools.blackbox.checks.keywords import KeywordScorer, count_terms
 from tools.blackbox.checks.model import AssistantModel, Version, replay_reads
 from tools.blackbox.checks.versions import list_update_times
 from tools.blackbox.embeddings import generate_embedding
@@ -21,6 +24,7 @@ from tools.blackbox.recording import Json, get_replica_name
 
 # The model sums in f64 as the product does, but in another order.
 SCORE_TOLERANCE = 1e-13
+DEFAULT_VECTOR_WEIGHT = 0.3
 DELETE_MATCH_LIMIT = 10_000
 ALTERNATIVE_LIMIT = 1024
 
@@ -28,6 +32,20 @@ VectorKey = int | str | None
 """A client embedding's seed, the text of a built-in embedding, or None."""
 Deletions = dict[tuple[str, str, str], list[list[Entry]]]
 """The durable commits that have only deletes, by replica, assistant and first id."""
+
+
+class Score(NamedTuple):
+    value: float
+    components: dict[str, float]
+    inputs: Hashable
+    """The vector, the term frequencies and all else that the score depends on."""
+
+    def matches_result(self, value: float, components: dict[str, float]) -> bool:
+        pairs = ((components[name], expected) for name, expected in self.components.items())
+        return components.keys() == self.components.keys() and all(
+            math.isclose(*pair, rel_tol=SCORE_TOLERANCE, abs_tol=SCORE_TOLERANCE)
+            for pair in ((value, self.value), *pairs)
+        )
 
 
 def check_exact_reads(history: TenantHistory) -> Iterator[str]:
@@ -79,6 +97,10 @@ def verify_read(
         return None
     if read.kind == "search":
         return verify_search(history.cluster, read, live)
+    if read.kind == "count":
+        expected_count = len(select_matches(read, live))
+        is_right = read.details["count"] == expected_count
+        return None if is_right else f"counted {read.details['count']}, expected {expected_count}"
     if read.kind == "list":
         return verify_list(history, read, select_matches(read, live))
     if read.kind == "delete_by_filter":
@@ -97,7 +119,11 @@ def verify_read(
 def select_matches(read: Read, versions: list[Version]) -> list[Version]:
     if "filter" not in read.query:
         return versions
-    return [each for each in versions if matches_filter(read.query["filter"], each.state.body)]
+    return [
+        each
+        for each in versions
+        if matches_filter(read.query["filter"], each.state.body | {"id": each.entry.id})
+    ]
 
 
 def compare_memories(read: Read, expected: list[Version]) -> str | None:
@@ -260,42 +286,76 @@ def compute_unit_vector(cluster: ClusterHistory, key: int | str) -> NDArray[np.f
     return vector / float(np.linalg.norm(vector))
 
 
+def compute_scores(
+    cluster: ClusterHistory, query: Json, live: list[Version]
+) -> dict[Version, Score]:
+    """Returns the score of each of `live` that a search without a filter can return."""
+    query_key, scores = get_vector_key(query), {}
+    texts = defaultdict(list)
+    for version in live if "keywords" in query else ():
+        texts[version.entry.assistant].append(version.state.body["text"])
+    scorers = {name: KeywordScorer(query["keywords"], each) for name, each in texts.items()}
+    for version in live:
+        key, cosine = get_vector_key(version.state.body), 0.0
+        if key is None or type(key) is not type(query_key):
+            key = None
+        else:
+            vectors = compute_unit_vector(cluster, query_key), compute_unit_vector(cluster, key)
+            cosine = float(np.dot(*vectors))
+        if "keywords" not in query:
+            if key is not None:
+                scores[version] = Score(cosine, {}, key)
+            continue
+        assistant = version.entry.assistant
+        bm25_score, keyword_score = scorers[assistant].score_text(version.state.body["text"])
+        components = {"keyword_score": keyword_score, "bm25_score": bm25_score}
+        terms = count_terms(version.state.body["text"])
+        frequencies = tuple(terms[term] for term in count_terms(query["keywords"]))
+        inputs = key, (assistant, frequencies, terms.total()) if bm25_score else None
+        if query_key is not None:
+            weight = query.get("vector_weight", DEFAULT_VECTOR_WEIGHT)
+            value = weight * cosine + (1 - weight) * keyword_score
+            scores[version] = Score(value, components | {"vector_score": cosine}, inputs)
+        elif bm25_score:
+            scores[version] = Score(keyword_score, components, inputs)
+    return scores
+
+
 def verify_search(cluster: ClusterHistory, read: Read, live: list[Version]) -> str | None:
-    query_key = get_vector_key(read.query)
-    keys = {each: key for each in live if (key := get_vector_key(each.state.body)) is not None}
-    comparable = [version for version, key in keys.items() if type(key) is type(query_key)]
-    if read.details["skipped_count"] != (skipped_count := len(keys) - len(comparable)):
+    query_type = type(get_vector_key(read.query))
+    key_types = [type(get_vector_key(each.state.body)) for each in live]
+    skipped_count = sum(
+        NoneType not in (each, query_type) and each is not query_type for each in key_types
+    )
+    if read.details["skipped_count"] != skipped_count:
         return f"skipped_count is {read.details['skipped_count']}, expected {skipped_count}"
-    query_vector = compute_unit_vector(cluster, query_key)
+    scores = compute_scores(cluster, read.query, live)
     candidates = {
-        each.entry.entry_id: (
-            each,
-            float(query_vector.dot(compute_unit_vector(cluster, keys[each]))),
-        )
-        for each in select_matches(read, comparable)
+        each.entry.entry_id: (each, scores[each]) for each in select_matches(read, list(scores))
     }
     min_score = read.query.get("min_score", -2.0)
     ranks = []
     reported_scores = {}
-    for memory, score in zip(read.memories, read.scores, strict=True):
+    results = zip(read.memories, read.scores, read.details["score_components"], strict=True)
+    for memory, score, components in results:
         if memory.entry_id not in candidates:
             return f"unexpected {memory.id} at {memory.entry_id}"
-        version, expected_score = candidates.pop(memory.entry_id)
+        version, expected = candidates.pop(memory.entry_id)
         if not version.matches_memory(memory):
             return f"returned {memory}, expected {version.state.body}"
-        if abs(score - expected_score) > SCORE_TOLERANCE or score < min_score:
-            return f"{version.entry} has score {score}, expected {expected_score}"
+        if not expected.matches_result(score, components) or score < min_score:
+            return f"{version.entry} has score {score} of {components}, expected {expected}"
         ranks.append((-score, memory.assistant, memory.id))
-        reported_scores[keys[version]] = score
+        reported_scores[expected.inputs] = score
     if ranks != sorted(ranks) or len(ranks) > read.query["k"]:
         return f"wrong order or length: {ranks}"
 
     is_full = len(ranks) == read.query["k"]
     threshold = read.scores[-1] if is_full else min_score
-    for version, score in candidates.values():
+    for version, (score, _, inputs) in candidates.values():
         entry = version.entry
-        # Equal vectors have equal score bits, so their ties need no tolerance.
-        is_tied = is_full and reported_scores.get(keys[version]) == threshold
+        # Equal inputs give equal score bits, so their ties need no tolerance.
+        is_tied = is_full and reported_scores.get(inputs) == threshold
         if score > threshold + SCORE_TOLERANCE or (
             is_tied and (entry.assistant, entry.id) < ranks[-1][1:]
         ):
@@ -340,5 +400,8 @@ def check_identical_answers(history: TenantHistory) -> Iterator[str]:
         request = encode_canonical([read.kind, read.assistants, read.query])
         digest = hashlib.sha256(request + read.watermark.tobytes()).digest()
         first = first_reads.setdefault(digest, read)
-        if (first.memories, first.scores) != (read.memories, read.scores):
+        answers = [
+            (each.memories, each.scores, each.details.get("count")) for each in (first, read)
+        ]
+        if answers[0] != answers[1]:
             yield f"{read} and {first} differ at equal watermarks for {read.query}"

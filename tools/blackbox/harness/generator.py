@@ -24,6 +24,9 @@ PATCH_FIELDS = [
 TAGS = ["travel", "food", "work", "family"]
 KINDS = ["fact", "event", "preference"]
 BUCKET_COUNT = 12
+# A marker has a number such as 3 if its write was part of a batch.
+KEYWORDS = [*TAGS, "Notes", "seat", "TEA?", "zoe", "東京", "3", "the", "absent"]
+SEARCH_MODE_WEIGHTS = {"vector": 6.0, "keywords": 1.5, "hybrid": 2.5}
 # A put with a built-in embedding is refused if the memory has a client embedding.
 BUILTIN_RATIOS = {"add": 0.3, "put": 0.06, "update": 0.0}
 
@@ -141,6 +144,7 @@ class RequestGenerator(random.Random):
             {"tags": {"$exists": self.draw_bool(0.5)}},
             {"source.pinned": {self.choice(["$eq", "$ne"]): True}},
             {"$text": {"$icontains": self.choice([*TAGS, "zoe\u0308"]).upper()}},
+            {"$id": self.choice([{"$in": self.sample(MEMORY_IDS, 5)}, {comparison: "m2"}])},
         ]
         return self.choice(filters)
 
@@ -162,10 +166,15 @@ class RequestGenerator(random.Random):
         query: Json
         if kind == "search":
             query = {"k": self.choice([1, 3, 10, 10, 30])}
-            if self.draw_bool(0.25):
+            mode = self.draw_weighted(SEARCH_MODE_WEIGHTS)
+            if mode != "keywords" and self.draw_bool(0.25):
                 query["text"] = self.choice(BUILTIN_TEXTS)
-            else:
+            elif mode != "keywords":
                 query["embedding"] = self.draw_embedding_seed()
+            if mode != "vector":
+                query["keywords"] = " ".join(self.sample(KEYWORDS, self.randint(1, 3)))
+            if mode == "hybrid" and self.draw_bool(0.3):
+                query["vector_weight"] = self.choice([0, 1, self.random()])
             if self.draw_bool(0.1):
                 query["min_score"] = self.random()
         elif kind == "list":
@@ -173,6 +182,8 @@ class RequestGenerator(random.Random):
                 "limit": self.choice([3, 10, 30]),
                 "order": self.choice(["id", "id", "newest"]),
             }
+        elif kind == "count":
+            query = {}
         elif kind == "conflicts":
             return assistants, {"limit": 1000}
         else:

@@ -27,6 +27,8 @@ FINAL_QUERIES: list[Json] = [
     {"embedding": 0, "k": 1000},
     {"embedding": 1, "k": 10, "filter": {"kind": "fact"}},
     {"text": BUILTIN_TEXTS[0], "k": 1000},
+    {"keywords": "travel notes", "k": 1000},
+    {"keywords": "food tea", "embedding": 0, "k": 10},
 ]
 
 

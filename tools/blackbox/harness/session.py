@@ -43,6 +43,7 @@ ROUTES = {
     "get_embedding": ("GET", "/memories/{id}?full_watermark=true&include_embedding=true"),
     "trace": ("GET", "/memories/{id}/trace?full_watermark=true"),
     "search": ("POST", "/search?full_watermark=true"),
+    "count": ("POST", "/count?full_watermark=true"),
     "list": ("POST", "/list?full_watermark=true"),
 }
 

@@ -17,6 +17,7 @@ READ_WEIGHTS = {
     "search": 28.0,
     "get": 10.0,
     "list": 7.0,
+    "count": 2.0,
     "trace": 1.5,
     "get_embedding": 1.0,
     "conflicts": 0.7,

@@ -24,6 +24,7 @@ METHOD_NAMES = {
     "get_embedding": "get_memory",
     "trace": "trace_memory",
     "search": "search_memories",
+    "count": "count_memories",
     "list": "list_memories",
 }
 OPERATION_TYPES = {"add": Add, "put": Put, "update": Update, "delete": Delete}

@@ -123,6 +123,9 @@ class PythonSession(Session):
             if outcome is Outcome.ACKNOWLEDGED and successes[-1]["response"]["next_cursor"]:
                 assert len(results) == query["limit"], f"the client ended a listing early: {call}"
             replace_pages(successes, results, page_size)
+        elif kind == "count":
+            for event, count in zip(successes, results, strict=True):
+                replace_response(event, {"count": count})
         else:
             for event, result in zip(successes, filter(None, results), strict=True):
                 replace_response(event, result)

@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 from datetime import UTC, datetime
 
 import numpy as np
@@ -113,6 +114,11 @@ class SampleHistory:
                 {"results": results, "skipped_count": 0},
                 replica,
             )
+        self.add_read("count", "count", {"filter": {"$id": {"$lt": "c"}}}, {"count": 2})
+        # Each of the five texts has two terms, and two texts have the term "1".
+        scores = {"score": 1.0, "keyword_score": 1.0, "bm25_score": math.log(1 + 3.5 / 2.5)}
+        response = {"results": [b | scores, c | scores], "skipped_count": 0}
+        self.add_read("keyword search", "search", {"keywords": "1", "k": 3}, response)
         response = {"deleted_count": 1, "has_more": False, "watermark": dict(self._watermark)}
         self.add_write("filter", "delete_by_filter", [{"op": "delete", "id": "e"}], filter={"n": 5})
         self.requests["filter"].update(operations=[], response=response)

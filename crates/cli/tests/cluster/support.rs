@@ -136,11 +136,14 @@ pub fn wait_until_unreachable(replica: &ReplicaProcess, peer_count: usize) {
     });
 }
 
-/// Returns the results of an unfiltered and a filtered search over the memories of `put_batch`.
+/// Returns the results of a vector, a filtered and a hybrid search over the memories of `put_batch`.
 #[track_caller]
-pub fn run_searches(replica: &ReplicaProcess) -> [Value; 2] {
-    [json!({}), json!({"index": {"$gte": 3}})].map(|filter| {
-        let query = json!({"text": "note about topic 3", "k": 200, "filter": filter});
+pub fn run_searches(replica: &ReplicaProcess) -> [Value; 3] {
+    let cases =
+        [(json!({}), None), (json!({"index": {"$gte": 3}}), None), (json!({}), Some("topic 5"))];
+    cases.map(|(filter, keywords)| {
+        let query =
+            json!({"text": "note about topic 3", "keywords": keywords, "k": 200, "filter": filter});
         let response = replica.build_route("POST A/search").with_body(query).send_once();
         response.expect_ok()["results"].take()
     })

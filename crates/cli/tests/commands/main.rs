@@ -6,6 +6,7 @@ mod credentials;
 mod fixture;
 mod inspection;
 mod keys;
+mod keywords;
 mod losses;
 mod members;
 mod memories;

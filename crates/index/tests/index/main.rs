@@ -3,6 +3,7 @@
 mod chunk_skipping;
 mod coarse_codes;
 mod filter_work;
+mod keywords;
 mod model;
 mod properties;
 mod scenarios;

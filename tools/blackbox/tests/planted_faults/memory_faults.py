@@ -145,6 +145,22 @@ def return_approximate_score(history):
 
 
 @detected_by(reads.check_exact_reads)
+def count_deleted_memory_in_keyword_statistics(history):
+    for result in history.get_response("keyword search")["results"]:
+        result["bm25_score"] = math.log(1 + 4.5 / 2.5)
+
+
+@detected_by(reads.check_exact_reads)
+def omit_keyword_match(history):
+    del history.get_response("keyword search")["results"][1]
+
+
+@detected_by(reads.check_exact_reads)
+def miscount_matches(history):
+    history.get_response("count")["count"] += 1
+
+
+@detected_by(reads.check_exact_reads)
 def ignore_filter(history):
     history.requests["search"]["query"]["filter"] = {"n": {"$gt": 1}}
 

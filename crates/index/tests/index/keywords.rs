@@ -1,0 +1,103 @@
+//! The costs of keyword data: who reads it, what caches it, and how many entries a search reads.
+
+use std::sync::Arc;
+
+use recallstore_index::{AssistantCache, AssistantIndex, CacheMiss, CacheSettings};
+use recallstore_model::filter::Filter;
+use recallstore_model::{Content, EntryDraft, OperationKind};
+use recallstore_storage::{ExecutionMode, Run};
+
+use crate::model::Checker;
+use crate::scenarios::{KIND, append_draft, create_store, generate_embedding};
+use crate::store::Store;
+
+/// Puts `count` memories, and flushes all but the last tenth.
+fn fill_store(count: usize, build_text: impl Fn(usize) -> String) -> Store {
+    let (mut store, _) = create_store();
+    for number in 0..count {
+        let (id, text, embedding) =
+            (&number.to_string(), &build_text(number), generate_embedding(number));
+        let embedding_bytes = bytemuck::cast_slice(&embedding);
+        let content = Content { text, embedding_kind: KIND, embedding_bytes, ..Content::default() };
+        let operation = OperationKind::Put;
+        append_draft(
+            &mut store,
+            EntryDraft { operation, assistant: "a", id, content, ancestor: None },
+        );
+        if number + 1 == count - count / 10 {
+            store.flush_oldest_memtable();
+        }
+    }
+    store
+}
+
+fn build_long_text(number: usize) -> String {
+    String::from_iter((0..50).map(|index| format!("{} ", number * index % 997)))
+}
+
+fn get_view(
+    store: &Store,
+    cache: &AssistantCache,
+    needs_terms: bool,
+) -> Result<Arc<AssistantIndex>, CacheMiss> {
+    cache
+        .get_view(&store.as_snapshot().with_terms(needs_terms), "a", ExecutionMode::Blocking)
+        .unwrap()
+}
+
+#[test]
+fn only_keyword_searches_load_terms_and_the_cache_counts_them() {
+    let [(_, plain_cache), (_, cache)] = [(); 2].map(|()| create_store());
+    get_view(&fill_store(2000, |_| String::new()), &plain_cache, false).unwrap();
+    let store = fill_store(2000, build_long_text);
+    get_view(&store, &cache, false).unwrap();
+    let vector_bytes = cache.byte_count();
+    assert_eq!(vector_bytes, plain_cache.byte_count());
+
+    let checker = Checker::new(&store, vec![("a", vec![get_view(&store, &cache, true).unwrap()])]);
+    // A term takes 6 bytes in its list, and 8 more once repeated searches have inverted the lists.
+    assert_eq!((cache.byte_count() - vector_bytes) / (2000 * 50), 6);
+    for _ in 0..6 {
+        checker.check_keyword_search("5 77", None, 10, None);
+    }
+    assert_eq!((cache.byte_count() - vector_bytes) / (2000 * 50), 14);
+}
+
+#[test]
+fn a_view_that_fits_only_without_its_terms_stays_cached() {
+    let store = fill_store(2000, build_long_text);
+    let cache = AssistantCache::new(800_000, CacheSettings { view_part_bytes: 1 << 10 }, 0);
+    let view = get_view(&store, &cache, false).unwrap();
+    assert_eq!(get_view(&store, &cache, true).unwrap_err(), CacheMiss::TooLarge);
+    assert!(Arc::ptr_eq(&view, &get_view(&store, &cache, false).unwrap()));
+}
+
+#[test]
+fn searches_and_counts_read_few_entries_beyond_their_results() {
+    let store = fill_store(6000, |number| format!("5 {}", 1000 + number));
+    let view = store.as_snapshot().with_terms(true).build_view("a").unwrap();
+    let mut checker = Checker::new(&store, vec![("a", vec![view])]);
+    checker.mode = ExecutionMode::Blocking;
+    let embedding = generate_embedding(7);
+    // All memories tie for the term 5, and their ids decide without a read.
+    for vector in [None, Some((&embedding[..], 0.0)), Some((&embedding, 0.3))] {
+        let read_count = checker.check_keyword_search("5 1234", vector, 10, None);
+        assert!(read_count <= 30, "{read_count}");
+    }
+    assert_eq!(checker.check_keyword_search("1234", None, 10, None), 1);
+    assert_eq!(checker.check_count(), 0);
+    checker.filter = Some(Filter::parse(r#"{"$id": {"$gt": "3"}}"#).unwrap());
+    assert_eq!(checker.check_count(), 0);
+}
+
+#[test]
+fn long_texts_end_a_block_early() {
+    let store = fill_store(60, |number| format!("{number} ").repeat(10_000 + number));
+    let blocks = Vec::from_iter((0..).map_while(|index| store.runs[0].get_block(index)));
+    assert!(blocks.len() > 3 && blocks.iter().all(|block| block.byte_count < 1 << 20));
+    for part_bytes in [1, usize::MAX] {
+        let parts = store.as_snapshot().with_terms(true).iter_view_parts("a", part_bytes).unwrap();
+        let checker = Checker::new(&store, vec![("a", parts.map(Result::unwrap).collect())]);
+        checker.check_keyword_search("3 30 59", None, 10, None);
+    }
+}
