@@ -67,6 +67,13 @@ def _scripted_entities(monkeypatch):
     )
 
 
+def find_best_cosine(memory, text, user_id):
+    """mem0's own score also includes BM25, so this asks the vector store."""
+    vector = PositiveEmbedder().embed(text)
+    best = memory.vector_store.search(text, vector, filters={"user_id": user_id})[0]
+    return best.id, best.score
+
+
 def write_legacy_entity(client, collection_name, user_id, memory_id):
     """Writes the records of an entity as version 0.1.0 of the adapter did."""
     prefix = f"mem0/{collection_name}_entities/"
@@ -102,7 +109,8 @@ def test_memory_adds_searches_gets_updates_and_deletes(config):
     updated = memory.get(tea["id"])
     assert (updated["memory"], updated["metadata"]) == ("Likes coffee", {"topic": "home"})
     best = memory.search("Likes coffee", filters={"user_id": "u1"})["results"][0]
-    assert (best["id"], best["score"]) == (tea["id"], pytest.approx(1))
+    assert best["id"] == tea["id"]
+    assert find_best_cosine(memory, "Likes coffee", "u1") == (tea["id"], pytest.approx(1))
 
     memory.delete(tea["id"])
     assert memory.get(tea["id"]) is None
@@ -339,7 +347,7 @@ def test_update_keeps_one_that_was_made_after_its_read(config, monkeypatch, topi
     memory.update(id, **update)
     (result,) = other_memory.search("coffee", filters={"user_id": "u1"})["results"]
     assert (result["memory"], result["metadata"]) == ("coffee", {"rank": 2, "topic": topic})
-    assert result["score"] == pytest.approx(1)
+    assert find_best_cosine(other_memory, "coffee", "u1") == (id, pytest.approx(1))
 
 
 def test_update_stores_the_vector_of_another_model(memory, monkeypatch):

@@ -101,7 +101,7 @@ async def test_mcp_server_reaches_every_id(cluster, urls, assistant, suffix):
         for id in NAMES:
             assert (await call_tool(client, "delete_memory", id=id))["id"] == id
             await call_tool(client, "add_memory", text="added", id=id)
-            found = await call_tool(client, "search_memories", query="added")
+            found = await call_tool(client, "search_memories", query="added or kept")
             assert {memory["id"] for memory in found["results"]} == {id, "m"}
             await call_tool(client, "delete_memory", id=id)
             assert await list_texts(client) == ["kept"]

@@ -1,0 +1,1 @@
+"""Measures the cost and the quality of keyword and hybrid searches."""
