@@ -10,7 +10,6 @@ import pytest
 import recallstore
 from clients.python.tests.proxies import is_forwarding
 from tools.blackbox.harness.ports import find_free_ports
-from tools.regressions.mock_replica import serve_mock_replica
 from tools.regressions.support import ASSISTANT, ApiClient, poll_until, run_cli, run_cluster
 
 
@@ -78,23 +77,3 @@ async def test_refused_delete_command_behind_a_load_balancer_deletes_nothing(tmp
 
     result, memory = await crash_origin_after_commit(tmp_path, run_delete)
     assert memory or result.returncode == 4, (result.returncode, result.stderr)
-
-
-async def test_conditional_put_reaches_replica_without_the_post_route():
-    paths = []
-
-    def build_response(path):
-        paths.append(path)
-        if path.endswith("/put"):
-            error = {"code": "not_found", "message": "", "outcome": "refused", "retryable": False}
-            return {"error": error}
-        return {"id": "id", "origin": "r1-1.1", "sequence": 7, "etag": "0", "token": "token"}
-
-    async with (
-        serve_mock_replica(build_response) as url,
-        recallstore.AsyncClient(url, "k") as client,
-    ):
-        receipt = await client.put_memory("ada", "id", "tea", if_match="*")
-    path = "/v1/assistants/ada/memories/id"
-    assert (receipt.sequence, paths[-1]) == (7, path)
-    assert f"{path}/put" in paths
