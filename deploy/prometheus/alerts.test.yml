@@ -97,6 +97,28 @@ tests:
             exp_annotations:
               summary: A certificate expires within 21 days. Peers and clients then cannot connect.
 
+  - name: id memory fires near its limit or three days before it, and not for a steady or a new store
+    interval: 1m
+    input_series:
+      - { series: 'recallstore_id_memory_bytes{instance="full"}', values: "80000x720" }
+      - { series: 'recallstore_id_memory_bytes{instance="growing"}', values: "40000+15x720" }
+      - { series: 'recallstore_id_memory_bytes{instance="steady"}', values: "60000x720" }
+      - { series: 'recallstore_id_memory_bytes{instance="new"}', values: "0+40x720" }
+      - { series: 'recallstore_id_memory_limit_bytes{instance="full"}', values: "100000x720" }
+      - { series: 'recallstore_id_memory_limit_bytes{instance="growing"}', values: "100000x720" }
+      - { series: 'recallstore_id_memory_limit_bytes{instance="steady"}', values: "100000x720" }
+      - { series: 'recallstore_id_memory_limit_bytes{instance="new"}', values: "100000x720" }
+    alert_rule_test:
+      - alertname: RecallstoreIdsFillingMemory
+        eval_time: 12h
+        exp_alerts:
+          - exp_labels: { instance: full, severity: warning }
+            exp_annotations: &ids_filling_memory
+              summary: The stored ids and tombstones will soon fill their share of the RAM. New ids can then be refused.
+              runbook: docs/sizing.md#ram
+          - exp_labels: { instance: growing, severity: warning }
+            exp_annotations: *ids_filling_memory
+
   - name: memory fires at twice the budget, and not for the fixed part of a small replica or for a default cache
     interval: 1m
     input_series:

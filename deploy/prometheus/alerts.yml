@@ -44,6 +44,20 @@ groups:
         annotations:
           summary: A certificate expires within 21 days. Peers and clients then cannot connect.
 
+      # Compaction and merges make the value oscillate, so the prediction needs a long range.
+      - alert: RecallstoreIdsFillingMemory
+        expr: |
+          recallstore_id_memory_bytes > 0.75 * recallstore_id_memory_limit_bytes
+          or (
+            predict_linear(recallstore_id_memory_bytes[12h], 3 * 86400) > recallstore_id_memory_limit_bytes
+            and recallstore_id_memory_bytes > 0.4 * recallstore_id_memory_limit_bytes
+          )
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The stored ids and tombstones will soon fill their share of the RAM. New ids can then be refused.
+          runbook: docs/sizing.md#ram
+
       - alert: RecallstoreMemoryAboveBudget
         # Unless memory_budget_mb is set, the cache may grow beyond its two thirds of the budget.
         expr: >-

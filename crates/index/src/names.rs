@@ -30,6 +30,10 @@ impl NameTable {
         self.indexes.len()
     }
 
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len() + size_of_val(&self.offsets[..]) + self.indexes.allocation_size()
+    }
+
     #[inline]
     pub fn get_name(&self, index: usize) -> &[u8] {
         slice_name(&self.bytes, &self.offsets, index)

@@ -159,6 +159,33 @@ fn a_repair_finds_the_row_of_every_stored_entry_after_repeated_merges() {
 }
 
 #[test]
+fn a_merge_shrinks_the_summary_with_the_log_and_still_locates_every_sequence() {
+    let mut store = create_compacted_store();
+    let count_summary_bytes = |store: &Store| -> usize {
+        store.runs.iter().map(|run| run.summary().count_resident_bytes()).sum()
+    };
+    let previous_bytes = count_summary_bytes(&store);
+    store.merge_runs(&VersionVector::default());
+    assert!(count_summary_bytes(&store) * 5 < previous_bytes);
+    for row in store.rows().scan_entry_rows(store.log.range()).map(Result::unwrap) {
+        let (incarnation, sequence) = row.version.entry_id();
+        let (range, _) = store.rows().locate_sequence(incarnation, sequence).unwrap();
+        assert!(range.contains(row.position) && store.log.count_stored_bytes(range) <= 1 << 20);
+    }
+}
+
+#[test]
+fn each_deleted_id_counts_as_one_tombstone() {
+    let mut store = create_compacted_store();
+    store.append_operation(OperationKind::Delete, "unflushed");
+    store.append_operation(OperationKind::Put, "0");
+    assert_eq!(store.rows().count_tombstones(), ID_COUNT + 1);
+    store.flush_memtable();
+    store.merge_runs(&VersionVector::default());
+    assert_eq!(store.rows().count_tombstones(), ID_COUNT);
+}
+
+#[test]
 fn a_merge_drops_a_request_once_it_has_aged_and_its_entry_is_compacted() {
     let mut store = create_compacted_store();
     let mut aged = VersionVector::default();

@@ -155,6 +155,22 @@ impl RunDirectory {
         Some(directory)
     }
 
+    pub fn count_resident_bytes(&self) -> usize {
+        let SparseTables { erases, summaries } = &self.sparse_tables;
+        let heap_bytes: usize =
+            summaries.iter().map(|(_, summary)| summary.count_heap_bytes()).sum();
+        self.assistants.byte_count()
+            + size_of_val(&self.block_starts[..])
+            + size_of_val(&self.has_only_tombstones[..])
+            + size_of_val(&self.blocks[..])
+            + size_of_val(&self.suffixes[..])
+            + size_of_val(&self.last_positions[..])
+            + size_of_val(&self.kinds[..])
+            + size_of_val(&erases[..])
+            + size_of_val(&summaries[..])
+            + heap_bytes
+    }
+
     pub fn get_block_indexes(&self, assistant_index: usize) -> Range<usize> {
         self.block_starts[assistant_index] as usize..self.block_starts[assistant_index + 1] as usize
     }

@@ -40,6 +40,10 @@ impl BlockSummary {
         bytemuck::cast(self.newest_version)
     }
 
+    pub(super) fn count_heap_bytes(&self) -> usize {
+        size_of_val(&*self.removals) + size_of_val(&*self.writes)
+    }
+
     pub(super) fn add_chunk(&mut self, data: ChunkData<'_>) {
         // A `Dependencies` takes too much RAM to keep for each assistant.
         let (mut removals, mut writes) = <(Dependencies, Dependencies)>::default();

@@ -7,7 +7,7 @@ use recallstore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::LogRange;
+use crate::{LogRange, LogReader};
 
 /// An extent takes no frame that starts later than this after it. This bounds the bytes that a
 /// lookup by sequence scans.
@@ -57,6 +57,11 @@ impl LogSummary {
             .map(|&Extent { start, end, last_sequence }| (LogRange { start, end }, last_sequence))
     }
 
+    pub fn count_resident_bytes(&self) -> usize {
+        let origins = self.origins.values();
+        origins.map(|pair @ (_, extents)| size_of_val(pair) + size_of_val(&extents[..])).sum()
+    }
+
     pub(crate) fn record_frames(&mut self, frames: &Entries, position: LogPosition) {
         let mut frame_start = None;
         for (range, entry) in frames.iter_with_ranges() {
@@ -77,6 +82,23 @@ impl LogSummary {
                 _ => extents.push(frame),
             }
             self.max_timestamp = self.max_timestamp.max(entry.timestamp());
+        }
+    }
+
+    /// Joins adjacent extents that compaction has shrunk in `log`, so that the summary grows with
+    /// the stored bytes and not with all bytes that were ever written.
+    pub(crate) fn join_extents(&mut self, log: &LogReader) {
+        for (_, extents) in self.origins.values_mut() {
+            extents.dedup_by(|next, previous| {
+                let range = LogRange { start: previous.start, end: next.end };
+                // The first test spares a long gap the sum over its segments.
+                let can_join = log.get_segment_range(range.start).end >= next.start
+                    && log.count_stored_bytes(range) <= EXTENT_BYTES;
+                if can_join {
+                    *previous = Extent { start: range.start, ..*next };
+                }
+                can_join
+            });
         }
     }
 
