@@ -245,6 +245,9 @@ pub struct SearchResponse<'a> {
     /// Memories whose embedding is of the other kind than the query's. A search without `keywords`
     /// omits them, and a hybrid search gives them a `vector_score` of 0.
     pub skipped_count: usize,
+    /// Only with `range_start` or `range_end`: the memories whose embedding has the query's kind.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comparable_count: Option<usize>,
     #[serde(flatten)]
     pub read: ReadFields,
 }

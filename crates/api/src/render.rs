@@ -24,6 +24,7 @@ pub struct MemoryRenderer {
     output: Vec<u8>,
     include_embedding: bool,
     include_client_embedding: bool,
+    comparable_count: Option<usize>,
 }
 
 impl MemoryRenderer {
@@ -32,11 +33,16 @@ impl MemoryRenderer {
             output: Vec::with_capacity(capacity_bytes),
             include_embedding,
             include_client_embedding: false,
+            comparable_count: None,
         }
     }
 
     pub fn with_client_embedding(self, include_client_embedding: bool) -> Self {
         Self { include_client_embedding, ..self }
+    }
+
+    pub fn with_comparable_count(self, comparable_count: Option<usize>) -> Self {
+        Self { comparable_count, ..self }
     }
 
     /// Returns a [`SearchResponse`](crate::SearchResponse).
@@ -49,6 +55,9 @@ impl MemoryRenderer {
         self.write_raw(r#"{"results":"#);
         self.write_memories(hits.map(|(entry, scores)| (entry, Some(scores))));
         self.write_value(r#","skipped_count":"#, &skipped_count);
+        if let Some(count) = self.comparable_count {
+            self.write_value(r#","comparable_count":"#, &count);
+        }
         self.finish_response(read)
     }
 

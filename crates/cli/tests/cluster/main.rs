@@ -13,6 +13,7 @@ mod isolation;
 mod keys;
 mod keywords;
 mod maintenance;
+mod merged_reads;
 mod monitoring;
 mod paths;
 mod reads;

@@ -53,6 +53,10 @@ impl TokenSet {
         self.shards.len()
     }
 
+    pub fn has_part(&self, shard_id: ShardId) -> bool {
+        self.shards.iter().any(|parts| parts.shard_id == shard_id)
+    }
+
     /// Returns the newest timestamp that the session has written or read.
     pub fn get_latest_timestamp(&self) -> Timestamp {
         self.find_latest_parts().map_or_else(Timestamp::default, |parts| parts.timestamp)

@@ -1,6 +1,6 @@
 //! Validates a search, and derives what all of its attempts share.
 
-use recallstore_index::{HybridQuery, KeywordQuery, SearchResults, VectorQuery};
+use recallstore_index::{HybridQuery, KeywordQuery, VectorQuery};
 use recallstore_model::limits::{
     DEFAULT_VECTOR_WEIGHT, MAX_K, MAX_KEYWORDS_BYTES, MAX_TEXT_BYTES, check_embedding, check_range,
 };
@@ -80,9 +80,10 @@ fn prepare_keywords(keywords: &str) -> Result<KeywordQuery, StoreError> {
 }
 
 /// Refuses a vector search for which all memories have the other kind of embedding.
-pub(super) fn check_comparable(
+pub fn check_comparable(
     query_kind: EmbeddingKind,
-    &SearchResults { comparable_count, skipped_count, .. }: &SearchResults,
+    comparable_count: usize,
+    skipped_count: usize,
 ) -> Result<(), StoreError> {
     if comparable_count > 0 || skipped_count == 0 {
         return Ok(());

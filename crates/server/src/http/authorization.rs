@@ -88,6 +88,7 @@ impl Caller {
     pub fn check_read_scope(&self, scope: &Scope) -> ApiResult<()> {
         match scope {
             Scope::Named(names) => names.iter().try_for_each(|name| self.check_assistant(name)),
+            Scope::Clipped(scope, _) => self.check_read_scope(scope),
             Scope::Prefix(prefix) if prefix.is_empty() => {
                 self.check_role(Role::Admin, r#""assistants": "all""#)?;
                 self.check_key_scope(&KeyScope::All)

@@ -19,7 +19,7 @@ use super::execution::RequestExecutor;
 use super::handlers::shards::render_wrong_shard;
 use super::observation::Observation;
 use super::response::{Content, Response};
-use super::route::{Parameters, Route};
+use super::route::{Parameters, ReadRoute, Route};
 use super::{Api, ApiResult, headers, request_id};
 use crate::runtime::queue_delay::check_queue_delay;
 use crate::sharding::router::{RemoteContent, RemoteResponse};
@@ -27,8 +27,13 @@ use crate::sharding::transport::{RemoteBody, STREAM_WINDOW_BYTES};
 
 /// Where a request belongs if this replica's shard may not be able to answer it.
 pub(super) enum Destination<'a> {
-    Assistant { name: &'a str, is_write: bool },
+    Assistant {
+        name: &'a str,
+        is_write: bool,
+    },
     Shard(ShardId),
+    /// The body or the query has the assistants.
+    WideRead(&'a ReadRoute, &'a Parameters),
 }
 
 impl Api {
@@ -41,10 +46,11 @@ impl Api {
     ) -> Option<Destination<'a>> {
         let view = self.shards.borrow_view();
         let own = view.own_record();
-        match route.get_required_access() {
-            Access::Assistant(role, name) if !own.range.contains(name) => {
-                Some(Destination::Assistant { name, is_write: role == Role::Write })
-            }
+        match (route, route.get_required_access()) {
+            (_, Access::Assistant(role, name)) => (!own.range.contains(name))
+                .then_some(Destination::Assistant { name, is_write: role == Role::Write }),
+            (Route::Read(route), _) => (!own.id.is_root() || parameters.range.is_some())
+                .then_some(Destination::WideRead(route, parameters)),
             _ => parameters.shard.filter(|id| *id != own.id).map(Destination::Shard),
         }
     }
@@ -69,6 +75,9 @@ impl RoutedRequest<'_, '_> {
         let (shard, routing_name, is_write) = match destination {
             Destination::Assistant { name, is_write } => {
                 (view.map.find_owner(name), name, is_write)
+            }
+            Destination::WideRead(route, parameters) => {
+                return Box::pin(self.route_wide_read(route, parameters)).await;
             }
             Destination::Shard(id) => {
                 let build_error =

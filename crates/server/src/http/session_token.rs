@@ -25,6 +25,10 @@ impl RequestToken {
         Self { api, sent }
     }
 
+    pub fn sent(&self) -> &SentToken {
+        &self.sent
+    }
+
     pub fn add_body_token(&mut self, token: Option<String>) -> ApiResult<()> {
         let Some(token) = token else { return Ok(()) };
         check_range("token length in bytes", token.len(), 0, MAX_TOKEN_BYTES)?;
@@ -36,7 +40,12 @@ impl RequestToken {
     /// has not arrived here counts only if this replica holds its writes. Otherwise a request that
     /// `must_see_writes` is refused, and any other returns that part unchanged.
     pub fn decode_token(&self, must_see_writes: bool) -> ApiResult<Token> {
-        let accept_descendant = |part: &Token| match self.api.replica.holds_writes(part) {
+        let accept_descendant = |part: &Token| match self
+            .api
+            .replica
+            .find_missing_entry(part.writes())
+            .is_none()
+        {
             false if must_see_writes => Err(StoreError::new(
                 ErrorCode::BehindToken,
                 "Recall-Token has writes from after a split of this shard, which this replica lacks",

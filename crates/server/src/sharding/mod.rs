@@ -2,6 +2,7 @@
 
 mod directory;
 pub(crate) mod gossip;
+pub(crate) mod merge;
 pub(crate) mod router;
 pub(crate) mod transport;
 

@@ -106,6 +106,11 @@ fn describe_parameter(name: &str) -> (&'static str, Value) {
         "shard" => {
             ("The shard to describe, instead of this replica's.", build_reference("ShardId"))
         }
+        "range_start" | "range_end" => (
+            "Limits the read to the assistants from `range_start` up to but excluding `range_end`, \
+             which this replica must serve. Replicas use it for reads of several shards.",
+            describe_string(0, MAX_ASSISTANT_BYTES),
+        ),
         "Recall-Direct" => {
             ("Whether to answer `wrong_shard` instead of forwarding to another shard.", flag)
         }
