@@ -6,4 +6,4 @@
 - **Fix:** If the header has quotes and no attempt is found, `find_attempt` also looks for the key with them.
 - **Open:** A replica of 0.2.0 cannot find an attempt of a later release. Storing the key with its quotes again would hide it from 0.3.0, and one entry has one key.
 - **Cost:** One more lookup for each write whose timestamped key has quotes.
-- **Test:** `crates/replica/tests/fuzz/quoted_keys.rs`.
+- **Removed:** Release 0.2.0 no longer links with the present one, and an attempt matters only for the history retention, so the second lookup and its test were deleted.

@@ -3,9 +3,6 @@
 //! Each section is a kind and a length, of 32 bits each, and then that many bytes, a multiple of
 //! eight. Empty sections are left out, so an add has none. A new kind of stored data, such as an
 //! expiry or a further embedding, becomes a new section and changes no other part of the entry.
-//!
-//! Format 2 refuses unknown kinds, but ignores further sections of the kind `ErasedCount`. So a later
-//! kind is stored as such a section, whose first word names it. That lets an upgrade roll.
 
 use bytemuck::{Pod, Zeroable};
 
@@ -16,7 +13,8 @@ use crate::{
     Revision, Sequence, Timestamp, Version, WriterId,
 };
 
-/// Set in the first word of a section that has a later kind than format 2 knows.
+/// Formats 3 and 4 stored each kind after `Siblings` as an `ErasedCount` section, whose first word
+/// has this bit and the real kind.
 const WRAPPED_KIND_BIT: u64 = 1 << 63;
 /// The stored generation of a [`ReplacedState`] that has none.
 pub(super) const NO_GENERATION: Timestamp = Timestamp(u64::MAX);
@@ -40,11 +38,6 @@ pub(super) enum SectionKind {
 }
 
 impl SectionKind {
-    /// Returns the first word of the section, if it needs one.
-    fn get_wrapped_kind(self) -> Option<u64> {
-        (self as u64 > Self::Siblings as u64).then_some(WRAPPED_KIND_BIT | self as u64)
-    }
-
     /// Returns the size of one item of a stored section, or `None` for any other `kind`.
     fn get_stored_item_bytes(kind: u32) -> Option<usize> {
         let sizes = [
@@ -71,21 +64,15 @@ struct SectionHeader {
 /// Appends the non-empty `sections` to `output`.
 pub(super) fn write_sections(sections: &[(SectionKind, &[u8])], output: &mut Vec<u8>) {
     for (kind, bytes) in sections.iter().filter(|(_, bytes)| !bytes.is_empty()) {
-        let wrapped_kind = kind.get_wrapped_kind();
-        let prefix = bytemuck::cast_slice(wrapped_kind.as_slice());
-        let kind = wrapped_kind.map_or(*kind, |_| SectionKind::ErasedCount) as u32;
-        let header = SectionHeader { kind, byte_count: (prefix.len() + bytes.len()) as u32 };
+        let header = SectionHeader { kind: *kind as u32, byte_count: bytes.len() as u32 };
         output.extend_from_slice(bytemuck::bytes_of(&header));
-        output.extend_from_slice(prefix);
         output.extend_from_slice(bytes);
     }
 }
 
 pub(super) fn count_section_bytes(sections: &[(SectionKind, &[u8])]) -> usize {
-    let count_bytes = |(kind, bytes): &(SectionKind, &[u8])| {
-        size_of::<SectionHeader>() + size_of_val(kind.get_wrapped_kind().as_slice()) + bytes.len()
-    };
-    sections.iter().filter(|(_, bytes)| !bytes.is_empty()).map(count_bytes).sum()
+    let contents = sections.iter().map(|(_, bytes)| bytes).filter(|bytes| !bytes.is_empty());
+    contents.map(|bytes| size_of::<SectionHeader>() + bytes.len()).sum()
 }
 
 /// Removes the first section from `bytes`, and returns its kind and content.

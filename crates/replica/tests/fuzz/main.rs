@@ -7,7 +7,6 @@ mod filters;
 mod harness;
 mod messages;
 mod mutation;
-mod quoted_keys;
 mod reversion;
 mod tokens;
 

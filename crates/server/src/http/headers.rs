@@ -38,7 +38,6 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
     Ok(WriteOptions {
         token: Token::default(),
         key_time: headers.get(names::KEY_TIME).map(parse_time).transpose()?,
-        has_quoted_key: key_header.map(HeaderValue::as_bytes) != idempotency_key.as_deref(),
         idempotency_key,
         is_first_attempt: parse_flag_header(
             "Recall-First-Attempt",
