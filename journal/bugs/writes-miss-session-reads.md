@@ -13,9 +13,12 @@
 **A put that dropped its session's embedding.** Only a replica that holds a client embedding can refuse a put without one. A token now lists hashes of the last 16 memories to which its session gave one, in up to 130 characters, and such a put of one of them waits for the session's writes. A tester found that the erase of another assistant emptied this list, so each item now has a hash of its assistant.
 A flag or a Bloom filter would cover all memories, but a cut-off region would then refuse the valid puts of every session that writes both kinds (W4). The Rust client can drop the list of a concurrent request, and a replica of 0.3.0 drops any.
 
-**Open, and unavoidable in general.** While region B is cut off, let a session put any subset of n ids with embeddings in region A, and the others without.
+**No token is exact in general.** While region B is cut off, let a session put any subset of n ids with embeddings in region A, and the others without.
 Once n exceeds the bits of a token, two subsets give the same token, and some id is in only one of them. The session now puts that id in B without an embedding. B has the same state and request in both histories, so it gives one answer.
 A refusal denies a valid put in a cut-off region in one history (W4), and an acknowledgement replaces the embedding in the other. Keeping that embedding after the heal would pair it with another text.
+
+**The choice.** Release 0.4.0 forgot the oldest item, and so chose the wrong acknowledgement. A full list is now widened instead: first to all ids of an assistant that has several items, and then to all memories. So it chooses the refusal, and only for a session that mixes both kinds of embeddings and whose reads and updates that region refuses anyway.
+The Rust client now keeps a concurrent request's token until the others cover its list, which the widening makes likely. An embedding that the session has only read is still not covered: that would make every put without an embedding wait for the session's reads.
 
 **Cost.** After a failover, more requests wait or get `behind_token`. A token can have about 1,400 characters of reads while a member is unreachable.
 

@@ -5,7 +5,7 @@ import json
 import pytest
 
 from tools.blackbox.tests.scenario import isolate_region
-from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.known_issues import check_promise
 from tools.regressions.support import DIMENSION, ApiClient, purge_replicas, run_cluster
 
 PATCH = ("PATCH", "memories/m", {"metadata_patch": {"pinned": True}})
@@ -79,10 +79,7 @@ async def test_update_waits_for_the_removal_that_a_list_showed(tmp_path):
                 await assert_update_waits_after_scans(client, local, remote)
 
 
-FORGOTTEN_EMBEDDING = mark_known_issue("A token lists only its last 16 client embeddings.")
-
-
-@pytest.mark.parametrize("later_count", [15, pytest.param(16, marks=FORGOTTEN_EMBEDDING)])
+@pytest.mark.parametrize("later_count", [15, 16, 100])
 async def test_put_without_embedding_is_refused_after_its_session_wrote_one(tmp_path, later_count):
     put = {"op": "put", "text": "first", "embedding": [1.0] * DIMENSION}
     memory_ids = ["m", *(f"later-{index}" for index in range(later_count))]

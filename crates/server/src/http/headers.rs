@@ -32,8 +32,7 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
             return Err(build_value_error("Recall-Durability", value, "replica or region"));
         }
     };
-    let key_header = headers.get(names::IDEMPOTENCY_KEY);
-    let idempotency_key = key_header.map(parse_idempotency_key);
+    let idempotency_key = headers.get(names::IDEMPOTENCY_KEY).map(parse_idempotency_key);
     let parse_time = |value| parse_key_time(value, idempotency_key.as_deref());
     Ok(WriteOptions {
         token: Token::default(),
