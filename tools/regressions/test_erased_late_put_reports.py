@@ -3,6 +3,7 @@
 import pytest
 
 from tools.regressions.known_issues import check_promise, mark_known_issue
+from tools.regressions.partitions import partition_regions, wait_for_later_time
 from tools.regressions.support import ASSISTANT, DIMENSION, ApiClient, run_cluster
 
 PUT = {"op": "put", "id": "m", "text": "late"}
@@ -56,15 +57,18 @@ async def test_erased_late_add_is_reported_after_an_earlier_erase_arrives(tmp_pa
 
 @pytest.mark.parametrize("has_erase", [False, True])
 async def test_embedding_update_that_late_put_replaces_is_reported(tmp_path, has_erase):
-    async with run_cluster(tmp_path, replicas_per_region=2) as cluster:
-        client, replica = ApiClient(cluster), cluster.replicas[0]
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        client, (replica, _, remote, _) = ApiClient(cluster), cluster.replicas
         key = await client.create_timestamped_key(replica)
-        if has_erase:
-            await client.erase_assistant(replica)
-        body = {"memories": [{"id": "m", "text": "imported"}]}
-        await client.commit_write(replica, "POST", "import", body)
-        update = {"op": "update", "id": "m", "embedding": [1.0] * DIMENSION}
-        [receipt] = (await client.commit_batch(replica, [update]))["receipts"]
+        # Only a replica that lacks the erase creates the memory.
+        async with partition_regions(cluster):
+            if has_erase:
+                await client.erase_assistant(remote)
+            await wait_for_later_time(cluster, replica, remote)
+            body = {"memories": [{"id": "m", "text": "imported"}]}
+            await client.commit_write(replica, "POST", "import", body)
+            update = {"op": "update", "id": "m", "embedding": [1.0] * DIMENSION}
+            [receipt] = (await client.commit_batch(replica, [update]))["receipts"]
         put = PUT | {"embedding": [-1.0] * DIMENSION}
         await client.commit_batch(replica, [put], idempotency_key=key)
         assert receipt["sequence"] in await list_lost_sequences(cluster)

@@ -125,7 +125,7 @@ fn report_skipped_lines(history: &mut History) -> Result<usize> {
     let report_line = |SkippedLine { number, assistant, id, outcome }| {
         let cause = match outcome {
             ImportOutcome::Deleted => "was deleted",
-            ImportOutcome::Erased => "was erased",
+            ImportOutcome::Erased => "was erased, or is new in an erased assistant",
             _ => "has a different stored version",
         };
         print_diagnostic(&format!(

@@ -17,7 +17,7 @@ pub fn check_change(commit: &Commit<'_>, change: &Change) {
         let held = commit.simulation.model.find_memory(entry.assistant(), entry.id(), commit.held);
         let is_allowed = match entry.operation() {
             OperationKind::Update => is_written_by_imports(commit, entry.assistant(), entry.id()),
-            _ => held.is_none(),
+            _ => held.is_none() && !has_erase(commit.simulation, entry.assistant(), commit.held),
         };
         require!(
             "W6",
@@ -25,6 +25,10 @@ pub fn check_change(commit: &Commit<'_>, change: &Change) {
             "an import wrote {entry:?} over {held:?}"
         );
     }
+}
+
+fn has_erase(simulation: &Simulation, assistant: &str, watermark: &VersionVector) -> bool {
+    simulation.model.iter_versions(assistant, "", watermark).next().is_some()
 }
 
 fn is_written_by_imports(
@@ -51,6 +55,9 @@ pub fn check_outcomes<'a>(
         let receipt = response.receipts.iter().find(|receipt| receipt.id == *id);
         let stored = match (model.find_memory(assistant, id, watermark), receipt) {
             (Some(_), Some(_)) if input.replaces.is_some() => return Some(ImportOutcome::Replaced),
+            (None, None) if has_erase(simulation, assistant, watermark) => {
+                return Some(ImportOutcome::Erased);
+            }
             (None, None) | (Some(_), Some(_)) => return None,
             (None, _) if memories[..index].iter().all(|(earlier, _)| earlier != id) => {
                 return Some(ImportOutcome::Created);

@@ -66,7 +66,9 @@ fn begin_put_before_erase_and_import(cluster: &mut Simulation, node: usize) -> W
 #[test]
 fn the_updates_that_an_erased_put_hides_are_reported() {
     let mut cluster = Simulation::start_cluster(&[2, 2]);
-    let put = begin_put_before_erase_and_import(&mut cluster, 0);
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    let put = begin_put_before_erase_and_import(&mut cluster, 2);
+    cluster.heal_network();
     cluster.wait_for_convergence();
     cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
     for node in [0, 2] {
