@@ -106,3 +106,38 @@ async def test_update_creates_no_match_of_an_earlier_filter_delete(tmp_path):
             with recallstore.Client(url, endpoints.api_key, timeout=60) as client:
                 matching_ids = await asyncio.to_thread(run_calls, client)
         assert matching_ids == []
+
+
+@pytest.mark.parametrize("other_id_count", [0, 20])
+async def test_unknown_put_undoes_no_update_of_a_client_with_its_token(tmp_path, other_id_count):
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
+        endpoints, api, local = cluster.transport.endpoints, ApiClient(cluster), cluster.replicas[0]
+        await api.put_memory(local, "drink", "water")
+        await api.put_memory(local, "food", "rice")
+        ids = ["drink", *map(str, range(other_id_count))]
+        patch = {"metadata_patch": {"pinned": True}}
+        error_statuses = iter([502])
+
+        async def route_request(body, forward_request):
+            """r2-1 stores the put. The first status hides that, and the second ends the retries."""
+            response = await forward_request(endpoints.urls["r2-1"])
+            is_stored = body and response.status == 200
+            return web.Response(status=next(error_statuses, 413)) if is_stored else response
+
+        def send_unknown_put(url):
+            with recallstore.Client(url, endpoints.api_key, timeout=60) as client:
+                with pytest.raises(recallstore.UnknownOutcomeError):
+                    client.write_batch(ASSISTANT, [recallstore.Put(id, "tea") for id in ids])
+                return client.token
+
+        async with serve_proxy(route_request) as url, partition_regions(cluster):
+            token = await asyncio.to_thread(send_unknown_put, url)
+            # The token of a response names that put too.
+            token = (await api.get_memory(local, "food", token=token))["token"]
+            update = await api.send_once(local, "PATCH", "memories/drink", patch, token=token)
+            other = await api.send_once(local, "PATCH", "memories/food", patch, token=token)
+        assert (update.code, other.code) == ("no_peer", "no_peer" if other_id_count else "ok")
+        with recallstore.Client(endpoints.urls["r1-1"], endpoints.api_key, token=token) as client:
+            await asyncio.to_thread(client.update_memory, ASSISTANT, "drink", **patch)
+        memory = await api.get_memory(local, "drink")
+        assert (memory["text"], memory["metadata"]) == ("tea", {"pinned": True})

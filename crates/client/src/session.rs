@@ -456,6 +456,7 @@ impl Session {
                     // The updates of both sessions must wait for the write from now on.
                     for session_token in original_token.iter().chain([&self.token]) {
                         session_token.merge_response(None, &token);
+                        session_token.resolve_puts(repeat.get_key_timestamp());
                     }
                 }
                 // The update itself was not sent.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use http::{HeaderMap, HeaderName, HeaderValue};
 use parking_lot::Mutex;
 use recallstore_api::headers;
-use recallstore_model::{ShardId, Timestamp, TokenPart, TokenSet};
+use recallstore_model::{ShardId, Timestamp, TokenPart, TokenSet, UnresolvedPut};
 
 use crate::Error;
 
@@ -16,7 +16,14 @@ const MAX_LINE_BYTES: usize = 2000;
 
 /// The causal state of one session. Clones share it.
 #[derive(Clone, Debug, Default)]
-pub struct SessionToken(Arc<Mutex<Arc<TokenSet>>>);
+pub struct SessionToken(Arc<Mutex<SessionState>>);
+
+#[derive(Debug, Default)]
+struct SessionState {
+    parts: Arc<TokenSet>,
+    /// Oldest first. Only an exported token needs them, because this client repeats such puts.
+    unresolved_puts: Vec<UnresolvedPut>,
+}
 
 impl SessionToken {
     /// Continues the session whose token is `text`, from [`Self::export`] or from any response.
@@ -31,27 +38,43 @@ impl SessionToken {
                 part.text
             )));
         }
-        Ok(Self(Arc::new(Mutex::new(TokenSet::parse(text).into()))))
+        let parts = TokenSet::parse(text).into();
+        Ok(Self(Arc::new(Mutex::new(SessionState { parts, unresolved_puts: Vec::new() }))))
     }
 
-    /// Returns the whole token, with the parts of all shards. It is empty for a new session.
+    /// Returns the whole token, with the parts of all shards and the puts whose outcome is unknown.
+    /// It is empty for a new session.
     pub fn export(&self) -> String {
-        self.0.lock().to_string()
+        let state = self.0.lock();
+        let mut parts = Vec::from_iter((!state.parts.is_empty()).then(|| state.parts.to_string()));
+        parts.extend(state.unresolved_puts.iter().map(UnresolvedPut::to_string));
+        parts.join(",")
+    }
+
+    pub(crate) fn record_unresolved_puts(&self, puts: Vec<UnresolvedPut>) {
+        let all = &mut self.0.lock().unresolved_puts;
+        all.extend(puts);
+        all.drain(..all.len().saturating_sub(UnresolvedPut::MAX_COUNT));
+    }
+
+    /// Call when a write whose key has `timestamp` is acknowledged.
+    pub(crate) fn resolve_puts(&self, timestamp: Timestamp) {
+        self.0.lock().unresolved_puts.retain(|put| put.timestamp != timestamp);
     }
 
     /// Returns the current parts, which later responses do not change.
     pub(crate) fn take_snapshot(&self) -> Arc<TokenSet> {
-        Arc::clone(&self.0.lock())
+        Arc::clone(&self.0.lock().parts)
     }
 
     pub(crate) fn discard_parts(&self, refused: Option<&HeaderValue>) {
-        Arc::make_mut(&mut self.0.lock()).discard_parts(as_text(refused));
+        Arc::make_mut(&mut self.0.lock().parts).discard_parts(as_text(refused));
     }
 
     /// Replaces the parts in `sent` by `received`, which includes them, and keeps all others.
     pub(crate) fn merge_response(&self, sent: Option<&HeaderValue>, received: &str) {
         if as_text(sent) != received && is_header_text(received) {
-            Arc::make_mut(&mut self.0.lock()).merge_response(as_text(sent), received);
+            Arc::make_mut(&mut self.0.lock().parts).merge_response(as_text(sent), received);
         }
     }
 }

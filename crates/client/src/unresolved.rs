@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use recallstore_model::Timestamp;
+use recallstore_model::{Timestamp, UnresolvedPut};
 use tokio::time::Instant;
 
 use crate::request::Request;
@@ -165,8 +165,18 @@ impl Drop for OutcomeGuard<'_> {
         if self.is_acknowledged && (replaces_ids || write_set.is_erase) {
             let timestamp = self.request.get_key_timestamp();
             self.writes.lock().remove_matches(write_set, |write| write.timestamp <= timestamp);
+            if let Some(token) = &self.request.session_token {
+                token.resolve_puts(timestamp);
+            }
         } else if !write_set.put_ids.is_empty() && self.request.is_in_doubt() {
             self.writes.lock().record_write(self.request);
+            if let Some(token) = &self.request.session_token {
+                let WriteSet { assistant, put_ids, .. } = write_set;
+                let timestamp = self.request.get_key_timestamp();
+                token.record_unresolved_puts(UnresolvedPut::list_for_write(
+                    timestamp, assistant, put_ids,
+                ));
+            }
         } else if write_set.is_filter_delete && (self.is_acknowledged || self.request.is_in_doubt())
         {
             self.writes.lock().record_filter_delete(&write_set.assistant);

@@ -7,6 +7,7 @@ put shares its batch with a delete, the update fails instead. It also fails afte
 filter, since the repeat could create a match.
 """
 
+import zlib
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -20,6 +21,10 @@ KEY_LIFETIME_S = 3600.0
 MAX_BYTES = 64 << 20
 # An estimate of the memory that a write needs in addition to its body.
 OVERHEAD_BYTES = 1 << 10
+# An exported token names this many of the latest puts.
+MAX_TOKEN_PART_COUNT = 32
+# A write with more puts gets one part for all ids of its assistant.
+MAX_NAMED_ID_COUNT = 8
 
 
 @dataclass(eq=False)
@@ -34,6 +39,16 @@ class UnresolvedWrite:
 
     def count_bytes(self) -> int:
         return len(self.request.body or b"") + OVERHEAD_BYTES
+
+    def build_token_parts(self) -> list[bytes]:
+        """Returns the parts that make a replica look for this write before it updates its ids."""
+        assert self.request.write
+        assistant, ids = self.request.assistant, self.request.put_ids
+        names = (
+            [f"{assistant}\0{id}" for id in ids] if len(ids) <= MAX_NAMED_ID_COUNT else [assistant]
+        )
+        timestamp_ns = self.request.write.timestamp_ns
+        return [b"AA~%d~%d" % (timestamp_ns, zlib.crc32(name.encode())) for name in names]
 
     def has_same_key(self, request: Request) -> bool:
         assert self.request.write
@@ -63,6 +78,16 @@ class UnresolvedWrites:
             by_id = self._latest.get(update.assistant, {})
             writes = filter(None, map(by_id.get, update.updated_ids))
             return next((write for write in writes if not write.has_same_key(update)), None)
+
+    def list_token_parts(self, session_token: SessionToken) -> list[bytes]:
+        """Returns the parts that protect the updates of a client that continues the session."""
+        with self._lock:
+            self._evict_writes()
+            writes = {write for by_id in self._latest.values() for write in by_id.values()}
+        own = (write for write in writes if write.session_token is session_token)
+        ordered = sorted(own, key=lambda write: write.recorded_at)
+        parts = [part for write in ordered for part in write.build_token_parts()]
+        return parts[-MAX_TOKEN_PART_COUNT:]
 
     def record_write(self, request: Request, session_token: SessionToken) -> None:
         write = UnresolvedWrite(request, session_token, self._monotonic_clock())

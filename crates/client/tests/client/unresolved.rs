@@ -1,6 +1,7 @@
 //! A put with an unknown outcome would override a later update of its id.
 
 use recallstore_client::{ClientOptions, Durability, Error, ErrorCode, Session, WriteOptions};
+use recallstore_model::UnresolvedPut;
 use serde_json::value::RawValue;
 use tokio::task::JoinHandle;
 
@@ -59,6 +60,24 @@ async fn update_follows_a_successful_repeat_of_a_cancelled_write() {
     request.send_success("update");
     update.await.unwrap().unwrap();
     check_update_is_sent_first(&mut replica, &session, "id").await;
+}
+
+#[tokio::test]
+async fn exported_token_names_an_unknown_put_until_its_repeat_succeeds() {
+    let options = ClientOptions { max_round_count: 1, ..build_untimed_options() };
+    let ([mut replica], session) = start_replicas(options);
+    let write = spawn_put(&session);
+    replica.receive_request().await.send_error(ErrorCode::ReplicationTimeout);
+    write.await.unwrap().unwrap_err();
+    let put = UnresolvedPut::parse(&session.token().export()).unwrap();
+    assert!(put.may_write("assistant", "id") && !put.may_write("assistant", "other-id"));
+
+    let update = spawn_update(&session, "id");
+    for token in ["repeat", "update"] {
+        replica.receive_request().await.send_success(token);
+    }
+    update.await.unwrap().unwrap();
+    assert_eq!(session.token().export(), "update");
 }
 
 #[tokio::test]

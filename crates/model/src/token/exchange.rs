@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use itertools::Itertools;
 
 use super::part::append_parts;
-use super::{Token, TokenKey, TokenPart};
-use crate::{DateTime, ErrorCode, ShardId, StoreError};
+use super::{Token, TokenKey, TokenPart, UnresolvedPut};
+use crate::{DateTime, ErrorCode, ShardId, StoreError, Timestamp};
 
 /// The parts that a request has sent.
 ///
@@ -121,6 +121,9 @@ impl SentToken {
                 _ => self.append_merged_parts(&mut response, group, key),
             }
         }
+        for put in self.list_unresolved_puts(token.timestamp) {
+            append_parts(&mut response, &put.to_string());
+        }
         response
     }
 
@@ -177,7 +180,15 @@ impl SentToken {
         }
     }
 
+    /// Returns the latest `UnresolvedPut::MAX_COUNT` that have not expired at `time`.
+    pub fn list_unresolved_puts(&self, time: Timestamp) -> Vec<UnresolvedPut> {
+        let parts = self.text.split(',').filter_map(|part| UnresolvedPut::parse(part.trim()));
+        let current = parts.filter(|put| put.timestamp >= time - UnresolvedPut::LIFETIME);
+        current.sorted_unstable().rev().dedup().take(UnresolvedPut::MAX_COUNT).collect()
+    }
+
+    /// Yields the parts that replicas have issued.
     fn iter_parts(&self) -> impl Iterator<Item = TokenPart<'_>> {
-        TokenPart::split_token(&self.text)
+        TokenPart::split_token(&self.text).filter(|part| UnresolvedPut::parse(part.text).is_none())
     }
 }

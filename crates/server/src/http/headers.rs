@@ -43,6 +43,7 @@ pub(super) fn parse_write_options(headers: &HeaderMap, api: &Api) -> ApiResult<W
             headers.get(names::FIRST_ATTEMPT),
         )?,
         durability,
+        unresolved_puts: Vec::new(),
         received_at: Some(api.host.get_monotonic_time()),
     })
 }

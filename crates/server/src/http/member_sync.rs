@@ -9,7 +9,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use recallstore_api::Watermark;
 use recallstore_model::{ErrorCode, ReplicaName, StoreError, VersionVector};
-use recallstore_replica::PreparedWrite;
+use recallstore_replica::{PreparedWrite, RequiredWrites};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Api, ApiResult};
@@ -39,18 +39,24 @@ impl MemberSync {
         unreached_replicas.dedup();
     }
 
-    /// Fails unless this replica holds every write that was acknowledged before the wait. Such a
-    /// write has two copies, so one uncovered member cannot hide it.
-    fn check_acknowledged_writes(&self) -> ApiResult<()> {
-        if self.uncovered_members.len() < 2 {
-            return Ok(());
-        }
+    /// Fails unless this replica holds the `required` writes from before the wait.
+    fn check_writes(&self, required: RequiredWrites) -> ApiResult<()> {
         let names = Vec::from_iter(self.uncovered_members.iter().map(ReplicaName::to_string));
-        let message = format!(
-            "this may be the repeat of a write whose effect depends on entries that only {} hold; \
-             repeat it once they are reachable, or send a new request with Recall-First-Attempt",
-            names.join(", ")
-        );
+        let message = match required {
+            // Such a write has two copies, so one uncovered member cannot hide it.
+            RequiredWrites::Acknowledged if names.len() >= 2 => format!(
+                "this may be the repeat of a write whose effect depends on entries that only {} \
+                 hold; repeat it once they are reachable, or send a new request with \
+                 Recall-First-Attempt",
+                names.join(", ")
+            ),
+            RequiredWrites::Stored if !names.is_empty() => format!(
+                "Recall-Token names a put with an unknown outcome, which would undo this update \
+                 if it is stored on {}; wait until that is reachable, or put the memory again",
+                names.join(" or ")
+            ),
+            _ => return Ok(()),
+        };
         Err(StoreError::new(ErrorCode::NoPeer, message))
     }
 }
@@ -71,21 +77,21 @@ impl Api {
         Ok(sync)
     }
 
-    /// Refuses a late attempt that could delete or keep other data than it would on a replica with
-    /// all acknowledged writes. The commit plans it again if the wait brings such a write.
-    pub(super) async fn check_late_attempt(
+    /// Waits for the writes that `write` requires, unless `sync` has done so, and refuses it
+    /// without them. The commit plans it again if the wait brings one that it depends on.
+    pub(super) async fn fetch_required_writes(
         &self,
         write: &PreparedWrite,
         sync: &mut Option<MemberSync>,
     ) -> ApiResult<()> {
-        if !write.needs_acknowledged_writes() {
+        if write.get_required_writes() == RequiredWrites::None {
             return Ok(());
         }
         let sync = match sync {
             Some(sync) => sync,
             None => sync.insert(Box::pin(self.sync_with_members()).await?),
         };
-        sync.check_acknowledged_writes()
+        sync.check_writes(write.get_required_writes())
     }
 
     /// Returns the result of a wait that has ended within `SYNC_LIFETIME`.

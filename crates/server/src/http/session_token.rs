@@ -3,7 +3,7 @@
 use http::{HeaderMap, HeaderName};
 use recallstore_api::ReadFields;
 use recallstore_model::limits::{MAX_TOKEN_BYTES, check_range};
-use recallstore_model::{ErrorCode, SentToken, ShardId, StoreError, Token};
+use recallstore_model::{ErrorCode, SentToken, ShardId, StoreError, Token, UnresolvedPut};
 use recallstore_replica::ReadContext;
 
 use super::{Api, ApiResult};
@@ -53,6 +53,11 @@ impl RequestToken {
             holds_writes => Ok(holds_writes),
         };
         self.sent.decode_token(self.get_shard_id(), &self.api.token_key, accept_descendant)
+    }
+
+    /// Returns the puts with an unknown outcome that have not expired by the time of `token`.
+    pub fn list_unresolved_puts(&self, token: &Token) -> Vec<UnresolvedPut> {
+        self.sent.list_unresolved_puts(token.timestamp)
     }
 
     /// Returns the token of the response, given the session's new state in this shard.
