@@ -7,3 +7,5 @@
   This diagnosis is from the log and the code, and no scenario confirms it.
 - **Open:** No fix was built. If the removed write is an erase, `is_winner` should also accept an equal position. The guarantees name the erase only if it precedes the next write, so they should state the order of this tie too.
 - **Test:** Only the seed, in `tools/regressions/test_simulator_seeds.py`, which is expected to fail.
+
+A later run of 300 seeds had the same failure with a put as the winner. Its timestamp was equal to that of a late erase, and the model named the erase. That was seed 710,049, whose schedule has changed since.

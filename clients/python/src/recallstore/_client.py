@@ -64,9 +64,7 @@ class BaseClient(Generic[Transport]):
     @property
     def token(self) -> str:
         """The session's state. A client that starts from it sees all writes of this session."""
-        session: Session = self._session
-        unknown_puts = session.dispatcher.unresolved_writes.list_token_parts(session.token)
-        return b",".join((*session.token.parts, *unknown_puts)).decode()
+        return self._session.export_token()
 
     def create_session(self, token: str = "") -> Self:
         """Returns a client that has its own `token` and shares this client's connections."""

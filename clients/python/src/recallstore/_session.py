@@ -333,6 +333,10 @@ class Session:
 
         return fetch_page("")
 
+    def export_token(self) -> str:
+        unknown_puts = self.dispatcher.unresolved_writes.list_token_parts(self.token)
+        return b",".join((*self.token.parts, *unknown_puts)).decode()
+
     def create_idempotency_key(self) -> Steps[str]:
         """Returns a key for the session's next write, which is ordered as if it were made now."""
         yield from self.dispatcher.synchronize_clock(self.dispatcher.clock(), True)
