@@ -115,6 +115,13 @@ pub(crate) fn build_chunks(records: &mut [Record<'_>], erase: Timestamp) -> Vec<
     chunks
 }
 
+/// Returns a copy of `chunk` in which no record has a code.
+pub(crate) fn remove_codes(chunk: &Chunk) -> Arc<Chunk> {
+    let data = ChunkData { code_bytes: 0, codes: &[], factors: &[], ..chunk.data() };
+    let buffer = data.encode_block(concatenate_parts);
+    Arc::new(Chunk::from_block(buffer).expect("the encoder gives a valid block"))
+}
+
 fn concatenate_parts(parts: &[&[u8]]) -> BlockBuffer {
     let mut buffer = BlockBuffer::new(parts.iter().map(|part| part.len()).sum());
     let mut offset = 0;

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-pub(crate) use builder::{ChunkBuilder, build_chunks};
+pub(crate) use builder::{ChunkBuilder, build_chunks, remove_codes};
 use coarse::CoarseCache;
 pub(crate) use columns::CachedColumn;
 use columns::ColumnCache;

@@ -64,11 +64,11 @@ impl<'a, B> Candidate<'a, B> {
         &self.selection.data.slots[self.slot_index]
     }
 
-    /// The slot must have a code.
+    /// Returns zeros if the slot has no code.
     pub fn get_code_factors(self) -> CodeFactors {
         let data = &self.selection.data;
         let code_index = data.extents[self.slot_index].code_index;
-        data.factors[usize::from(code_index)]
+        data.factors.get(usize::from(code_index)).copied().unwrap_or_default()
     }
 }
 
@@ -173,7 +173,8 @@ impl<'a, B: Bound> CandidateQueue<'a, B> {
     }
 }
 
-/// Writes an upper bound of the cosine of each of `slots`, which all have a code, to `bounds`.
+/// Writes an upper bound of the cosine of each of `slots` to `bounds`. They must all have a code,
+/// unless the view has none.
 pub(crate) fn compute_vector_bounds(
     query: &Query,
     &ChunkData { codes, factors, extents, .. }: &ChunkData<'_>,
@@ -181,6 +182,9 @@ pub(crate) fn compute_vector_bounds(
     code_indexes: &mut Vec<u16>,
     bounds: &mut [f32],
 ) {
+    if factors.is_empty() {
+        return bounds.fill(1.0);
+    }
     if bounds.len() == factors.len() {
         return query.compute_upper_bounds(codes, factors, bounds);
     }

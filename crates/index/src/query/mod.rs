@@ -14,4 +14,5 @@ pub use listing::{ListCursor, ListOrder, ListPage, Listing};
 pub(crate) use matcher::Matcher;
 pub(crate) use ranking::{Ranking, Scorer};
 pub use ranking::{SearchHit, SearchResults};
+pub(crate) use search::has_few_matches;
 pub use search::{Search, VectorQuery};

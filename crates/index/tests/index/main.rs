@@ -9,3 +9,4 @@ mod properties;
 mod scenarios;
 mod store;
 mod tombstones;
+mod views_without_codes;
