@@ -1,6 +1,8 @@
-"""A search whose prefix selects few assistants costs as much as one that names them."""
+"""Searches of a few assistants, by prefix or by name, do no needless work."""
 
+import asyncio
 import contextlib
+import itertools
 import shutil
 from pathlib import Path
 
@@ -67,3 +69,31 @@ async def test_prefix_scans_share_one_pass_over_the_log_during_a_rebuild(tmp_pat
         assert count_read_bytes(replica) - initial_bytes < log_bytes
         status = await client.send_until_ok(replica, "GET", "/v1/status")
         assert status["rebuild"]["done_bytes"] < status["rebuild"]["total_bytes"] / 2
+
+
+async def test_a_large_assistant_that_is_written_is_not_loaded_for_each_search(tmp_path):
+    async with run_cluster(tmp_path) as cluster:
+        replica, clients = cluster.replicas[0], [ApiClient(cluster, name) for name in "ab"]
+        for client, batch_index in itertools.product(clients, range(12)):
+            ids = (f"m{batch_index}-{index}" for index in range(1000))
+            await client.commit_batch(replica, [{"op": "put", "id": id, "text": id} for id in ids])
+        await purge_replicas(cluster)
+        # The filter makes the scan of the first assistant slow, and reads no entry.
+        slow_filter = {"$or": [{"$updated_at": {"$contains": text}} for text in "uvwxy"]}
+        search = {"text": "tea", "assistants": ["a", "b"], "filter": slow_filter}
+        await clients[0].send_until_ok(replica, "POST", "/v1/search", search)
+        initial_bytes = count_read_bytes(replica)
+
+        async def advance_view():
+            while True:
+                await clients[1].put_memory(replica, "new", "tea")
+                await clients[1].send_until_ok(replica, "POST", "list", {"limit": 1})
+
+        writers = [asyncio.create_task(advance_view()) for _ in range(4)]
+        for _ in range(SEARCH_COUNT):
+            await clients[0].send_until_ok(replica, "POST", "/v1/search", search)
+        for writer in writers:
+            writer.cancel()
+        await asyncio.gather(*writers, return_exceptions=True)
+        view_bytes = sum(replica.get_file_sizes("index").values()) / len(clients)
+        assert (count_read_bytes(replica) - initial_bytes) / view_bytes < SEARCH_COUNT / 20
