@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use recallstore_model::filter::Bitmap;
 use recallstore_storage::StorageResult;
+use recallstore_vector::prefetch_bytes;
 
 use super::KeywordQuery;
 use super::terms::{TermHash, TermLists};
@@ -17,11 +18,13 @@ const SCANS_PER_INVERSION: usize = 4;
 const POSTINGS_PER_BUCKET: usize = 8;
 
 /// One term of a query in one slot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct TermMatch {
     pub term_index: u16,
     pub slot_index: u16,
     pub frequency: u32,
+    /// The number of all terms of the slot.
+    pub text_length: u32,
 }
 
 /// The inverted index of one chunk, which is built once the chunk is searched often enough.
@@ -48,31 +51,40 @@ impl PostingsCache {
         budget: &mut WorkBudget,
         matches: &mut Vec<TermMatch>,
     ) -> StorageResult<bool> {
-        let (term_count, start) = (terms.count_terms(), matches.len());
-        let should_invert = self.postings.get().is_none()
-            && term_count >= MIN_INVERTED_TERM_COUNT
-            && self.scan_count.fetch_add(1, Ordering::Relaxed) >= SCANS_PER_INVERSION;
-        let scan_count = if should_invert { SCANS_PER_INVERSION } else { 1 };
-        if self.postings.get().is_none() {
-            budget.reserve_work(Work::ScanTerms(scan_count * term_count))?;
-        }
-        if should_invert {
-            self.postings.get_or_init(|| Box::new(Postings::new(terms)));
-        }
+        let has_grown = self.postings.get().is_none() && self.prepare_search(terms, budget)?;
+        let start = matches.len();
         // Consecutive occurrences of one term in one slot become one match.
-        let add_occurrence =
-            |(term_index, slot_index): (u16, u16)| match matches[start..].last_mut() {
-                Some(last) if (last.term_index, last.slot_index) == (term_index, slot_index) => {
-                    last.frequency += 1;
-                }
-                _ if slots.contains(slot_index.into()) => {
-                    matches.push(TermMatch { term_index, slot_index, frequency: 1 });
-                }
-                _ => {}
-            };
+        let add_occurrence = |(term_index, slot_index): (u16, u16)| match matches[start..]
+            .last_mut()
+        {
+            Some(last) if (last.term_index, last.slot_index) == (term_index, slot_index) => {
+                last.frequency += 1;
+            }
+            _ if slots.contains(slot_index.into()) => {
+                matches.push(TermMatch { term_index, slot_index, frequency: 1, text_length: 0 });
+            }
+            _ => {}
+        };
         match self.postings.get() {
             Some(postings) => postings.visit_occurrences(query, add_occurrence),
             None => scan_occurrences(terms, query).into_iter().for_each(add_occurrence),
+        }
+        // In a loop without branches, the cache misses overlap.
+        for term_match in &mut matches[start..] {
+            term_match.text_length = terms.get_terms(term_match.slot_index.into()).len() as u32;
+        }
+        Ok(has_grown)
+    }
+
+    /// Reserves the work of a scan, or inverts `terms` and returns true.
+    fn prepare_search(&self, terms: TermLists<'_>, budget: &mut WorkBudget) -> StorageResult<bool> {
+        let term_count = terms.count_terms();
+        let should_invert = term_count >= MIN_INVERTED_TERM_COUNT
+            && self.scan_count.fetch_add(1, Ordering::Relaxed) >= SCANS_PER_INVERSION;
+        let scan_count = if should_invert { SCANS_PER_INVERSION } else { 1 };
+        budget.reserve_work(Work::ScanTerms(scan_count * term_count))?;
+        if should_invert {
+            self.postings.get_or_init(|| Box::new(Postings::new(terms)));
         }
         Ok(should_invert)
     }
@@ -133,10 +145,14 @@ impl Postings {
 
     /// Visits what `scan_occurrences` returns.
     fn visit_occurrences(&self, query: &KeywordQuery, mut visit: impl FnMut((u16, u16))) {
-        for (term_index, term) in (0..).zip(&query.terms) {
+        let get_bucket = |term| {
             let index = get_bucket_index(term, self.bucket_starts.len() - 1);
-            let range = self.bucket_starts[index] as usize..self.bucket_starts[index + 1] as usize;
-            for posting in self.postings[range].iter().filter(|posting| posting.term == *term) {
+            &self.postings
+                [self.bucket_starts[index] as usize..self.bucket_starts[index + 1] as usize]
+        };
+        query.terms.iter().for_each(|term| prefetch_bytes(get_bucket(term)));
+        for (term_index, term) in (0..).zip(&query.terms) {
+            for posting in get_bucket(term).iter().filter(|posting| posting.term == *term) {
                 visit((term_index, posting.slot_index));
             }
         }

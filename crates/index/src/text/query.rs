@@ -98,16 +98,17 @@ pub(super) struct TermWeights {
 }
 
 impl TermWeights {
-    /// Returns what `term_match` adds to the BM25 score of a text with `length` terms.
+    /// Returns what `term_match` adds to the BM25 score of its text.
     #[inline]
-    pub fn score_match(&self, term_match: TermMatch, length: usize) -> f64 {
+    pub fn score_match(&self, term_match: &TermMatch) -> f64 {
         let frequency = f64::from(term_match.frequency);
-        let saturation = K1 * (1.0 - B + B * length as f64 / self.mean_length);
+        let saturation = K1 * (1.0 - B + B * f64::from(term_match.text_length) / self.mean_length);
         self.idfs[usize::from(term_match.term_index)] * frequency * (K1 + 1.0)
             / (frequency + saturation)
     }
 
-    /// Returns the keyword score. `bm25_score` must be that of a memory with a match.
+    /// Returns the keyword score. `bm25_score` must be 0 or that of a memory, and some memory
+    /// must have a match, so that the query has a term.
     #[inline]
     pub fn normalize_score(&self, bm25_score: f64) -> f64 {
         bm25_score / self.idf_sum

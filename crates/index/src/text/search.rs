@@ -14,7 +14,6 @@ use super::postings::TermMatch;
 use super::query::{Statistics, TermWeights};
 use crate::budget::Work;
 use crate::cancellation::check_not_cancelled;
-use crate::chunk::MAX_CHUNK_SLOTS;
 use crate::query::{
     Candidate, CandidateQueue, Matcher, Ranking, Scorer, Selection, compute_vector_bounds,
 };
@@ -41,10 +40,15 @@ pub struct HybridQuery<'a> {
 }
 
 impl HybridQuery<'_> {
-    /// The result is monotonic in `vector_score` also after rounding, so a bound gives a bound.
+    /// Rounding keeps this and the sum of both parts monotonic, so a bound gives a bound.
     #[inline]
-    fn combine_scores(self, vector_score: f64, keyword_score: f64) -> f64 {
-        self.vector_weight * vector_score + (1.0 - self.vector_weight) * keyword_score
+    fn weight_vector_score(self, vector_score: f64) -> f64 {
+        self.vector_weight * vector_score
+    }
+
+    #[inline]
+    fn weight_keyword_score(self, keyword_score: f64) -> f64 {
+        (1.0 - self.vector_weight) * keyword_score
     }
 }
 
@@ -90,6 +94,8 @@ impl<'a> KeywordSearch<'a> {
     /// terms. After an error, discard the search.
     pub fn scan_view(&mut self, view: &AssistantIndex) -> StorageResult<()> {
         assert!(view.has_terms, "a keyword search needs a view with terms");
+        // A large assistant would exhaust a non-blocking budget only after repeated work.
+        self.ranking.matcher.budget.check_work(Work::VisitSlots(view.live_count()))?;
         let is_first_part = self.partial_statistics.is_none();
         let mut statistics =
             self.partial_statistics.take().unwrap_or_else(|| Statistics::new(self.query.keywords));
@@ -205,7 +211,9 @@ struct HybridScorer<'a> {
 #[derive(Default)]
 struct BoundBuffers {
     /// By slot index. All are 0 between chunks.
-    keyword_scores: Vec<f64>,
+    bm25_scores: Vec<f64>,
+    /// For each selected slot index, its index in the bounds.
+    ranks: Vec<u16>,
     vector_bounds: Vec<f32>,
     code_indexes: Vec<u16>,
 }
@@ -216,35 +224,37 @@ impl HybridScorer<'_> {
         &self,
         selection_index: usize,
         Selection { data, slots, .. }: &Selection<'_>,
-        BoundBuffers { keyword_scores, vector_bounds, code_indexes }: &mut BoundBuffers,
+        BoundBuffers { bm25_scores, ranks, vector_bounds, code_indexes }: &mut BoundBuffers,
         bounds: &mut [f64],
     ) {
         let (view_chunk, matches) = self.chunks[selection_index];
-        keyword_scores.resize(data.slots.len().clamp(keyword_scores.len(), MAX_CHUNK_SLOTS), 0.0);
-        let mut matched_slots = Bitmap::default();
-        for &term_match in matches.iter().filter(|each| slots.contains(each.slot_index.into())) {
-            let slot_index = usize::from(term_match.slot_index);
-            let length = data.terms.get_terms(slot_index).len();
-            keyword_scores[slot_index] += self.weights.score_match(term_match, length);
-            matched_slots.insert(slot_index);
-        }
-        matched_slots.iter().for_each(|slot_index| {
-            keyword_scores[slot_index] = self.weights.normalize_score(keyword_scores[slot_index]);
-        });
-        let mut comparable_slots = Bitmap::default();
+        bm25_scores.resize(data.slots.len(), 0.0);
+        ranks.resize(data.slots.len(), 0);
+        slots.iter().enumerate().for_each(|(rank, slot_index)| ranks[slot_index] = rank as u16);
+        bounds.fill(0.0);
         if let Some(VectorQuery { query, kind }) = self.query.vector {
-            comparable_slots = *slots & view_chunk.get_live_slots_of_kind(kind);
+            let comparable_slots = *slots & view_chunk.get_live_slots_of_kind(kind);
             vector_bounds.resize(comparable_slots.len(), 0.0);
             compute_vector_bounds(query, data, &comparable_slots, code_indexes, vector_bounds);
+            let vector_bounds = vector_bounds.iter().copied().map(f64::from);
+            if vector_bounds.len() == bounds.len() {
+                bounds.iter_mut().zip(vector_bounds).for_each(|(bound, value)| *bound = value);
+            } else {
+                for (slot_index, value) in comparable_slots.iter().zip(vector_bounds) {
+                    bounds[usize::from(ranks[slot_index])] = value;
+                }
+            }
+            bounds.iter_mut().for_each(|bound| *bound = self.query.weight_vector_score(*bound));
         }
-        let (mut rank, mut comparable_rank) = (0, 0);
-        slots.iter().for_each(|slot_index| {
-            let is_comparable = comparable_slots.contains(slot_index);
-            let vector_bound = if is_comparable { vector_bounds[comparable_rank] } else { 0.0 };
-            let keyword_score = std::mem::take(&mut keyword_scores[slot_index]);
-            bounds[rank] = self.query.combine_scores(vector_bound.into(), keyword_score);
-            (rank, comparable_rank) = (rank + 1, comparable_rank + usize::from(is_comparable));
-        });
+        let matches = matches.iter().filter(|each| slots.contains(each.slot_index.into()));
+        for term_match in matches.clone() {
+            bm25_scores[usize::from(term_match.slot_index)] += self.weights.score_match(term_match);
+        }
+        // The first match of a slot takes its score, and any further one adds 0.
+        for slot_index in matches.map(|term_match| usize::from(term_match.slot_index)) {
+            let score = self.weights.normalize_score(std::mem::take(&mut bm25_scores[slot_index]));
+            bounds[usize::from(ranks[slot_index])] += self.query.weight_keyword_score(score);
+        }
     }
 
     /// Returns the search's vector if the embedding of `candidate` is comparable with it.
@@ -254,7 +264,6 @@ impl HybridScorer<'_> {
 
     /// Sums in the same order as `compute_bounds`. Returns `None` if no term matches.
     fn compute_bm25_score(&self, candidate: Candidate<'_, f64>) -> Option<f64> {
-        let length = candidate.selection.data.terms.get_terms(candidate.slot_index).len();
         let (_, mut matches) = self.chunks[candidate.selection_index];
         let slot_matches = std::iter::from_fn(|| {
             let term_index = matches.first()?.term_index;
@@ -262,9 +271,9 @@ impl HybridScorer<'_> {
             let term_matches = matches.split_off(..end)?;
             let index = term_matches
                 .binary_search_by_key(&candidate.slot_index, |each| each.slot_index.into());
-            Some(index.ok().map(|index| term_matches[index]))
+            Some(index.ok().map(|index| &term_matches[index]))
         });
-        let scores = slot_matches.flatten().map(|each| self.weights.score_match(each, length));
+        let scores = slot_matches.flatten().map(|each| self.weights.score_match(each));
         scores.reduce(|sum, score| sum + score)
     }
 }
@@ -292,6 +301,8 @@ impl Scorer for HybridScorer<'_> {
             keyword_score,
             bm25_score: bm25_score.unwrap_or(0.0),
         };
-        Ok((self.query.combine_scores(vector_score, keyword_score), Some(scores)))
+        let score = self.query.weight_vector_score(vector_score)
+            + self.query.weight_keyword_score(keyword_score);
+        Ok((score, Some(scores)))
     }
 }
