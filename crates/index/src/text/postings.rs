@@ -66,7 +66,7 @@ impl PostingsCache {
             _ => {}
         };
         match self.postings.get() {
-            Some(postings) => postings.visit_occurrences(query, add_occurrence),
+            Some(postings) => postings.visit_occurrences(query, budget, add_occurrence)?,
             None => scan_occurrences(terms, query).into_iter().for_each(add_occurrence),
         }
         // In a loop without branches, the cache misses overlap.
@@ -144,18 +144,27 @@ impl Postings {
     }
 
     /// Visits what `scan_occurrences` returns.
-    fn visit_occurrences(&self, query: &KeywordQuery, mut visit: impl FnMut((u16, u16))) {
+    fn visit_occurrences(
+        &self,
+        query: &KeywordQuery,
+        budget: &mut WorkBudget,
+        mut visit: impl FnMut((u16, u16)),
+    ) -> StorageResult<()> {
         let get_bucket = |term| {
             let index = get_bucket_index(term, self.bucket_starts.len() - 1);
             &self.postings
                 [self.bucket_starts[index] as usize..self.bucket_starts[index + 1] as usize]
         };
-        query.terms.iter().for_each(|term| prefetch_bytes(get_bucket(term)));
+        for bucket in query.terms.iter().map(get_bucket) {
+            budget.record_work(Work::ScanTerms(bucket.len()))?;
+            prefetch_bytes(bucket);
+        }
         for (term_index, term) in (0..).zip(&query.terms) {
             for posting in get_bucket(term).iter().filter(|posting| posting.term == *term) {
                 visit((term_index, posting.slot_index));
             }
         }
+        Ok(())
     }
 }
 
