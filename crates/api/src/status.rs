@@ -18,6 +18,10 @@ pub struct StatusResponse {
     /// The release that the replica runs.
     pub version: String,
     pub state: ReplicaState,
+    /// Why the replica refuses all requests, or in the state `ready` only reads and updates. Null
+    /// if it serves them all. It is a sentence for operators, and its wording can change.
+    #[serde(default)]
+    pub refusal_cause: Option<String>,
     #[serde(with = "text")]
     pub origin: Origin,
     pub dimension: usize,

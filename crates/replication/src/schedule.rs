@@ -49,7 +49,7 @@ impl Schedule {
 impl Replicator {
     /// Returns the monotonic time at which `handle_tick` is due. Any other call can advance it.
     pub fn get_next_tick_time(&self) -> Duration {
-        if self.is_view_stale || self.state != ReplicaState::Ready || self.is_in_bulk_catch_up {
+        if self.is_view_stale || !self.has_caught_up() || self.is_in_bulk_catch_up {
             return self.get_earliest_tick_time();
         }
         let ProtocolSettings { idle_interval, batch_interval, .. } = self.settings;

@@ -107,7 +107,7 @@ async fn wait_until_ready(cluster: &LocalCluster, processes: &mut [ReplicaProces
             processes.iter_mut().try_for_each(check_running)?;
             let cause = match replica.get_status().await {
                 Ok(status) if is_fully_connected(&status, cluster) => break,
-                Ok(_) => "it is catching up with its peers".to_owned(),
+                Ok(status) => status.refusal_cause.unwrap_or("a peer is not ready".to_owned()),
                 Err(error) => error.to_string(),
             };
             if last_report.elapsed() >= PROGRESS_INTERVAL {

@@ -166,3 +166,27 @@ fn replica_that_is_catching_up_answers_only_health_and_status() {
     }
     assert!(replica.terminate().success());
 }
+
+#[test]
+fn replica_that_refuses_requests_names_the_cause_in_its_status_errors_and_log() {
+    let cluster = configure_cluster(1, 3).start().unwrap();
+    let replica = &cluster["r1-1"];
+    assert!(replica.get_status()["refusal_cause"].is_null());
+    replica.put_text("m", "note");
+    cluster.replicas().iter().for_each(|each| each.kill());
+    replica.start();
+    let cause = "is catching up, and needs a connection to all members";
+    wait_until("the log has the cause", || replica.read_output().contains(cause));
+    wait_until("the status has the cause", || {
+        replica.get_status()["refusal_cause"].as_str().unwrap().contains(cause)
+    });
+    assert_error(
+        &replica.build_route("GET /readyz").send_once(),
+        503,
+        "catching_up",
+        "catching up",
+    );
+    cluster["r1-2"].start();
+    wait_until("the cause has ended", || replica.get_status()["refusal_cause"].is_null());
+    assert_eq!(replica.get_text("m").unwrap(), "note");
+}

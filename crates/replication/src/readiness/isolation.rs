@@ -5,9 +5,9 @@
 
 use std::time::Duration;
 
+use crate::Replicator;
 use crate::peer::Peer;
 use crate::readiness::catch_up::RECONNECT_TIMEOUT;
-use crate::{ReplicaState, Replicator};
 
 #[derive(Default)]
 pub(crate) struct Isolation {
@@ -37,9 +37,9 @@ impl Replicator {
     pub(crate) fn update_isolation(&mut self, now: Duration) {
         if self.isolation.update_state(&self.peers, now) {
             self.is_view_stale = true;
-            if self.state == ReplicaState::Ready {
+            if self.catch_up.has_ended() {
                 let targets = self.peers.iter().flat_map(|peer| &peer.catch_up_target.entries);
-                self.postponed_target.extend(targets);
+                self.catch_up.postponed_target.extend(targets);
             }
         }
     }

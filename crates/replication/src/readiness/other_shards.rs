@@ -7,29 +7,21 @@
 
 use std::time::Duration;
 
+use super::catch_up::CatchUpCause;
 use crate::{Replicator, VersionReport};
-
-/// The state of the exchange in the current catch-up.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) enum ShardExchange {
-    #[default]
-    NotRequested,
-    Requested,
-    Finished,
-}
 
 impl Replicator {
     /// Whether readiness waits only for `finish_shard_exchange`.
     pub fn is_awaiting_shard_exchange(&self) -> bool {
-        self.shard_exchange == ShardExchange::Requested
+        self.catch_up.cause == Some(CatchUpCause::AwaitingShardExchange)
+            && self.needs_shard_exchange()
     }
 
     /// Call after the host has copied the keys and the time of a ready replica, or
     /// has found none.
     pub fn finish_shard_exchange(&mut self) {
-        if self.is_awaiting_shard_exchange() {
-            self.shard_exchange = ShardExchange::Finished;
-        }
+        // The exchange does not count if a pause has restarted the catch-up meanwhile.
+        self.catch_up.has_finished_shard_exchange |= self.is_awaiting_shard_exchange();
     }
 
     /// Follows the version clock of a replica of another shard, if that is running.
@@ -37,12 +29,7 @@ impl Replicator {
         self.synchronizer.handle_report(report, now);
     }
 
-    /// Call once all other conditions of readiness hold. Returns whether the replica must wait.
-    pub(super) fn request_shard_exchange(&mut self) -> bool {
-        let must_wait = self.shard_exchange != ShardExchange::Finished
-            && !self.membership.stored_shard.id.is_root();
-        self.shard_exchange =
-            if must_wait { ShardExchange::Requested } else { ShardExchange::NotRequested };
-        must_wait
+    pub(super) fn needs_shard_exchange(&self) -> bool {
+        !self.catch_up.has_finished_shard_exchange && !self.membership.stored_shard.id.is_root()
     }
 }

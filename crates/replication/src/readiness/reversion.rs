@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use crate::{Heartbeat, Link, ReplicaState, Replicator};
+use super::catch_up::CatchUpCause;
+use crate::{Heartbeat, Link, Replicator};
 
 /// Exceeds the heartbeats that are sent on a broken link before it is closed.
 const MAX_SENT_TIME_COUNT: usize = 1024;
@@ -61,7 +62,7 @@ impl Replicator {
         for link in self.list_links() {
             self.close_link(link);
         }
-        self.state = ReplicaState::CatchingUp;
+        self.catch_up.cause = Some(CatchUpCause::Reverted);
         self.publish_view();
     }
 }
