@@ -23,6 +23,7 @@ INEXPRESSIBLE_REFUSALS = {
     r"filter has no condition": "It depends on all levels of a recursive schema.",
     r"(0000-|0001-01-01|9999-12-3).*expected an RFC 3339": "A date-time format has no range.",
     r"_at\W+ is .*, but must be an RFC 3339": "All fields of a filter share one condition schema.",
+    r"must end after its start": "It compares range_start with range_end.",
     r"length in bytes is [1-9]": "maxLength counts characters, not bytes.",
 }
 IDEMPOTENCY_KEYS = itertools.count(time.time_ns())
@@ -48,10 +49,19 @@ def substitute_target(request):
         request.prepare_body(json.dumps({TARGET_FIELDS[action]: unquote(target)}), None)
 
 
+def substitute_body_token(request):
+    """Replaces the `token` field of a valid body, if it has one."""
+    body = json.loads(request.body or "null")
+    if isinstance(body, dict) and body.get("token") is not None:
+        token = fetch_token(urljoin(request.url, "/v1/assistants"))
+        request.prepare_body(json.dumps(body | {"token": token}), None)
+
+
 def substitute_values(request, *, is_stateful, is_valid):
     """Replaces generated values that only a replica can supply, so that requests get past them."""
     if is_valid:
         substitute_target(request)
+        substitute_body_token(request)
     headers = request.headers
     if "Recall-Token" in headers:
         headers["Recall-Token"] = fetch_token(urljoin(request.url, "/v1/assistants"))

@@ -60,7 +60,12 @@ fn every_route_of_an_assistant_works_through_another_shard() {
         "x"
     );
     assert!(send_read("GET A/memories/y", json!({})).json["token"].is_string());
-    assert_error(&send_read("POST A/search", json!({"k": 0})), 400, "invalid_request", "text");
+    assert_error(
+        &send_read("POST A/search", json!({"text": "tea", "k": 0})),
+        400,
+        "invalid_request",
+        "k is 0",
+    );
 
     // Both the request and the response exceed the windows of HTTP/2.
     let build_put =
