@@ -12,8 +12,6 @@ use crate::cluster::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster, read_f
 /// Not an option, because other users of the machine can read a command line.
 const API_KEY_VARIABLE: &str = "RECALLSTORE_API_KEY";
 
-type AdjustOptions = fn(ClientOptions) -> ClientOptions;
-
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
 pub struct ClientArguments {
@@ -46,9 +44,17 @@ impl ClientArguments {
         self.create_session_with(identity)
     }
 
-    pub fn create_session_with(&self, adjust_options: AdjustOptions) -> Result<Session> {
+    pub fn create_session_with(
+        &self,
+        adjust_options: impl FnOnce(ClientOptions) -> ClientOptions,
+    ) -> Result<Session> {
         let token = SessionToken::import(self.token.as_deref().unwrap_or_default())?;
         Ok(self.build_client(self.urls.clone(), adjust_options)?.resume_session(token))
+    }
+
+    /// Whether `--url` or `--replica` replaces the members of the local cluster.
+    pub fn selects_replicas(&self) -> bool {
+        self.replica.is_some() || self.urls.iter().any(|url| !url.is_empty())
     }
 
     pub fn directory(&self) -> &Path {
@@ -68,7 +74,11 @@ impl ClientArguments {
         self.build_client(urls, identity)
     }
 
-    fn build_client(&self, mut urls: Vec<String>, adjust_options: AdjustOptions) -> Result<Client> {
+    fn build_client(
+        &self,
+        mut urls: Vec<String>,
+        adjust_options: impl FnOnce(ClientOptions) -> ClientOptions,
+    ) -> Result<Client> {
         let api_key = std::env::var(API_KEY_VARIABLE).ok().filter(|key| !key.is_empty());
         urls.retain(|url| !url.is_empty());
         let cluster = match LocalCluster::load(&self.directory) {

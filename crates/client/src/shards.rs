@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use http::Method;
+use bytes::Bytes;
+use http::{Method, StatusCode};
 use recallstore_api::ShardsResponse;
 use tokio::time::Instant;
 
+use crate::call::dispatch_request;
+use crate::client::parse_body;
 use crate::replica_set::ReplicaSet;
 use crate::request::Request;
 use crate::shard_router::RoutingKey;
@@ -17,7 +20,8 @@ impl Client {
         let mut request = Request::new(Method::GET, "/v1/shards".to_owned())?;
         // The requests of many clients spread over the nearest region.
         request.assistant_hash = fastrand::u32(..) as usize;
-        self.send_member_request(request).await
+        let body: Bytes = dispatch_request(self, &request).await?;
+        parse_body(StatusCode::OK, &body).map_err(Error::Unavailable)
     }
 
     /// Returns the replicas of the shard of `key`, or `None` if the request must be forwarded. No

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, ensure};
 use recallstore_client::api::{MemberReceipt, MembersResponse, RemovalMode, ReplicaUrl};
 use recallstore_client::{Client, Error};
@@ -13,6 +15,7 @@ use super::directory::quote_path;
 use super::member_files::{list_recorded_members, record_addition, record_removal};
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic, print_json, print_line, print_table};
+use crate::shard_selection::{ShardArguments, query_shards};
 
 #[derive(clap::Args)]
 pub struct AddMemberArguments {
@@ -53,9 +56,26 @@ fn parse_mode(text: &str) -> Result<RemovalMode, &'static str> {
     serde_json::from_value(text.into()).map_err(|_| "expected drain, unreachable or force")
 }
 
-pub async fn run_list_members(arguments: ClientArguments) -> Result<()> {
-    let response = arguments.create_client()?.list_members().await?;
-    if arguments.json {
+#[derive(clap::Args)]
+pub struct ListMembersArguments {
+    #[command(flatten)]
+    shards: ShardArguments,
+    #[command(flatten)]
+    client: ClientArguments,
+}
+
+pub async fn run_list_members(arguments: ListMembersArguments) -> Result<()> {
+    let shards = arguments.shards.connect_to_shards(&arguments.client).await?;
+    let mut response = MembersResponse { members: Vec::new(), removed: Vec::new() };
+    for part in query_shards(&shards, Client::list_members).await? {
+        response.members.extend(part.members);
+        response.removed.extend(part.removed);
+    }
+    // The children of a split list the same members until they detach, and the same removals.
+    let mut names = BTreeSet::new();
+    response.members.retain(|member| names.insert(member.name));
+    response.removed.retain(|name| names.insert(*name));
+    if arguments.client.json {
         return print_json(&response);
     }
     let MembersResponse { members, removed } = response;

@@ -11,7 +11,8 @@ mod up;
 pub use directory::{DEFAULT_DIRECTORY, DIRECTORY_VARIABLE, LocalCluster, quote_path};
 pub use init::{ClusterArguments, run_init};
 pub use members::{
-    AddMemberArguments, RemoveMemberArguments, run_add_member, run_list_members, run_remove_member,
+    AddMemberArguments, ListMembersArguments, RemoveMemberArguments, run_add_member,
+    run_list_members, run_remove_member,
 };
 pub use recallstore_server::read_file;
 pub use up::run_up;

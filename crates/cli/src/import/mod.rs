@@ -33,6 +33,7 @@ use crate::connection::ClientArguments;
 use crate::output::{print_diagnostic, print_fields, print_json};
 use crate::partial_write::PartialWrite;
 use crate::transfer::{TransferArguments, count_worker_threads, create_progress_bar};
+use crate::watermarks::wait_for_region;
 
 const VISIBILITY_TIMEOUT: Duration = Duration::from_secs(10);
 const TEMPORARY_FILE_ERROR: &str = "cannot use a temporary file in TMPDIR";
@@ -59,7 +60,8 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
     let ImportArguments { file, skip_invalid, overwrite, transfer } = arguments;
     let (input, total_bytes) =
         open_input(&file).with_context(|| format!("cannot open {}", file.display()))?;
-    let (session, dimension) = transfer.connect_to_cluster().await?;
+    let (session, status) = transfer.connect_to_cluster().await?;
+    let dimension = status.dimension;
     let parse_in_pool = |chunk: Result<reader::Chunk>| async move {
         let chunk = chunk?;
         Ok(spawn_blocking(move || (chunk.bytes.len(), parse_chunk(&chunk, dimension))).await?)
@@ -96,7 +98,11 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
         // Other batches may have been in flight, even if none has finished.
         return result.context(PartialWrite("the import is incomplete".to_owned()));
     }
-    if let Some(assistant) = last_assistant {
+    if !status.shard_id.is_root() {
+        // Every memory is durable, so a replica that is down or cut off does not fail the import.
+        let wait = wait_for_region(&transfer.client, &status.region);
+        let _ = tokio::time::timeout(VISIBILITY_TIMEOUT, wait).await;
+    } else if let Some(assistant) = last_assistant {
         wait_for_preferred_replica(&transfer.client, &session, &assistant).await?;
     }
     let token = session.token().export();

@@ -31,7 +31,7 @@ fn start_filled_pair(batch_size: usize) -> Cluster {
 }
 
 /// Flips a bit of the last occurrence of `pattern` in the log.
-fn flip_bit(replica: &ReplicaProcess, pattern: &str) {
+pub fn flip_bit(replica: &ReplicaProcess, pattern: &str) {
     let files = fs::read_dir(replica.directory.join("data/log")).unwrap();
     let occurrences = files.map(|file| file.unwrap().path()).filter_map(|path| {
         let offset = memchr::memmem::rfind(&fs::read(&path).ok()?, pattern.as_bytes())?;
