@@ -24,7 +24,10 @@ for name in ("URL", "API_KEY", "CA_CERT", "DIR"):
 
 @pytest.fixture(scope="package")
 def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("shared") / "cluster") as cluster:
+    """`RECALLSTORE_TEST_BOUNDARIES`, names separated by commas, repeats the tests with shards."""
+    boundaries = os.getenv("RECALLSTORE_TEST_BOUNDARIES", "").replace(",", " ").split()
+    directory = tmp_path_factory.mktemp("shared") / "cluster"
+    with start_cluster(directory, boundaries=boundaries) as cluster:
         yield cluster
 
 

@@ -34,16 +34,21 @@ class LocalCluster:
 
 
 @contextlib.contextmanager
-def start_cluster(directory, regions=1, replicas_per_region=2, dimension=DIMENSION, scheme="http"):
+def start_cluster(
+    directory, regions=1, replicas_per_region=2, dimension=DIMENSION, scheme="http", boundaries=()
+):
+    """Each of `boundaries` starts a further shard."""
+    replica_count = regions * replicas_per_region * (len(boundaries) + 1)
     options = [
         f"--dir={directory}",
         f"--regions={regions}",
         f"--replicas-per-region={replicas_per_region}",
         f"--dimension={dimension}",
-        f"--base-port={find_free_ports(2 * regions * replicas_per_region)}",
+        f"--base-port={find_free_ports(2 * replica_count)}",
+        *(f"--split-at={boundary}" for boundary in boundaries),
     ]
     subprocess.run([BINARY, "cluster", "init", *options], check=True, stdout=subprocess.DEVNULL)
-    for path in directory.glob("*/replica.toml"):
+    for path in [*directory.glob("*/replica.toml"), *directory.glob("*/replica.shards")]:
         path.write_text(path.read_text().replace("http://", f"{scheme}://"))
     command = [BINARY, "cluster", "up", f"--dir={directory}"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:

@@ -104,7 +104,7 @@ impl Request {
         Self { assistant_hash: routing_key.compute_hash(), routing_key, ..self }
     }
 
-    /// For a search, list or export of several assistants. The arguments are its body's fields.
+    /// For a search, list, count or export of several assistants. The arguments are its body's fields.
     pub fn with_scan_fields(
         self,
         assistants: Option<&AssistantSelection>,

@@ -351,6 +351,12 @@ impl Session {
             assistant_prefix.as_deref(),
             token.as_deref(),
         );
+        let CountRequest { assistants, assistant_prefix, token, .. } = count;
+        let request = request.with_scan_fields(
+            assistants.as_ref(),
+            assistant_prefix.as_deref(),
+            token.as_deref(),
+        );
         self.send_request(request.mark_long_if(true)).await
     }
 

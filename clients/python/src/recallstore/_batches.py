@@ -9,6 +9,7 @@ from recallstore._client import Client
 from recallstore._inputs import BatchOperation, Delete, Put, encode_fields, encode_json
 from recallstore._limits import BATCH_SIZE, MAX_BODY_BYTES
 from recallstore._responses import Receipt
+from recallstore._token import SessionToken, count_surplus_parts
 from recallstore._write_times import WriteTime, last_write_time
 
 Operation = TypeVar("Operation", bound=BatchOperation)
@@ -79,9 +80,9 @@ def write_at_time(
         writer = client.create_session(time.token)
         key = time.generate_key(is_put=any(isinstance(each, Put) for each in batch))
         receipts += writer.write_batch(assistant, batch, idempotency_key=key)
-        for part in writer._session.token.parts:
+        for part in set(writer._session.token.parts).difference(SessionToken(time.token).parts):
             client._session.token.merge_response((), part)
         # Each batch adds a part, and only a request of the session itself merges them.
-        if len(client._session.token.parts) > MAX_TOKEN_PART_COUNT:
+        if count_surplus_parts(client._session.token.parts) >= MAX_TOKEN_PART_COUNT:
             client.get_memory(assistant, batch[0].id)
     return receipts

@@ -26,6 +26,7 @@ from recallstore._responses import ErrorDetail
 from recallstore._routing import hash_assistant, iterate_failover_order
 from recallstore._settings import Settings
 from recallstore._steps import Attempt, NoResponse, Response, Steps, Wait
+from recallstore._token import get_shard_id, select_parts
 from recallstore._unresolved import UnresolvedWrites
 
 INITIAL_SOCKET_TIMEOUT_S = 4.0
@@ -35,6 +36,14 @@ MAX_BACKOFF_S = 1.0
 HEDGE_POLL_INTERVAL_S = 0.05
 
 logger = logging.getLogger("recallstore")
+
+
+class MissingTokenPartsError(Exception):
+    """Ends a `Dispatch` whose request must be sent again with the parts of `shard_ids`."""
+
+    def __init__(self, shard_ids: list[str]) -> None:
+        super().__init__(shard_ids)
+        self.shard_ids = shard_ids
 
 
 class Dispatcher:
@@ -60,7 +69,17 @@ class Dispatcher:
         if request.write:
             yield from self.synchronize_clock(started_at, request.requires_new_time_sample)
             request.write.min_timestamp_ns = self.server_clock.compute_min_timestamp(started_at)
-        return (yield from Dispatch(self, request, started_at + self.timeout_s).run_attempts())
+        required_ids = set(
+            map(get_shard_id, request.token_parts if request.sends_all_parts else ())
+        )
+        while True:
+            request.sent_parts = select_parts(request.token_parts, required_ids)
+            try:
+                return (
+                    yield from Dispatch(self, request, started_at + self.timeout_s).run_attempts()
+                )
+            except MissingTokenPartsError as error:
+                required_ids.update(error.shard_ids)
 
     def synchronize_clock(self, started_at: float, requires_new_sample: bool) -> Steps[None]:
         if not self.server_clock.covers_call(started_at, requires_new_sample):
@@ -180,7 +199,8 @@ class Dispatch:
             message = f"{endpoint.address.url} is overloaded, so the request was not sent"
             self._handle_error(endpoint, now, ErrorDetail("overloaded", message, "refused", True))
             return
-        headers = [self._dispatcher.authorization, *request.headers]
+        token_headers, body = request.encode_token()
+        headers = [self._dispatcher.authorization, *request.headers, *token_headers]
         if request.write:
             headers += request.write.start_attempt(timestamp)
         if is_displaced:
@@ -190,7 +210,7 @@ class Dispatch:
             request.method,
             request.target.encode(),
             headers,
-            request.body,
+            body,
             min(self._socket_timeout_s, self._deadline - now),
             functools.partial(self._dispatcher.record_result, request, endpoint, is_late=True),
         )
@@ -259,12 +279,16 @@ class Dispatch:
             limit.record_answer()
             return outcome
         logger.debug("an attempt on %s failed with %s", endpoint.address.url, outcome.code)
-        if outcome.code == "overloaded":
+        # One overloaded shard must not limit the requests that the endpoint forwards to others.
+        if outcome.code == "overloaded" and not outcome.is_forwarded:
             limit.record_refusal(now)
         if isinstance(result, NoResponse) and result.is_timeout:
             self._socket_timeout_s *= 2
         if write and outcome.outcome == "refused":
             write.in_doubt_count -= 1
+        # The pending attempts stay in doubt, so the next ones of a write keep its key.
+        if any(f".{id}".encode() in self._request.sent_parts for id in outcome.shard_ids):
+            raise MissingTokenPartsError(outcome.shard_ids)
         if write and outcome.timestamp and write.can_change_key() and now < self._deadline:
             self._start_attempt(endpoint, False, now, outcome.timestamp)
         else:

@@ -15,6 +15,7 @@ REQUEST_SPECIFIC_CODES = {
     "repairing",
     "rate_limited",
     "overloaded",
+    "wrong_shard",
 }
 # Each refusal lowers the concurrency limit by one, and this many answers raise it by one.
 ANSWERS_PER_REFUSAL = 20
@@ -82,7 +83,9 @@ class Endpoint:
         if error.code == UNAVAILABLE:
             for health in self.health:
                 health.start_avoidance(now)
-        elif error.retryable and error.code not in REQUEST_SPECIFIC_CODES:
+        elif (
+            error.retryable and not error.is_forwarded and error.code not in REQUEST_SPECIFIC_CODES
+        ):
             self.health[request_class].start_avoidance(now)
         else:
             self.health[request_class].record_answer()

@@ -7,12 +7,22 @@ import msgspec
 
 from recallstore._endpoint import UNAVAILABLE
 from recallstore._health import RequestClass
-from recallstore._responses import ClusterResponse, Envelope, ErrorDetail, WatermarkReport
+from recallstore._responses import Envelope, ErrorDetail, WatermarkReport
 from recallstore._retry import WriteAttempts
 from recallstore._settings import Address
 from recallstore._steps import Headers, NoResponse, Response
+from recallstore._token import (
+    MAX_TOKEN_BYTES,
+    ROOT_SHARD_ID,
+    Parts,
+    are_related,
+    build_token_headers,
+    count_bytes,
+)
 
 Answer = tuple[Envelope, bytes]
+ShardWatermarks = dict[str, dict[str, int]]
+SCAN_PATHS = ("/v1/search", "/v1/list", "/v1/count")
 SIZE_ERROR_CODES = {413: "body_too_large", 431: "invalid_request"}
 
 
@@ -36,8 +46,25 @@ class Request(msgspec.Struct):
     has_delete: bool = False
     is_recorded: bool = False
     """Whether it has been recorded as an unresolved write."""
-    min_watermark: dict[str, int] | None = None
-    """A successful response without one of these entries counts as a refusal."""
+    min_watermarks: ShardWatermarks | None = None
+    """A successful response without one of its shard's entries counts as a refusal."""
+    tokenless_type: type[msgspec.Struct] | None = None
+    """The type of the response, if that has no token."""
+    token_parts: Parts = ()
+    """The session's token at the start of the call, from which `sent_parts` are selected."""
+    sent_parts: Parts = ()
+    sends_all_parts: bool = False
+
+    def encode_token(self) -> tuple[Headers, bytes | None]:
+        """Returns the headers for `sent_parts`, and the body, which can take those of a scan."""
+        if (
+            self.body
+            and self.target.startswith(SCAN_PATHS)
+            and count_bytes(self.sent_parts) > MAX_TOKEN_BYTES
+        ):
+            token = msgspec.json.encode(b",".join(self.sent_parts).decode())
+            return [], self.body.removesuffix(b"}") + b',"token":' + token + b"}"
+        return build_token_headers(self.sent_parts), self.body
 
     def build_repeat(self) -> "Request":
         """Returns the same write, with its key, timestamp and token, for another call."""
@@ -64,19 +91,21 @@ class Request(msgspec.Struct):
         # A refusal has the time too, so a key that may not read the status can write.
         if self is TIME_REQUEST and result.parse_integer_header(b"recall-time") is not None:
             return Envelope(), b""
-        if self is CLUSTER_REQUEST:
+        if self.tokenless_type:
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                msgspec.json.decode(result.body, type=ClusterResponse)
-                return Envelope(), result.body
+                msgspec.json.decode(result.body, type=self.tokenless_type)
+                return Envelope(shard_id=get_answering_shard_id(result)), result.body
         try:
             envelope = msgspec.json.decode(result.body, type=Envelope)
         except (msgspec.DecodeError, UnicodeDecodeError):
             envelope = Envelope()
+        if envelope.error:
+            envelope.error.is_forwarded = bool(result.find_header(b"recall-forwarded"))
         # With another attempt in doubt, a write ends as unknown and keeps its token, so that the
         # next call reports a 410.
         is_in_doubt = self.write is not None and self.write.in_doubt_count > 1
         if envelope.token and result.status in ((200,) if is_in_doubt else (200, 404, 410)):
-            if result.status == 200 and self._is_below_min_watermark(result.body):
+            if result.status == 200 and self._is_below_min_watermarks(result):
                 message = f"{address.url} lacks entries that other members hold"
                 return ErrorDetail("behind_token", message, "refused", True)
             return envelope, result.body
@@ -87,12 +116,22 @@ class Request(msgspec.Struct):
         message = f"invalid response with HTTP status {result.status} from {address.url}"
         return envelope.error or ErrorDetail(UNAVAILABLE, message, "unknown", True)
 
-    def _is_below_min_watermark(self, body: bytes) -> bool:
-        if not self.min_watermark:
+    def _is_below_min_watermarks(self, response: Response) -> bool:
+        if not self.min_watermarks:
             return False
-        held = msgspec.json.decode(body, type=WatermarkReport).watermark or {}
-        return any(held.get(origin, 0) < last for origin, last in self.min_watermark.items())
+        report = msgspec.json.decode(response.body, type=WatermarkReport)
+        watermarks = report.shard_watermarks or {get_answering_shard_id(response): report.watermark}
+        return any(
+            held.get(origin, 0) < last
+            for shard_id, held in watermarks.items()
+            for other_id, required in self.min_watermarks.items()
+            if are_related(shard_id, other_id)
+            for origin, last in required.items()
+        )
+
+
+def get_answering_shard_id(response: Response) -> str:
+    return response.find_header(b"recall-shard").decode("latin-1") or ROOT_SHARD_ID
 
 
 TIME_REQUEST = Request(b"GET", "/v1/status")
-CLUSTER_REQUEST = Request(b"GET", "/v1/cluster", is_long=True)

@@ -38,7 +38,10 @@ class SearchResponse(Struct, frozen=True):
     """The number of memories whose kind of embedding is not comparable with the query."""
     replica: str
     watermark: dict[str, int]
+    """It is empty if several shards answered."""
     unreached_replicas: list[str] = field(default_factory=list)
+    shard_watermarks: dict[str, dict[str, int]] = field(default_factory=dict)
+    """The watermark of each shard, if several answered."""
 
 
 class BaseReceipt(Struct, frozen=True, kw_only=True):
@@ -153,7 +156,8 @@ class AssistantPage(Struct):
 
 
 class WatermarkReport(Struct):
-    watermark: dict[str, int] | None = None
+    watermark: dict[str, int] = field(default_factory=dict)
+    shard_watermarks: dict[str, dict[str, int]] = field(default_factory=dict)
 
 
 class MemberStatus(Struct):
@@ -165,6 +169,28 @@ class ClusterResponse(Struct):
     members: list[MemberStatus]
 
 
+class ShardMember(Struct, frozen=True):
+    name: str
+    region: str
+    url: str
+
+
+class Shard(Struct, frozen=True):
+    id: str
+    start: str
+    end: str | None
+    members: list[ShardMember]
+
+    def overlaps_prefix(self, prefix: str) -> bool:
+        """Python orders strings by code point, which is the order of their UTF-8 bytes."""
+        is_below_end = self.end is None or prefix < self.end
+        return (self.start <= prefix and is_below_end) or self.start.startswith(prefix)
+
+
+class ShardsResponse(Struct):
+    shards: list[Shard]
+
+
 class ErrorDetail(Struct):
     code: str
     message: str
@@ -172,6 +198,10 @@ class ErrorDetail(Struct):
     retryable: bool
     timestamp: str | None = None
     """With `invalid_timestamp`, one that the replica would accept."""
+    shard_ids: list[str] = field(default_factory=list)
+    """With `token_part_required`, the shards whose parts the request must send."""
+    is_forwarded: bool = False
+    """Whether the response has `Recall-Forwarded`, and so concerns another replica."""
 
 
 class Envelope(Struct):
@@ -179,3 +209,5 @@ class Envelope(Struct):
 
     token: str | None = None
     error: ErrorDetail | None = None
+    shard_id: str = ""
+    """The `Recall-Shard` header of a response without a token."""

@@ -37,11 +37,10 @@ from recallstore._inputs import (
 )
 from recallstore._limits import MAX_K
 from recallstore._partial_writes import record_lost_write, record_write
-from recallstore._request import CLUSTER_REQUEST, Answer, Request
+from recallstore._request import Answer, Request, ShardWatermarks
 from recallstore._responses import (
     AssistantPage,
     BatchResponse,
-    ClusterResponse,
     Conflict,
     ConflictPage,
     CountResponse,
@@ -54,20 +53,19 @@ from recallstore._responses import (
     Trace,
 )
 from recallstore._retry import WriteAttempts, generate_key
-from recallstore._steps import Steps, T, Wait
+from recallstore._steps import Steps, T
 from recallstore._targets import build_target, check_name
 from recallstore._token import (
+    Parts,
     SessionToken,
-    build_token_headers,
-    count_sendable_parts,
     find_latest_timestamp,
+    replace_parts,
+    select_parts_to_merge,
 )
 from recallstore._unresolved import UnresolvedWrite
 from recallstore._write_times import WriteTime, last_write_time
 
 PAGE_SIZE = 500
-# A replica caches its answer to `GET /v1/cluster` for this long.
-CLUSTER_CACHE_LIFETIME_S = 0.25
 LONG_BODY_BYTES = 64 << 10
 MEMORY_PATH = "/memories/{id}"
 
@@ -85,7 +83,7 @@ class Session:
     durability: Durability
     reads_for_update: bool = False
     """Whether a read waits for all that the session was returned, as an update does."""
-    min_watermark: dict[str, int] | None = None
+    min_watermarks: ShardWatermarks | None = None
     """Further entries that a read waits for."""
     requires_new_time_sample: bool = False
     """Whether every write first fetches the replicas' time."""
@@ -342,25 +340,6 @@ class Session:
         yield from self.dispatcher.synchronize_clock(self.dispatcher.clock(), True)
         return generate_key(self._draw_timestamp(find_latest_timestamp(self.token.parts)))
 
-    def fetch_cluster_watermark(self) -> Steps[tuple[dict[str, int], list[str]]]:
-        """Returns all that the members held at this call, and those that did not report theirs."""
-        clock = self.dispatcher.clock
-        # The first answer may have been collected before this call.
-        yield from self.dispatcher.dispatch_request(CLUSTER_REQUEST, clock())
-        expires_at = clock() + CLUSTER_CACHE_LIFETIME_S
-        while (remaining_s := expires_at - clock()) > 0:
-            yield Wait((), remaining_s)
-        _, body = yield from self.dispatcher.dispatch_request(CLUSTER_REQUEST, clock())
-        watermark: dict[str, int] = {}
-        unreached = []
-        for member in msgspec.json.decode(body, type=ClusterResponse).members:
-            if member.report is None or member.report.watermark is None:
-                unreached.append(member.name)
-                continue
-            for origin, sequence in member.report.watermark.items():
-                watermark[origin] = max(sequence, watermark.get(origin, 0))
-        return watermark, unreached
-
     def _draw_timestamp(
         self, token_timestamp_ns: int, required_timestamp: str | None = None
     ) -> int:
@@ -466,35 +445,36 @@ class Session:
             started_at = self.dispatcher.clock()
         if self.reads_for_update and not request.write:
             request.headers.append((b"Recall-Read-For-Update", b"true"))
-            if self.min_watermark:
-                request.min_watermark = self.min_watermark
+            if self.min_watermarks:
+                request.min_watermarks = self.min_watermarks
                 request.target += ("&" if "?" in request.target else "?") + "full_watermark=true"
         parts = self.token.parts
         # Only a replica can merge parts, and every API key may make this request.
-        while (count := count_sendable_parts(parts)) < len(parts):
-            merge = Request(b"GET", "/v1/assistants?limit=1", request.assistant, is_long=True)
-            envelope, _ = yield from self._send_with_token(merge, parts[:count], started_at)
+        while merged_parts := select_parts_to_merge(parts):
+            target = build_target("/v1/assistants", {}, prefix=request.assistant, limit="1")
+            merge = Request(b"GET", target, request.assistant, is_long=True, sends_all_parts=True)
+            envelope, _ = yield from self._send_with_token(merge, merged_parts, started_at)
             assert envelope.token is not None
-            parts = (envelope.token.encode(), *parts[count:])
+            previous_count = len(parts)
+            parts = replace_parts(parts, merged_parts, envelope.token.encode())
+            if len(parts) >= previous_count:
+                break  # A replica returns the invalid parts of other shards unmerged.
         envelope, body = yield from self._send_with_token(request, parts, started_at)
         return None if envelope.error else msgspec.json.decode(body, type=response_type)
 
-    def _send_with_token(
-        self, request: Request, sent_parts: tuple[bytes, ...], started_at: float
-    ) -> Steps[Answer]:
-        if sent_parts:
-            request.headers += build_token_headers(sent_parts)
+    def _send_with_token(self, request: Request, parts: Parts, started_at: float) -> Steps[Answer]:
+        request.token_parts = parts
         if request.write:
-            request.write.token_timestamp_ns = find_latest_timestamp(sent_parts)
+            request.write.token_timestamp_ns = find_latest_timestamp(parts)
         try:
             envelope, body = yield from self.dispatcher.dispatch_request(request, started_at)
         except RefusedError as error:
             # The caller is told once, as after a new token key, and a new session begins.
             if error.code == "invalid_token":
-                self.token.discard_parts(sent_parts)
+                self.token.discard_parts(request.sent_parts)
             raise
         assert envelope.token is not None
-        self.token.merge_response(sent_parts, envelope.token.encode())
+        self.token.merge_response(request.sent_parts, envelope.token.encode())
         if envelope.error and envelope.error.code == "session_write_lost":
             loss = SessionWriteLostError(envelope.error.message, envelope.error.code)
             record_lost_write(loss)

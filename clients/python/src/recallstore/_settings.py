@@ -6,7 +6,7 @@ import tomllib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from recallstore._authority import AuthorityFile
@@ -65,18 +65,24 @@ def load_settings(
 
 
 def read_members(directory: Path) -> tuple[dict[str, list[str]], Path]:
-    """Returns the URLs of each region and the path of the CA certificate."""
-    path = min(directory.glob("*/replica.toml"), default=None)
-    if path is None:
+    """Returns the URLs of each region, of all shards, and the path of the CA certificate."""
+    paths = sorted(directory.glob("*/replica.toml"))
+    if not paths:
         raise FileNotFoundError(
             f"there is no cluster in {directory.absolute()}; "
             "run `recallstore cluster up`, or pass directory or urls"
         )
-    config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    # A file lists only the members of its own shard.
+    configs_by_shard: dict[str | None, dict[str, Any]] = {}
+    for path in paths:
+        config = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        configs_by_shard.setdefault(config.get("shard", {}).get("id"), config)
+    configs = list(configs_by_shard.values())
+    regions = {each["url"]: each["region"] for config in configs for each in config["members"]}
     urls: dict[str, list[str]] = {}
-    for member in config["members"]:
-        urls.setdefault(member["region"], []).append(member["url"])
-    return urls, path.parent / config["ca_certificate_file"]
+    for url, region in regions.items():
+        urls.setdefault(region, []).append(url)
+    return urls, paths[0].parent / configs[0]["ca_certificate_file"]
 
 
 def group_urls(urls: Urls, region: str | None) -> list[list[str]]:

@@ -19,11 +19,13 @@ class Response(Struct, frozen=True):
     headers: Headers
     body: bytes
 
+    def find_header(self, lowercase_name: bytes) -> bytes:
+        """Returns an empty value for an absent header."""
+        return next((value for name, value in self.headers if name.lower() == lowercase_name), b"")
+
     def parse_integer_header(self, lowercase_name: bytes) -> int | None:
-        for name, value in self.headers:
-            if name.lower() == lowercase_name and value.isdigit():
-                return int(value)
-        return None
+        value = self.find_header(lowercase_name)
+        return int(value) if value.isdigit() else None
 
 
 class NoResponse(Struct, frozen=True):

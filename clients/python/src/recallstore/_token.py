@@ -3,7 +3,10 @@
 import base64
 import binascii
 import bisect
+import collections
 import itertools
+import re
+from collections.abc import Collection, Iterable
 
 from recallstore._inputs import encode_header
 from recallstore._locks import ProcessLocalLock
@@ -13,46 +16,115 @@ from recallstore._steps import Headers
 MAX_LINE_BYTES = 2000
 # Half of the limit for all headers of a request.
 MAX_TOKEN_BYTES = 16 << 10
+# A request sends this much of the parts that it is not known to need.
+MAX_RECENT_PARTS_BYTES = 6000
+ROOT_SHARD_ID = "s"
+SHARD_SUFFIX = re.compile(rb"\.(s[01]{0,32})\Z")
+
+Parts = tuple[bytes, ...]
 
 
 class SessionToken:
-    """A list of tokens, which a replica merges.
+    """A list of parts, the most recently changed one last. Each part belongs to one shard.
 
-    Concurrent requests return tokens of which none includes the others. A response replaces the
-    parts that its request sent, so the remaining parts come from requests that were all in flight
-    at one instant. Their number is therefore at most the client's `max_concurrency`.
+    Concurrent requests return parts of which none includes the others, and which a replica merges.
+    A response replaces the parts that its request sent, so the remaining parts of a shard come from
+    requests that were all in flight at one instant. They are at most `max_concurrency`.
     """
 
     def __init__(self, text: str = "") -> None:
-        parts = text.strip().split(",")
-        self.parts = tuple(encode_header("token", part) for part in parts if part)
+        parts = (encode_header("token", part.strip()) for part in text.split(",") if part.strip())
+        self.parts: Parts = tuple(dict.fromkeys(parts))
+        if placeholder := next(filter(is_placeholder, self.parts), None):
+            raise ValueError(
+                f"token has the placeholder {placeholder.decode()!r} instead of that shard's part; "
+                "use the text of client.token"
+            )
         self.drawn_timestamp_ns = 0
         """That of the session's latest key, which no token has if the write is unacknowledged."""
         self._lock = ProcessLocalLock()
 
-    def merge_response(self, sent_parts: tuple[bytes, ...], received: bytes) -> None:
-        replaced = {*sent_parts, received}
+    def merge_response(self, sent_parts: Parts, received: bytes) -> None:
         with self._lock:
-            self.parts = (*[part for part in self.parts if part not in replaced], received)
+            self.parts = replace_parts(self.parts, sent_parts, received)
 
-    def discard_parts(self, refused_parts: tuple[bytes, ...]) -> None:
+    def discard_parts(self, refused_parts: Parts) -> None:
         with self._lock:
             self.parts = tuple(part for part in self.parts if part not in refused_parts)
 
 
-def count_sendable_parts(parts: tuple[bytes, ...]) -> int:
-    """Returns how many of the first `parts` fit in one request. A merge needs at least two."""
-    sizes = list(itertools.accumulate(len(part) + 1 for part in parts))
-    return max(2, bisect.bisect_right(sizes, MAX_TOKEN_BYTES))
+def replace_parts(parts: Parts, sent_parts: Parts, received: bytes) -> Parts:
+    """Applies a response's token to `parts`.
+
+    A part that came back unchanged is not added, since another response may have replaced it.
+    """
+    sent, received_parts = set(sent_parts), received.split(b",")
+    added = [part for part in received_parts if part not in sent and not is_placeholder(part)]
+    removed = sent.difference(received_parts).union(added)
+    return (*[part for part in parts if part not in removed], *added)
 
 
-def build_token_headers(parts: tuple[bytes, ...]) -> Headers:
-    parts_per_line = max(1, MAX_LINE_BYTES // (max(map(len, parts)) + 1))
+def is_placeholder(part: bytes) -> bool:
+    """The placeholder `.ID` stands for the parts of a shard that a request does not send."""
+    return SHARD_SUFFIX.match(part) is not None
+
+
+def get_shard_id(part: bytes) -> str:
+    suffix = SHARD_SUFFIX.search(part)
+    return suffix[1].decode() if suffix else ROOT_SHARD_ID
+
+
+def are_related(first_id: str, second_id: str) -> bool:
+    """Whether two shards are the same one, or one was split from the other."""
+    return first_id.startswith(second_id) or second_id.startswith(first_id)
+
+
+def count_bytes(parts: Iterable[bytes]) -> int:
+    return sum(len(part) + 1 for part in parts)
+
+
+def select_parts(parts: Parts, required_ids: Collection[str]) -> Parts:
+    """Returns the parts of `required_ids`, the latest, the most recent others, and placeholders."""
+    if count_bytes(parts) <= MAX_RECENT_PARTS_BYTES:
+        return parts
+    groups = collections.defaultdict(list)
+    for part in reversed(parts):
+        groups[get_shard_id(part)].append(part)
+    # The latest part advances the clock of any shard.
+    first_ids = {*required_ids, get_shard_id(max(parts, key=decode_timestamp))}
+    selected, byte_count = [], 0
+    for shard_id in sorted(groups, key=lambda shard_id: shard_id not in first_ids):
+        byte_count += count_bytes(groups[shard_id])
+        if shard_id in first_ids or byte_count <= MAX_RECENT_PARTS_BYTES:
+            selected += groups[shard_id]
+        else:
+            selected.append(f".{shard_id}".encode())
+    return tuple(selected)
+
+
+def select_parts_to_merge(parts: Parts) -> Parts:
+    """Returns one request's worth of the parts that share their shard, if those exceed that."""
+    if count_bytes(parts) <= MAX_TOKEN_BYTES:
+        return ()
+    counts = collections.Counter(map(get_shard_id, parts))
+    shared = sorted((part for part in parts if counts[get_shard_id(part)] > 1), key=get_shard_id)
+    sizes = list(itertools.accumulate(len(part) + 1 for part in shared))
+    count = max(2, bisect.bisect_right(sizes, MAX_TOKEN_BYTES))
+    return tuple(shared[:count]) if count < len(shared) else ()
+
+
+def count_surplus_parts(parts: Parts) -> int:
+    """Returns by how many parts a replica's merge would shorten the token."""
+    return len(parts) - len(set(map(get_shard_id, parts)))
+
+
+def build_token_headers(parts: Parts) -> Headers:
+    parts_per_line = max(1, MAX_LINE_BYTES // (max(map(len, parts), default=0) + 1))
     starts = range(0, len(parts), parts_per_line)
     return [(b"Recall-Token", b",".join(parts[start : start + parts_per_line])) for start in starts]
 
 
-def find_latest_timestamp(parts: tuple[bytes, ...]) -> int:
+def find_latest_timestamp(parts: Parts) -> int:
     return max(map(decode_timestamp, parts), default=0)
 
 

@@ -17,9 +17,9 @@ class BulkDelete:
     unreached_replicas: list[str] = field(default_factory=list)
     reader: Client | None = None
 
-    def open_reader(self, client: Client) -> Client:
+    def open_reader(self, client: Client, prefix: str) -> Client:
         if self.reader is None:
-            self.reader, self.unreached_replicas = create_cluster_reader(client)
+            self.reader, self.unreached_replicas = create_cluster_reader(client, prefix)
         return self.reader
 
 

@@ -192,7 +192,11 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
     ) -> builtins.list[builtins.list[Record]]:
         """Returns the matches, the latest update first, inside the outer list that mem0 expects."""
         bulk_delete = None if self._get_entity_owner() else current_bulk_delete.get()
-        reader = bulk_delete.open_reader(self._client) if bulk_delete else self._client
+        reader = (
+            bulk_delete.open_reader(self._client, self._get_name_prefix())
+            if bulk_delete
+            else self._client
+        )
         filter = translate_filter(filters or {})
         memories = []
         for layout in self._open_layouts():
@@ -249,7 +253,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         scope = {"user_id": normalize_user_id(user_id)}
         layouts = self._open_layouts_for_erasure()
         erasures = [layout.erase_partition(scope) for layout in layouts]
-        reader, unreached_replicas = create_cluster_reader(self._client)
+        reader, unreached_replicas = create_cluster_reader(self._client, self._get_name_prefix())
         reference_count = sum(
             layout.delete_references(erasure, reader)
             for layout, erasure in zip(layouts, erasures, strict=True)
@@ -272,14 +276,14 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         # mem0 resets the entities only if this process has used them.
         layouts = self._open_layouts_for_erasure()[::-1]
         # An unreached member's memories would stay, but lose their references.
-        reader = wait_for_all_members(self._client)
+        reader = wait_for_all_members(self._client, self._get_name_prefix())
         # The memories go first, so that an interruption leaves none without its locator.
         for layout in layouts:
             layout.erase_memories(reader)
-        reader = wait_for_all_members(self._client)
+        reader = wait_for_all_members(self._client, self._get_name_prefix())
         erasures = [each for layout in layouts for each in layout.erase_collection(reader)]
         # A memory that was added meanwhile may have lost its references.
-        reader = wait_for_all_members(self._client)
+        reader = wait_for_all_members(self._client, self._get_name_prefix())
         erasures += [each for layout in layouts for each in layout.erase_memories(reader)]
         # The references of such a memory may also be later than the erase of their assistants.
         late_erasures = [
@@ -289,7 +293,7 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
             if layout.has_partition(erasure.partition)
         ]
         if late_erasures:
-            reader = wait_for_all_members(self._client)
+            reader = wait_for_all_members(self._client, self._get_name_prefix())
         for layout, erasure in late_erasures:
             layout.delete_references(erasure, reader)
 
@@ -330,6 +334,10 @@ class RecallMem0Store(VectorStoreBase):  # type: ignore[misc]
         parent = self._parent_collection_name
         is_owner = parent is not None and self.collection_name == parent + ENTITY_COLLECTION_SUFFIX
         return parent if is_owner else None
+
+    def _get_name_prefix(self) -> str:
+        """Returns what the assistants of all layouts start with, those of release 0.1.0 too."""
+        return build_prefix(self._get_entity_owner() or self.collection_name).removesuffix("/")
 
     def _open_layouts(self) -> builtins.list[Layout]:
         """Returns the layouts that hold this store's records. The first takes new ones."""
