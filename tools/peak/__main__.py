@@ -1,13 +1,22 @@
-"""Runs one role of the twelve-machine benchmark, or the steady-state benchmark."""
+"""Runs the main job on many machines or on this one, or runs the steady-state benchmark."""
 
 import argparse
+import secrets
 import signal
+import tempfile
+import threading
 from pathlib import Path
 
-from tools.peak import roles
+from tools.peak import plan as plans
+from tools.peak.node import Node
+from tools.peak.plan import PLAN_FILE_NAME, REGION_COUNT, Fault, Plan
+from tools.peak.revocation import measure_revocation
+from tools.peak.steady_state import run_steady_state
 from tools.peak.summary import Run
+from tools.peak.tables import Tables
 
 BUILD_DIRECTORY = Path("target/release")
+LOOPBACK = "127.0.0.1"
 
 
 def parse_window(text: str) -> range:
@@ -15,74 +24,179 @@ def parse_window(text: str) -> range:
     return range(int(start), int(end))
 
 
+def create_stop_event() -> threading.Event:
+    """Returns an event that SIGINT and SIGTERM set, so that a run can save its results."""
+    event = threading.Event()
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: event.set())
+    return event
+
+
+def list_generator_options(arguments: argparse.Namespace) -> list[str]:
+    return [
+        f"--threads={arguments.threads}",
+        f"--load-batch-size={arguments.load_batch_size}",
+        f"--verify-assistants-one-in={arguments.verify_assistants_one_in}",
+        f"--verify-one-in={arguments.verify_one_in}",
+        f"--verify-max-writes={arguments.verify_max_writes}",
+        *arguments.generator_options,
+    ]
+
+
+def create_plan(arguments: argparse.Namespace) -> None:
+    shard_count, faults = arguments.shards, arguments.faults
+    if any(fault.kind == "partition" for fault in faults):
+        raise SystemExit("no node injects a partition; cut the network, and pass it to `summary`")
+    options = [
+        f"--regions={REGION_COUNT}",
+        f"--replicas-per-region={arguments.replicas_per_region}",
+    ]
+    options.append(f"--base-port={arguments.base_port}")
+    options += [f"--hosts={','.join(arguments.hosts)}"] if arguments.hosts else []
+    # Release 0.4.0 has no such option.
+    options += [f"--shards={shard_count}"] if shard_count > 1 else []
+    limit_mb = arguments.memory_limit_mb
+    if limit_mb is None:
+        limit_mb = plans.compute_memory_limit_mb(arguments.memories, shard_count)
+    plan = Plan(
+        run_name=secrets.token_hex(4),
+        members=plans.create_cluster(arguments.binary, arguments.cluster, *options),
+        generator_hosts=arguments.generator_hosts,
+        memory_count=arguments.memories,
+        steps=arguments.steps,
+        memory_limit_mb=limit_mb,
+        tuning=plans.compute_tuning(arguments.memories, arguments.tuning),
+        faults=faults,
+        generator_options=list_generator_options(arguments),
+    )
+    plan.check_faults(faults)
+    plan.list_steps()
+    plan.save(arguments.cluster / PLAN_FILE_NAME)
+
+
+def run_node(arguments: argparse.Namespace) -> None:
+    paths = arguments.cluster, arguments.results, arguments.binary, arguments.generator
+    node = Node(*paths, arguments.data_directory, arguments.keep_data, create_stop_event())
+    node.run_host(arguments.host)
+
+
+def run_locally(arguments: argparse.Namespace) -> None:
+    with tempfile.TemporaryDirectory(prefix="recallstore-", dir=arguments.data_directory) as path:
+        arguments.data_directory, arguments.cluster = Path(path), Path(path) / "cluster"
+        arguments.generator_hosts = [LOOPBACK] * arguments.generators
+        create_plan(arguments)
+        print(f"The cluster's directory is {arguments.cluster}.", flush=True)
+        run_node(arguments)
+
+
 def print_summary(arguments: argparse.Namespace) -> None:
     run = Run(arguments.results)
+    plan_file = next(arguments.results.rglob(PLAN_FILE_NAME), None)
+    start, end = min(arguments.warmup_seconds, run.duration_seconds // 2), run.duration_seconds
+    windows = arguments.windows or [range(start, end), range((start + end) // 2, end)]
+    if plan_file:
+        plan = Plan.load(plan_file)
+        plan.check_faults(arguments.faults)
+        if len(run.generators) < len(plan.generator_hosts):
+            raise SystemExit(f"{arguments.results} lacks the report of at least one generator")
+        # The first half of each step warms the caches and lets compaction start.
+        windows = arguments.windows or [each[len(each) // 2 :] for _, each in plan.list_steps()]
+        tables = Tables(run, plan)
+        tables.print_machines()
+        tables.print_traffic(windows)
+        tables.print_phases(plan.faults + arguments.faults)
+        tables.print_incidents()
     if arguments.timeline:
         run.print_timeline(arguments.timeline)
-    start, end = min(arguments.warmup_seconds, run.duration_seconds // 2), run.duration_seconds
-    for window in arguments.windows or [range(start, end), range((start + end) // 2, end)]:
+    for window in windows:
         run.print_window(window, arguments.by_replica)
     run.print_verification()
 
 
-def add_replica_options(parser: argparse.ArgumentParser) -> None:
+def add_workload_options(parser: argparse.ArgumentParser, memory_limit_mb: int | None) -> None:
     add_option = parser.add_argument
-    add_option("--binary", type=Path, default=BUILD_DIRECTORY / "recallstore", help="the server")
-    add_option("--data-directory", type=Path, default=Path("/var/tmp"), help="selects the disk")
-    add_option("--memory-limit-mb", type=int, default=1317, help="page cache included; 0 for none")
-    add_option("--tuning", nargs="+", default=[], metavar="KEY=NUMBER", help="for replica.toml")
-
-
-def add_generator_options(parser: argparse.ArgumentParser) -> None:
-    add_option = parser.add_argument
-    add_option("--generator", type=Path, default=BUILD_DIRECTORY / "recallstore-bench")
     add_option("--memories", type=int, default=4_000_000, help="of all generators together")
     add_option("--steps", default="20000x20,50000x20,85000x620", help="RATExSECONDS,... in total")
-    add_option("--threads", type=int, default=4, help="of this generator")
-    add_option("--verify-one-in", type=int, default=100, help="answers")
+    add_option("--threads", type=int, default=4, help="of each generator")
+    add_option("--load-batch-size", type=int, default=4, help="memories in one request")
+    add_option("--verify-assistants-one-in", type=int, default=10, help="assistants")
+    add_option("--verify-one-in", type=int, default=10, help="answers of those assistants")
+    add_option("--verify-max-writes", type=int, default=200_000, help="of one assistant")
+    add_option(
+        "--memory-limit-mb",
+        type=int,
+        default=memory_limit_mb,
+        help="page cache included; 0 for none; None means 96 MiB and 320 bytes for each memory",
+    )
+    add_option("--tuning", nargs="+", default=[], metavar="KEY=NUMBER", help="for replica.toml")
+    add_option("--base-port", type=int, default=7600, help="each replica takes two ports")
     add_option("generator_options", nargs="*", help="after --, for `recallstore-bench generate`")
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m tools.peak", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    init, replica, generator, steady_state, summary = (
+    init, node, local, revocation, steady_state, summary = (
         commands.add_parser(name, help=text, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
         for name, text in [
-            ("init", "create the configuration of twelve replicas"),
-            ("replica", "run and sample one of them"),
-            ("generator", "load and send one generator's share"),
+            ("init", "create the configuration and the plan of a run on many machines"),
+            ("node", "run and sample what the plan assigns to one machine"),
+            ("local", "create a plan, and run all of it on this machine"),
+            ("revocation", "time the revocation of a key in a running cluster"),
             ("steady-state", "run and sample one replica, with its peer and its generator"),
             ("summary", "print the figures of a finished run"),
         ]
     )
-    for command in (init, replica, generator):
+    for command in (init, node, revocation):
         command.add_argument("--cluster", type=Path, required=True, help="the configuration")
-    for command in (replica, generator, steady_state, summary):
+    for command in (node, local, steady_state, summary):
         command.add_argument("--results", type=Path, required=True, help="a directory for one run")
+    for command in (init, node, local, steady_state):
+        command.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "recallstore")
+    for command in (node, local, steady_state):
+        command.add_argument(
+            "--generator", type=Path, default=BUILD_DIRECTORY / "recallstore-bench"
+        )
+        command.add_argument(
+            "--data-directory", type=Path, default=Path("/var/tmp"), help="the disk"
+        )
+    for command in (init, local):
+        command.add_argument("--shards", type=int, default=1, help="number of shards")
+        command.add_argument("--replicas-per-region", type=int, default=2, help="of each shard")
+    for command in (init, local, summary):
+        command.add_argument(
+            "--fault",
+            dest="faults",
+            type=Fault.parse,
+            action="append",
+            default=[],
+            metavar="KIND:TARGET@START+SECONDS",
+            help=f"may be repeated; KIND is one of {', '.join(plans.FAULT_KINDS)}",
+        )
 
-    init.set_defaults(run=roles.run_init_role)
-    init.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "recallstore")
-    init.add_argument("--hosts", required=True, help="HOST,... of the twelve replicas")
+    init.set_defaults(run=create_plan)
+    init.add_argument("--hosts", nargs="+", required=True, help="of each replica, by region")
+    init.add_argument("--generator-hosts", nargs="+", required=True, help="likewise")
+    add_workload_options(init, None)
 
-    replica.set_defaults(run=roles.run_replica_role)
-    replica.add_argument("--index", type=int, required=True, help="from 0 to 11")
-    replica.add_argument("--keep-data", action="store_true", help="restart with the earlier data")
-    add_replica_options(replica)
+    node.set_defaults(run=run_node)
+    node.add_argument("--host", required=True, help="this machine's name in the plan")
+    node.add_argument("--keep-data", action="store_true", help="restart with the earlier data")
 
-    generator.set_defaults(run=roles.run_generator_role)
-    generator.add_argument("--index", type=int, required=True, help="the first third are in r1")
-    generator.add_argument("--count", type=int, default=9, help="number of generators")
-    add_generator_options(generator)
+    local.set_defaults(run=run_locally, hosts=[], host=LOOPBACK, keep_data=False)
+    local.add_argument("--generators", type=int, default=REGION_COUNT, help="number of processes")
+    add_workload_options(local, 0)
 
-    steady_state.set_defaults(run=roles.run_steady_state)
+    revocation.set_defaults(run=lambda arguments: measure_revocation(arguments.cluster))
+
+    steady_state.set_defaults(
+        run=lambda each: run_steady_state(each, list_generator_options(each), create_stop_event())
+    )
     steady_state.add_argument("--peer-directory", type=Path, default=Path("/dev/shm"), help="tmpfs")
-    steady_state.add_argument("--base-port", type=int, default=7600, help="the first of four")
-    add_replica_options(steady_state)
-    add_generator_options(steady_state)
+    add_workload_options(steady_state, 1317)
 
     summary.set_defaults(run=print_summary)
-    summary.add_argument("--warmup-seconds", type=int, default=60, help="omitted by default")
+    summary.add_argument("--warmup-seconds", type=int, default=60, help="omitted in a steady state")
     summary.add_argument("--windows", nargs="+", type=parse_window, metavar="START-END")
     summary.add_argument("--timeline", type=int, metavar="SECONDS", help="step, of at least 10")
     summary.add_argument("--by-replica", action="store_true", help="also list each replica")
@@ -91,8 +205,6 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
-    # An exception lets the roles stop their processes and remove their files.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
     if "results" in arguments:
         arguments.results.mkdir(parents=True, exist_ok=True)
     arguments.run(arguments)

@@ -19,6 +19,10 @@ class Results:
     def success_count(self) -> int:
         return self.latency_counts.total() - self.failure_counts.total()
 
+    def count_slow(self) -> int:
+        """Counts the operations that failed or took more than a second."""
+        return sum(count for latency, count in self.latency_counts.items() if latency > 1e6)
+
     def find_quantile_ms(self, quantile: float) -> float:
         latencies = sorted(self.latency_counts)
         counts = itertools.accumulate(self.latency_counts[latency] for latency in latencies)
@@ -49,7 +53,6 @@ def sum_results(seconds: Iterable[Results]) -> Results:
 
 def format_caller_figures(seconds: list[Results]) -> str:
     total = sum_results(seconds)
-    slow_count = sum(count for latency, count in total.latency_counts.items() if latency > 1e6)
     p99_by_second = (
         results.find_quantile_ms(0.99) for results in seconds if results.latency_counts
     )
@@ -57,5 +60,5 @@ def format_caller_figures(seconds: list[Results]) -> str:
         f"count={total.latency_counts.total()} p50={total.find_quantile_ms(0.5):.1f}"
         f" p99={total.find_quantile_ms(0.99):.1f} p99.9={total.find_quantile_ms(0.999):.1f}"
         f" worst_second_p99={max(p99_by_second, default=math.nan):.1f}"
-        f" failed_or_over_1s={slow_count} failed={dict(total.failure_counts)}"
+        f" failed_or_over_1s={total.count_slow()} failed={dict(total.failure_counts)}"
     )

@@ -5,52 +5,78 @@ import contextlib
 import json
 import os
 import re
-import ssl
-import sys
 import time
-import urllib.request
 from collections.abc import Callable
 from pathlib import Path
+
+from tools.peak.connection import ReplicaConnection
 
 SAMPLE_INTERVAL_SECONDS = 5
 SECTOR_BYTES = 512
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
+# The columns of the first line of /proc/stat.
+MACHINE_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+PROGRESS_METRICS = ("ready", "applied_entries", "replication_lag_entries", "index_backlog_ratio")
 
 Sample = dict[str, float]
 
 
 class Sampler:
-    def __init__(self, process_id: int, url: str, ca_file: Path, data_directory: Path) -> None:
-        self._process = Path("/proc") / str(process_id)
-        self._url = url
-        self._data_directory = data_directory
-        self._opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}),
-            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=ca_file)),
-        )
+    """Writes lines of JSON at whole seconds, so that all replicas' times agree.
 
-    def record_samples(self, output_file: Path, is_running: Callable[[], bool]) -> None:
-        """Appends a line of JSON at each multiple of the interval, so all replicas' times agree."""
-        with output_file.open("a") as output:
+    `NAME.progress` gets a short one every second, also while the replica does not answer.
+    `NAME.samples` gets all counters at each multiple of `SAMPLE_INTERVAL_SECONDS`.
+    """
+
+    def __init__(
+        self, get_process_id: Callable[[], int], url: str, ca_file: Path, data_directory: Path
+    ) -> None:
+        self._get_process_id = get_process_id
+        self._connection = ReplicaConnection(url, ca_file, timeout_seconds=2)
+        self._data_directory = data_directory
+
+    def record_samples(self, sample_file: Path, is_running: Callable[[], bool]) -> None:
+        progress_file = sample_file.with_suffix(".progress")
+        with sample_file.open("a") as samples, progress_file.open("a") as progress_output:
+            next_sample_time = 0.0
             while is_running():
-                time.sleep(SAMPLE_INTERVAL_SECONDS - time.time() % SAMPLE_INTERVAL_SECONDS)
-                try:
-                    sample = self._fetch_metrics() | self._read_process() | self._read_disk()
-                except OSError as error:
-                    print(f"no sample at {time.time():.0f}: {error}", file=sys.stderr)
-                else:
-                    print(json.dumps(sample), file=output, flush=True)
+                metrics: Sample = {}
+                with contextlib.suppress(OSError):  # The progress then has `is_answering` 0.
+                    metrics = self._fetch_metrics()
+                progress = self._read_progress(metrics)
+                print(json.dumps(progress), file=progress_output, flush=True)
+                if metrics and (now := progress["time"]) >= next_sample_time:
+                    next_sample_time = now - now % SAMPLE_INTERVAL_SECONDS + SAMPLE_INTERVAL_SECONDS
+                    with contextlib.suppress(OSError):  # The process may have ended.
+                        sample = metrics | self._read_process() | self._read_disk()
+                        print(json.dumps(sample), file=samples, flush=True)
+                time.sleep(1 - time.time() % 1)
+
+    @property
+    def _process(self) -> Path:
+        return Path("/proc") / str(self._get_process_id())
 
     def _fetch_metrics(self) -> Sample:
-        with self._opener.open(f"{self._url}/metrics", timeout=4) as response:
-            pairs = re.findall(r"^recallstore_(.+) (\S+)$", response.read().decode(), re.MULTILINE)
-        return {name: float(value) for name, value in pairs if float(value)}
+        _, body = self._connection.send_request("GET", "/metrics")
+        pairs = re.findall(r"^recallstore_(.+) (\S+)$", body.decode(), re.MULTILINE)
+        # The zero of a link that is down is the only one that matters.
+        return {name: float(value) for name, value in pairs if float(value) or "reachable" in name}
+
+    def _read_progress(self, metrics: Sample) -> Sample:
+        progress = {"time": time.time(), "is_answering": float(bool(metrics))}
+        progress |= {name: metrics.get(name, 0) for name in PROGRESS_METRICS}
+        progress["is_rebuilding"] = float(metrics.get("rebuild_progress_ratio", 0) < 1)
+        links = [value for name, value in metrics.items() if name.startswith("peer_reachable")]
+        progress["unreachable_peer_count"] = links.count(0)
+        with contextlib.suppress(OSError):
+            progress["cpu_seconds"] = read_cpu_seconds(self._process)
+        return progress | read_machine_seconds()
 
     def _read_process(self) -> Sample:
         sample: Sample = collections.defaultdict(float)
         sample["time"] = time.time()
         sample["cpu_seconds"] = read_cpu_seconds(self._process)
-        sample["steal_seconds"] = int(Path("/proc/stat").read_text().split()[8]) / TICKS_PER_SECOND
+        sample["steal_seconds"] = read_machine_seconds()["steal"]
         for kib in re.findall(r"RssAnon:\s+(\d+)", (self._process / "status").read_text()):
             sample["anonymous_bytes"] = int(kib) << 10
         for thread in (self._process / "task").iterdir():
@@ -62,7 +88,8 @@ class Sampler:
     def _read_disk(self) -> Sample:
         device = self._data_directory.stat().st_dev
         stat_file = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
-        fields = [int(field) for field in stat_file.read_text().split()]
+        # A tmpfs has no device.
+        fields = list(map(int, stat_file.read_text().split())) if os.major(device) else [0] * 7
         sample: Sample = collections.defaultdict(float)
         sample["disk_reads"] = fields[0]
         sample["disk_read_bytes"] = fields[2] * SECTOR_BYTES
@@ -79,3 +106,11 @@ def read_cpu_seconds(directory: Path) -> float:
     """Returns the user and system time of the process or thread at `directory` in /proc."""
     fields = (directory / "stat").read_text().rpartition(")")[2].split()
     return (int(fields[11]) + int(fields[12])) / TICKS_PER_SECOND
+
+
+def read_machine_seconds() -> Sample:
+    """Returns the time that all cores have spent in each of `MACHINE_STATES`."""
+    with Path("/proc/stat").open() as file:
+        ticks = file.readline().split()[1:]
+    pairs = zip(MACHINE_STATES, ticks, strict=False)
+    return {state: int(count) / TICKS_PER_SECOND for state, count in pairs}

@@ -5,8 +5,11 @@ import json
 from pathlib import Path
 from typing import Any
 
-from tools.peak.caller_figures import format_caller_figures, merge_timelines, sum_results
+from tools.peak import replica_report
+from tools.peak.caller_figures import Results, format_caller_figures, merge_timelines, sum_results
+from tools.peak.generator import TIMELINE_KINDS
 from tools.peak.replica_figures import format_replica_figures, sum_rates
+from tools.peak.replica_report import ReplicaReport
 from tools.peak.sampler import Sample
 
 
@@ -17,59 +20,58 @@ def read_generator_report(path: Path) -> dict[str, Any]:
 
 class Run:
     def __init__(self, directory: Path) -> None:
-        self._reports = [read_generator_report(path) for path in directory.rglob("*.load.gz")]
-        if not self._reports or not all("searches" in report for report in self._reports):
+        self.generators = [read_generator_report(path) for path in directory.rglob("*.load.gz")]
+        if not self.generators or not all("searches" in report for report in self.generators):
             raise SystemExit(f"{directory} lacks the timeline of at least one generator")
-        self._start_time = min(report["start_time"] for report in self._reports)
-        self._timelines = {
-            kind: merge_timelines(self._reports, kind)
-            for kind in ("searches", "writes", "start_delays")
+        self.start_time: float = min(report["start_time"] for report in self.generators)
+        self.timelines = {kind: merge_timelines(self.generators, kind) for kind in TIMELINE_KINDS}
+        self.duration_seconds = max(self.timelines["start_delays"]) + 1
+        self.replicas = {
+            path.stem: ReplicaReport.from_sample_file(path) for path in directory.rglob("*.samples")
         }
-        self._replicas: dict[str, list[Sample]] = {
-            path.stem: [json.loads(line) for line in path.read_text().splitlines()]
-            for path in sorted(directory.rglob("*.samples"), key=lambda path: path.stem)
-        }
-        self.duration_seconds = max(self._timelines["start_delays"]) + 1
+        for path in directory.rglob(f"*{replica_report.SUFFIX}"):
+            self.replicas[path.name.removesuffix(replica_report.SUFFIX)] = ReplicaReport.load(path)
 
-    def _select_samples(self, window: range) -> list[list[Sample]]:
-        start, end = self._start_time + window.start, self._start_time + window.stop
-        return [
-            [sample for sample in samples if start <= sample["time"] <= end]
-            for samples in self._replicas.values()
-        ]
+    def select_samples(self, report: ReplicaReport, window: range) -> list[Sample]:
+        """A sample follows its whole second by a fraction, so the last one may follow `window`."""
+        start, end = self.start_time + window.start, self.start_time + window.stop + 0.5
+        return [sample for sample in report.samples if start <= sample["time"] <= end]
+
+    def sum_window(self, window: range, *kinds: str) -> Results:
+        return sum_results(self.timelines[kind][second] for kind in kinds for second in window)
 
     def print_window(self, window: range, by_replica: bool) -> None:
-        replicas = self._select_samples(window)
-        seconds = (
-            self._timelines[kind][second] for kind in ("searches", "writes") for second in window
-        )
-        rate = sum_results(seconds).success_count / len(window)
-        cores = sum_rates(replicas)["cpu_seconds"]
+        replicas = {name: self.select_samples(each, window) for name, each in self.replicas.items()}
+        rate = self.sum_window(window, "searches", "writes").success_count / len(window)
+        cores = sum_rates([*replicas.values()])["cpu_seconds"]
         # In the steady state, most completed writes are the peer's, whose CPU is not sampled.
         per_core = f", {rate / cores:.0f} per core" if cores and len(replicas) > 1 else ""
         print(f"\nSeconds {window.start} to {window.stop}: {rate:.0f} completed/s{per_core}")
-        for kind, timeline in self._timelines.items():
+        for kind, timeline in self.timelines.items():
             print(f"  {kind}, ms:", format_caller_figures([timeline[second] for second in window]))
-        print("  replicas: " + "\n  ".join(format_replica_figures(replicas)))
+        print("  replicas: " + "\n  ".join(format_replica_figures([*replicas.values()])))
         if by_replica:
-            for name, samples in zip(self._replicas, replicas, strict=True):
+            for name, samples in sorted(replicas.items()):
                 print(f"  {name}:", "; ".join(format_replica_figures([samples])[:3]))
 
     def print_timeline(self, step_seconds: int) -> None:
         for start in range(0, self.duration_seconds, step_seconds):
             window = range(start, start + step_seconds)
-            searches = [self._timelines["searches"][second] for second in window]
-            print(start, format_replica_figures(self._select_samples(window))[0], end="; searches ")
+            searches = [self.timelines["searches"][second] for second in window]
+            replicas = [self.select_samples(each, window) for each in self.replicas.values()]
+            print(start, format_replica_figures(replicas)[0], end="; searches ")
             print(format_caller_figures(searches))
 
     def print_verification(self) -> None:
         """Fails if a generator did not verify its answers, or found a wrong one."""
-        if not all("wrong_count" in report for report in self._reports):
+        if not all("wrong_count" in report for report in self.generators):
             raise SystemExit("at least one generator ended before it verified its answers")
-        verified_count = sum(report["verified_count"] for report in self._reports)
-        wrong_count = sum(report["wrong_count"] for report in self._reports)
-        seconds = max(report["convergence_seconds"] for report in self._reports)
+        verified_count = sum(report["verified_count"] for report in self.generators)
+        wrong_count = sum(report["wrong_count"] for report in self.generators)
+        seconds = max(report["convergence_seconds"] for report in self.generators)
         print(f"\n{verified_count} answers verified; watermarks were equal after {seconds:.1f} s")
         if wrong_count:
-            examples = [example for report in self._reports for example in report["wrong_examples"]]
+            examples = [
+                example for report in self.generators for example in report["wrong_examples"]
+            ]
             raise SystemExit("\n".join([f"{wrong_count} wrong answers, such as:", *examples[:10]]))

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::future::join_all;
 use serde_json::json;
 
+use crate::cpu::CpuMeter;
 use crate::driver::{RecallstoreDriver, RecallstoreTarget, wait_until_ready};
 use crate::loader::wait_until_converged;
 use crate::main_job::send_traffic;
@@ -93,9 +94,11 @@ pub fn run_generator(
     println!("{}", json!({"start_time": start_time}));
     let delay = Duration::try_from_secs_f64(start_time - read_unix_time()?).unwrap_or_default();
     let schedule = plan_schedule(options, common.thread_count(), Instant::now() + delay);
+    let cpu_meter = CpuMeter::new(vec![std::process::id()]);
     let threads = send_traffic(target, common, &recorder, &schedule, &Arc::default())?;
     let end = Instant::now();
     let timeline = json!({
+        "cpu_seconds": cpu_meter.read_seconds(),
         "searches": build_timeline(threads.iter().flat_map(|thread| &thread.searches)),
         "writes": build_timeline(threads.iter().map(|thread| &thread.writes)),
         "start_delays": build_timeline(threads.iter().map(|thread| &thread.start_delays)),

@@ -1,0 +1,71 @@
+"""Runs one generator, and reduces its output."""
+
+import collections
+import gzip
+import json
+import math
+import os
+import subprocess
+import threading
+from pathlib import Path
+from typing import Any
+
+from tools.peak.connection import read_admin_key
+from tools.peak.plan import Member
+
+TIMELINE_KINDS = ("searches", "writes", "start_delays")
+# A latency is rounded up by at most 4.4%. One second is the bound of a bucket.
+BUCKETS_PER_DOUBLING = 16
+
+
+def run_generator(
+    binary: Path,
+    cluster: Path,
+    members: list[Member],
+    options: list[str],
+    output_file: Path,
+    stop_event: threading.Event,
+) -> None:
+    """Writes the generator's report to `output_file`, and raises if it has failed."""
+    urls = ",".join(member.url for member in members)
+    command = [str(binary), "generate", f"--url={urls}", f"--ca-cert={cluster}/ca.crt", *options]
+    environment = {"RECALLSTORE_API_KEY": read_admin_key(cluster)}
+    report: dict[str, Any] = {}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
+        assert process.stdout
+        threading.Thread(target=kill_on_event, args=(process, stop_event), daemon=True).start()
+        for line in process.stdout:
+            fields = json.loads(line)
+            for kind in fields.keys() & TIMELINE_KINDS:
+                for second in fields[kind].values():
+                    second["latency_counts"] = merge_buckets(second["latency_counts"])
+            if "start_time" in fields:
+                print(
+                    f"{output_file.name}: the traffic starts at {fields['start_time']}", flush=True
+                )
+            report |= fields
+            # A later phase can fail or take long, so each line is saved as it arrives.
+            save_report(output_file, report)
+        _, status, usage = os.wait4(process.pid, 0)
+        process.returncode = os.waitstatus_to_exitcode(status)
+    save_report(output_file, report | {"peak_resident_bytes": usage.ru_maxrss << 10})
+    if process.returncode:
+        raise RuntimeError(f"{output_file.name}: the generator's status is {process.returncode}")
+
+
+def kill_on_event(process: "subprocess.Popen[bytes]", event: threading.Event) -> None:
+    event.wait()
+    process.kill()
+
+
+def save_report(output_file: Path, report: dict[str, Any]) -> None:
+    output_file.write_bytes(gzip.compress(json.dumps(report, separators=(",", ":")).encode()))
+
+
+def merge_buckets(latency_counts: list[list[int]]) -> list[tuple[int, int]]:
+    """Takes and returns pairs of microseconds and operations."""
+    merged: collections.Counter[int] = collections.Counter()
+    for latency, count in latency_counts:
+        exponent = math.ceil(BUCKETS_PER_DOUBLING * math.log2(max(latency, 1) / 1e6))
+        merged[round(1e6 * 2 ** (exponent / BUCKETS_PER_DOUBLING))] += count
+    return sorted(merged.items())

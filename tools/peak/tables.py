@@ -1,0 +1,180 @@
+"""Prints where the time of a run went, as Markdown tables."""
+
+import collections
+import math
+import statistics
+
+from tools.peak.caller_figures import Results, sum_results
+from tools.peak.phases import (
+    PHASE_HEADER,
+    Replica,
+    explain_outlier,
+    format_time_parts,
+    measure_application,
+    measure_recovery,
+    measure_start,
+)
+from tools.peak.plan import Fault, Plan
+from tools.peak.replica_figures import sum_rates, sum_values
+from tools.peak.summary import Run
+
+# The CPU time that an operation needs at least, in microseconds; see README.md.
+MIN_REQUEST_US, MIN_COPY_US, MIN_DEVICE_READ_US = 53, 3.2, 10
+# A fault's availability counts until this long after the recovery.
+AFTERMATH_SECONDS = 60
+WORST_WINDOW_SECONDS = 10
+LISTED_WARNING_COUNT = 8
+
+
+def print_table(header: list[str], rows: list[list[str]]) -> None:
+    print("\n| " + " | ".join(header) + " |\n" + "|---" * len(header) + "|")
+    for row in rows:
+        print("| " + " | ".join(row) + " |")
+
+
+def format_spread(values: list[float], precision: int) -> str:
+    figures = (min(values), statistics.median(values), max(values))
+    return " / ".join(f"{figure:,.{precision}f}" for figure in figures)
+
+
+class Tables:
+    def __init__(self, run: Run, plan: Plan) -> None:
+        self._run, self._plan = run, plan
+        host_counts = collections.Counter(member.host for member in plan.members)
+        self._replicas = [
+            Replica(member, run.replicas[member.name], host_counts[member.host])
+            for member in plan.members
+            if member.name in run.replicas
+        ]
+
+    def print_machines(self) -> None:
+        plan, reports = self._plan, self._run.generators
+        kinds = {
+            each.member.host: (each.report.core_count, each.report.processor)
+            for each in self._replicas
+        }
+        print(
+            f"{plan.memory_count:,} memories in {plan.count_shards()} shards, with"
+            f" {len(plan.members)} replicas, of which {len(self._replicas)} have reported."
+        )
+        for (core_count, processor), count in collections.Counter(kinds.values()).items():
+            print(f"{count} machines have {core_count} cores of {processor}.")
+        operation_count = sum_results(self._run.timelines["start_delays"].values()).success_count
+        cpu_us = 1e6 * sum(report["cpu_seconds"] for report in reports) / operation_count
+        peak_mib = max(report.get("peak_resident_bytes", 0) for report in reports) >> 20
+        print(
+            f"{len(reports)} generators took {cpu_us:.0f} µs for each operation,"
+            f" and at most {peak_mib} MiB."
+        )
+
+    def print_traffic(self, windows: list[range]) -> None:
+        columns = [self._measure_traffic(window) for window in windows]
+        header = ["Seconds", *(f"{window.start} to {window.stop}" for window in windows)]
+        print_table(header, [[name, *(each[name] for each in columns)] for name in columns[0]])
+
+    def _measure_traffic(self, window: range) -> dict[str, str]:
+        run, replicas = self._run, self._replicas
+        searches, writes, delays = (run.sum_window(window, kind) for kind in run.timelines)
+        total = sum_results([searches, writes])
+        rate = max(total.success_count, 1) / len(window)
+        search_rate = max(searches.success_count, 1) / len(window)
+        times = run.start_time + window.start, run.start_time + window.stop
+        usages = [replica.measure_usage(*times) for replica in replicas]
+        cores = [usage["computing"] / max(usage["seconds"], 1) for usage in usages]
+        rates = [sum_rates([run.select_samples(each.report, window)]) for each in replicas]
+        read_rate = sum(sum_values(each, "device_reads_total") for each in rates)
+        copy_count = len(self._plan.members) / self._plan.count_shards()
+        limit_us = MIN_REQUEST_US + MIN_COPY_US * copy_count + MIN_DEVICE_READ_US * read_rate / rate
+        shard_rates: dict[str, float] = collections.defaultdict(float)
+        for replica, each in zip(replicas, rates, strict=True):
+            shard_rates[replica.member.shard_id] += sum_values(each, "requests_total", "ok")
+        busiest = cores.index(max(cores))
+        answer_ratio = sum_values(rates[busiest], "requests_total", "ok") / max(
+            statistics.median(sum_values(each, "requests_total", "ok") for each in rates), 1
+        )
+
+        def format_latency(results: Results) -> str:
+            return f"{results.find_quantile_ms(0.5):.1f} / {results.find_quantile_ms(0.99):.1f}"
+
+        return {
+            "Operations a second, offered": f"{delays.success_count / len(window):,.0f}",
+            "Succeeded": f"{rate:,.0f}",
+            "**CPU per operation, µs**": f"**{1e6 * sum(cores) / rate:.0f}**",
+            "Its limit, µs": f"{limit_us:.0f}",
+            "Search p50 / p99 at the callers, ms": format_latency(searches),
+            "Write p50 / p99 at the callers, ms": format_latency(writes),
+            "Of that, the generators' own delay, ms": format_latency(delays),
+            "Failed or over 1 s": format_share(total.count_slow(), total),
+            "Device reads per search": f"{read_rate / search_rate:.2f}",
+            "The machines' time": format_time_parts(replicas, *times),
+            "Cores of a replica, least / median / most": format_spread(cores, 2),
+            "Answers a second of a shard, least / median / most": format_spread(
+                [*shard_rates.values()], 0
+            ),
+            "The busiest replica": f"{replicas[busiest].member.name}: {answer_ratio:.1f} times the"
+            f" answers; {explain_outlier(usages[busiest], usages)}",
+        }
+
+    def print_phases(self, faults: list[Fault]) -> None:
+        run, replicas = self._run, self._replicas
+        load_start_time = min(report["load_start_time"] for report in run.generators)
+        end_time = run.start_time + run.duration_seconds
+        recoveries = [measure_recovery(fault, replicas, run.start_time) for fault in faults]
+        converged_time = end_time + max(
+            each.get("convergence_seconds", 0) for each in run.generators
+        )
+        phases = [
+            measure_start(replicas),
+            measure_application("Load", replicas, load_start_time, run.start_time),
+            *recoveries,
+            measure_application("After the last write", replicas, end_time, converged_time + 1),
+        ]
+        print_table(PHASE_HEADER, [phase.format_row() for phase in phases if phase.finish_times])
+        rows = []
+        for fault, recovery in zip(faults, recoveries, strict=True):
+            recovered_at = max((time for _, time in recovery.finish_times), default=math.inf)
+            end = min(recovered_at - run.start_time + AFTERMATH_SECONDS, run.duration_seconds)
+            rows.append(
+                self._measure_availability(fault, range(int(fault.start_seconds), math.ceil(end)))
+            )
+        if rows:
+            header = ["Fault", "Seconds", "Failed or over 1 s", "Without `behind_token`"]
+            print_table([*header, f"The worst {WORST_WINDOW_SECONDS} s"], rows)
+
+    def _measure_availability(self, fault: Fault, window: range) -> list[str]:
+        """`behind_token` refuses the sessions whose writes only the lost replicas have."""
+        seconds = [
+            self._run.sum_window(range(each, each + 1), "searches", "writes") for each in window
+        ]
+        total = sum_results(seconds)
+        slow_counts = [results.count_slow() for results in seconds]
+        worst_start = max(
+            range(len(seconds)),
+            key=lambda start: sum(slow_counts[start : start + WORST_WINDOW_SECONDS]),
+            default=0,
+        )
+        worst = sum_results(seconds[worst_start : worst_start + WORST_WINDOW_SECONDS])
+        return [
+            str(fault),
+            f"{window.start} to {window.stop}",
+            format_share(total.count_slow(), total),
+            format_share(total.count_slow() - total.failure_counts["BehindToken"], total),
+            f"{format_share(worst.count_slow(), worst)}, from {window.start + worst_start}",
+        ]
+
+    def print_incidents(self) -> None:
+        counts: collections.Counter[str] = collections.Counter()
+        print()
+        for replica in self._replicas:
+            counts.update(replica.report.warning_counts)
+            for time, status in replica.report.unexpected_exits:
+                second = time - self._run.start_time
+                print(
+                    f"**{replica.member.name} exited with status {status} at second {second:.0f}.**"
+                )
+        for message, count in counts.most_common(LISTED_WARNING_COUNT):
+            print(f"- {count} times in the logs: `{message}`")
+
+
+def format_share(count: int, total: Results) -> str:
+    return f"{count:,} ({count / max(total.latency_counts.total(), 1):.4%})"
