@@ -1,9 +1,11 @@
 """The client, the MCP server and the adapters on a cluster with several shards."""
 
 import contextlib
+import itertools
 import json
 import os
 import signal
+import socket
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,16 +19,16 @@ from clients.python.tests.interception import build_refusal, intercept_attempts,
 from clients.python.tests.local_cluster import BINARY, DIMENSION, start_cluster
 from clients.python.tests.test_mem0 import install_scripted_models
 from recallstore import Client, Prefix
-from recallstore._steps import NoResponse
+from recallstore._steps import NoResponse, Response
 from recallstore._token import SessionToken, get_shard_id, select_parts
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, register_provider
 
 # They divide the mem0 collection `app` in three, and the LangGraph store `store` in two.
-BOUNDARIES = ["mem0/app/m", "mem0/app/memories/user_id/m", "store.m"]
-SHARD_IDS = ["s00", "s01", "s10", "s11"]
-PREFIXES = ["a", "mem0/app/m-", "n", "z"]
+BOUNDARIES = ["mem0/app/m", "mem0/app/memories/user_id/m", "store.m", "\ufef5"]
+SHARD_IDS = ["s000", "s001", "s01", "s10", "s11"]
+PREFIXES = ["a", "mem0/app/m-", "n", "z", "😀"]
 EMBEDDINGS = DeterministicFakeEmbedding(size=DIMENSION)
 
 
@@ -50,6 +52,19 @@ def assistants(assistant):
     return [prefix + assistant for prefix in PREFIXES]
 
 
+@pytest.fixture
+def direct_client(cluster):
+    options = {"region": "r1", "direct_routing": True, "timeout": 60}
+    with Client(cluster.urls["r1-1"], cluster.read_key(), **options) as client:
+        yield client
+
+
+def build_map_response(id, start, end, url):
+    members = [{"name": "r1-9", "region": "r1", "url": url}]
+    shards = [{"id": id, "start": start, "end": end, "members": members}]
+    return Response(200, [], json.dumps({"shard_id": "s", "shards": shards}).encode())
+
+
 @contextlib.contextmanager
 def pause_replica(cluster, name):
     os.kill(cluster.process_ids[name], signal.SIGSTOP)
@@ -66,7 +81,7 @@ def list_shard_ids(token):
 def test_concurrent_calls_keep_one_part_for_each_shard(cluster, assistants):
     with Client(directory=cluster.directory, timeout=60) as client, ThreadPoolExecutor(8) as pool:
         assert len(client._session.dispatcher.regions[0]) == len(cluster.urls)
-        list(pool.map(lambda index: client.add_memory(assistants[index % 4], "tea"), range(80)))
+        list(pool.map(lambda index: client.add_memory(assistants[index % 5], "tea"), range(80)))
         response = client.create_session(client.token).search_memories(assistants, "tea", k=100)
         assert len(response.results) == 80
         assert (response.watermark, sorted(response.shard_watermarks)) == ({}, SHARD_IDS)
@@ -92,7 +107,7 @@ def test_omitted_parts_are_sent_once_a_replica_requires_them(client, assistants,
     with intercept_attempts(client, lose_first_write):
         client.update_memory(assistants[1], "m", text="green tea")
         assert (statuses[-2:], len(set(keys))) == ([409, 200], 1)
-        assert len(client.search_memories(assistants, "tea").results) == 4
+        assert len(client.search_memories(assistants, "tea").results) == 5
         assert statuses[-2:] == [409, 200]
     assert list_shard_ids(client.token) == SHARD_IDS
 
@@ -128,6 +143,72 @@ def test_forwarded_refusal_does_not_make_the_client_avoid_the_forwarder(cluster,
         assert urls[:2] == [first, second]
         endpoint = client._session.dispatcher.regions[0][0]
         assert not any(health.is_avoided(time.monotonic()) for health in endpoint.health)
+
+
+def test_direct_client_reaches_the_owner_of_each_name(cluster, direct_client, assistants):
+    def record_attempt(send_attempt, attempt):
+        result = send_attempt(attempt)
+        if b"Recall-Direct" in dict(attempt.headers):
+            assert dict(attempt.headers).get(b"Recall-Token", b"").count(b",") <= 1
+            assert result.status != 421
+            shard_ids[name].add(result.find_header(b"recall-shard").decode())
+        return result
+
+    # In UTF-16 order, the emoji would precede the last boundary.
+    names = [*assistants[:3], "مرحبا", "\ufef5", "😀"]
+    shard_ids = {name: set() for name in names}
+    with intercept_attempts(direct_client, record_attempt):
+        for name in names:
+            direct_client.put_memory(name, "m", "tea")
+    assert list(shard_ids.values()) == [{id} for id in [*SHARD_IDS, SHARD_IDS[-1]]]
+    assert len(direct_client.search_memories(Prefix("mem0/"), "tea").shard_watermarks) == 3
+
+
+def test_redirect_outlasts_an_older_map(cluster, direct_client, assistants, monkeypatch):
+    def answer_with_old_map(send_attempt, attempt):
+        targets.append(attempt.target)
+        if attempt.target == b"/v1/shards":
+            return build_map_response("s", "", None, cluster.urls["r1-2"])
+        result = send_attempt(attempt)
+        statuses.append(result.status)
+        return result
+
+    monkeypatch.setattr("recallstore._shard_router.MIN_RELOAD_INTERVAL_S", 0)
+    targets, statuses = [], []
+    with intercept_attempts(direct_client, answer_with_old_map):
+        for _ in range(4):
+            assert direct_client.get_memory(assistants[2], "m") is None
+    assert (statuses.count(421), targets.count(b"/v1/shards")) == (1, 2)
+
+
+def test_concurrent_redirects_share_one_request_for_the_map(cluster, direct_client, assistants):
+    def answer_with_old_map(send_attempt, attempt):
+        if attempt.target == b"/v1/shards":
+            times.append(time.monotonic())
+            return build_map_response("s", "", None, cluster.urls["r1-2"])
+        return send_attempt(attempt)
+
+    times = []
+    with intercept_attempts(direct_client, answer_with_old_map), ThreadPoolExecutor(16) as pool:
+        list(
+            pool.map(lambda index: direct_client.get_memory(assistants[index % 5], "m"), range(99))
+        )
+    assert times
+    assert all(last - first >= 1 for first, last in itertools.pairwise(times))
+
+
+def test_omitted_range_and_removed_member_are_forwarded(direct_client, assistants):
+    def answer_with_faulty_map(send_attempt, attempt):
+        if attempt.target == b"/v1/shards":
+            return build_map_response("s11", BOUNDARIES[-1], None, removed_url)
+        return send_attempt(attempt)
+
+    with socket.socket() as reserved, intercept_attempts(direct_client, answer_with_faulty_map):
+        reserved.bind(("127.0.0.1", 0))
+        removed_url = f"http://127.0.0.1:{reserved.getsockname()[1]}"
+        for name in assistants:
+            direct_client.put_memory(name, "m", "tea")
+            assert direct_client.get_memory(name, "m").text == "tea"
 
 
 def test_mcp_server_works_through_a_replica_of_another_shard(cluster, assistants):
@@ -171,7 +252,7 @@ def test_langgraph_store_spans_two_shards(client):
 def test_langchain_delete_needs_only_the_members_of_its_own_shard(cluster, client, assistants):
     store = RecallVectorStore(EMBEDDINGS, client=client, assistant=assistants[3])
     store.add_texts(["tea", "coffee", "milk"], [{"number": number} for number in range(3)])
-    with pause_replica(cluster, "r1-6"):
+    with pause_replica(cluster, "r1-7"):
         assert store.delete(filter={"number": 0})
     assert sorted(each.page_content for each in store.similarity_search("tea")) == [
         "coffee",
@@ -198,8 +279,8 @@ def test_mem0_collection_spans_three_shards(cluster, client, monkeypatch):
 
     store = RecallMem0Store(client, "app")
     # The paused member belongs to the shard of zoe's memories, and not to that of the client's URL.
-    with pause_replica(cluster, "r1-7"):
+    with pause_replica(cluster, "r1-8"):
         erasure = store.erase_user("ada")
-    assert (erasure.memory_count, erasure.unreached_replicas) == (1, ["r1-7"])
+    assert (erasure.memory_count, erasure.unreached_replicas) == (1, ["r1-8"])
     store.reset()
     assert list(client.list_memories(Prefix("mem0/app/"))) == []

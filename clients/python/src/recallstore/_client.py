@@ -29,6 +29,7 @@ class BaseClient(Generic[Transport]):
         *,
         directory: FilePath | None = None,
         region: str | None = None,
+        direct_routing: bool = False,
         ca_file: FilePath | None = None,
         token: str = "",
         durability: Durability = "replica",
@@ -43,6 +44,8 @@ class BaseClient(Generic[Transport]):
             api_key: The default is `RECALLSTORE_API_KEY`, or else the admin key in `directory`.
             directory: A local cluster. The default is `RECALLSTORE_DIR`, or else `./cluster`.
             region: The region to prefer. The default is the first.
+            direct_routing: Whether to send each request straight to a member of its shard, whose
+                URL must be reachable. Otherwise the replicas at `urls` forward it.
             ca_file: The cluster's `ca.crt`. The default is `RECALLSTORE_CA_CERT`, or else the one
                 in `directory`, or else the system's certificate store.
             token: The token of a session to continue.
@@ -55,7 +58,7 @@ class BaseClient(Generic[Transport]):
             raise ValueError(f"timeout is {timeout}, but must be positive and finite")
         if max_concurrency < 1:
             raise ValueError(f"max_concurrency is {max_concurrency}, but must be at least 1")
-        settings = load_settings(urls, api_key, directory, region, ca_file)
+        settings = load_settings(urls, api_key, directory, region, ca_file, direct_routing)
         self._session = Session(Dispatcher(settings, timeout), SessionToken(token), durability)
         options = TransportOptions(settings.authority, max_concurrency, timeout)
         self._transport: Transport = self._transport_type(options)

@@ -4,12 +4,15 @@ The rules are those of the Rust client. They affect only latency and load, since
 sequence of attempts safe.
 """
 
+import contextlib
 import functools
 import logging
 import math
 import random
 import time
 from collections.abc import Callable
+
+import msgspec
 
 from recallstore._budget import AttemptBudgets, AttemptReason
 from recallstore._clock import ServerClock
@@ -22,11 +25,12 @@ from recallstore._errors import (
 )
 from recallstore._health import ATTEMPT_TIMEOUT_S, RequestClass
 from recallstore._request import TIME_REQUEST, Answer, Request
-from recallstore._responses import ErrorDetail
-from recallstore._routing import hash_assistant, iterate_failover_order
+from recallstore._responses import ErrorDetail, ShardsResponse
+from recallstore._routing import hash_assistant
 from recallstore._settings import Settings
+from recallstore._shard_router import ReplicaSet, ShardRouter
 from recallstore._steps import Attempt, NoResponse, Response, Steps, Wait
-from recallstore._token import get_shard_id, select_parts
+from recallstore._token import get_shard_id, select_parts, select_shard_parts
 from recallstore._unresolved import UnresolvedWrites
 
 INITIAL_SOCKET_TIMEOUT_S = 4.0
@@ -34,16 +38,23 @@ INITIAL_BACKOFF_S = 0.02
 MAX_BACKOFF_S = 1.0
 # How often a request that has no budget for a hedge checks its replica again.
 HEDGE_POLL_INTERVAL_S = 0.05
+# After this many `wrong_shard` refusals, a call lets the configured URLs forward its request.
+MAX_REDIRECT_COUNT = 2
+# The call that reloads the shard map continues without it after this time.
+MAP_TIMEOUT_S = 1.0
 
 logger = logging.getLogger("recallstore")
 
 
-class MissingTokenPartsError(Exception):
-    """Ends a `Dispatch` whose request must be sent again with the parts of `shard_ids`."""
+class CorrectableRefusalError(Exception):
+    """Ends a `Dispatch` whose request must go to another shard, or with further token parts.
 
-    def __init__(self, shard_ids: list[str]) -> None:
-        super().__init__(shard_ids)
-        self.shard_ids = shard_ids
+    The pending attempts stay in doubt, so the next ones of a write keep its key.
+    """
+
+    def __init__(self, detail: ErrorDetail) -> None:
+        super().__init__(detail)
+        self.detail = detail
 
 
 class Dispatcher:
@@ -56,6 +67,10 @@ class Dispatcher:
         self.timeout_s = timeout_s
         self.clock = clock
         self.regions = [list(map(Endpoint, group)) for group in settings.address_groups]
+        self.configured = ReplicaSet(self.regions)
+        self.router = (
+            ShardRouter(self.configured, settings.region) if settings.direct_routing else None
+        )
         self.budgets = AttemptBudgets(clock())
         self.server_clock = ServerClock(clock)
         self.unresolved_writes = UnresolvedWrites(clock)
@@ -72,18 +87,44 @@ class Dispatcher:
         required_ids = set(
             map(get_shard_id, request.token_parts if request.sends_all_parts else ())
         )
+        replicas, redirect_count = (yield from self._find_replicas(request)), 0
         while True:
-            request.sent_parts = select_parts(request.token_parts, required_ids)
+            if replicas.shard:
+                request.sent_parts = select_shard_parts(request.token_parts, replicas.shard.id)
+            else:
+                request.sent_parts = select_parts(request.token_parts, required_ids)
             try:
-                return (
-                    yield from Dispatch(self, request, started_at + self.timeout_s).run_attempts()
-                )
-            except MissingTokenPartsError as error:
-                required_ids.update(error.shard_ids)
+                dispatch = Dispatch(self, replicas, request, started_at + self.timeout_s)
+                return (yield from dispatch.run_attempts())
+            except CorrectableRefusalError as error:
+                required_ids.update(error.detail.shard_ids)
+                if self.router and replicas.shard:
+                    self.router.apply_redirect(replicas.shard.id, error.detail.owners)
+                    route = self.router.find_replicas(request.assistant, request.is_prefix)
+                    redirect_count += 1
+                    is_usable = route is not replicas and redirect_count < MAX_REDIRECT_COUNT
+                    replicas = route if route and is_usable else self.configured
+
+    def _find_replicas(self, request: Request) -> Steps[ReplicaSet]:
+        """One caller at a time reloads the map when that is due, and no other waits for it."""
+        if not self.router or not request.assistant or request.sends_all_parts:
+            return self.configured
+        if self.router.try_start_reload(now := self.clock()):
+            # The requests of many clients spread over the nearest region.
+            reload = Request(b"GET", "/v1/shards", request.assistant, tokenless_type=ShardsResponse)
+            deadline = now + min(MAP_TIMEOUT_S, self.timeout_s / 4)
+            with contextlib.suppress(RefusedError):
+                _, body = yield from Dispatch(
+                    self, self.configured, reload, deadline
+                ).run_attempts()
+                shards = msgspec.json.decode(body, type=ShardsResponse).shards
+                self.router.finish_reload(shards, self.clock())
+        return self.router.find_replicas(request.assistant, request.is_prefix) or self.configured
 
     def synchronize_clock(self, started_at: float, requires_new_sample: bool) -> Steps[None]:
         if not self.server_clock.covers_call(started_at, requires_new_sample):
-            yield from Dispatch(self, TIME_REQUEST, started_at + self.timeout_s).run_attempts()
+            deadline = started_at + self.timeout_s
+            yield from Dispatch(self, self.configured, TIME_REQUEST, deadline).run_attempts()
 
     def record_result(
         self, request: Request, endpoint: Endpoint, result: Response | NoResponse, *, is_late: bool
@@ -107,8 +148,11 @@ class Dispatcher:
 class Dispatch:
     """The attempts of one request."""
 
-    def __init__(self, dispatcher: Dispatcher, request: Request, deadline: float) -> None:
+    def __init__(
+        self, dispatcher: Dispatcher, replicas: ReplicaSet, request: Request, deadline: float
+    ) -> None:
         self._dispatcher = dispatcher
+        self._replicas = replicas
         self._request = request
         self._class = request.get_class()
         self._assistant_hash = hash_assistant(request.assistant)
@@ -165,7 +209,7 @@ class Dispatch:
         """Returns the first of the most suitable candidates, or `None` at the end of a round."""
         excluded = self._failed.union(endpoint for endpoint, _ in self._pending.values())
         selected, best = None, Availability.AVOIDED
-        order = iterate_failover_order(self._dispatcher.regions, self._assistant_hash)
+        order = self._replicas.iterate_failover_order(self._assistant_hash)
         for rank, endpoint in enumerate(order):
             is_displaced = self._has_met_overload and self._is_retry_due
             if endpoint in excluded or (
@@ -175,12 +219,15 @@ class Dispatch:
             availability = endpoint.get_availability(
                 self._class, self._assistant_hash, rank == 0, now
             )
+            if endpoint in self._replicas.forwarders:
+                availability = max(availability, Availability.FORWARDING)
             if availability is Availability.READY and not self._try_bypass_stall(endpoint, now):
                 return endpoint, availability
             if selected is None or availability < best:
                 selected, best = endpoint, availability
-        # After a refusal, waiting for a replica that is probably down would only delay the caller.
-        if best is Availability.AVOIDED and (self._has_met_overload or self._is_last_round):
+        # After a refusal, a forwarder would get the same one, and waiting for a replica that is
+        # probably down would only delay the caller.
+        if best >= Availability.FORWARDING and (self._has_met_overload or self._is_last_round):
             return None, best
         return selected, best
 
@@ -203,6 +250,8 @@ class Dispatch:
         headers = [self._dispatcher.authorization, *request.headers, *token_headers]
         if request.write:
             headers += request.write.start_attempt(timestamp)
+        if self._replicas.is_member(endpoint):
+            headers.append((b"Recall-Direct", b"true"))
         if is_displaced:
             headers.append((b"Recall-Displaced", b"true"))
         attempt = Attempt(
@@ -286,9 +335,10 @@ class Dispatch:
             self._socket_timeout_s *= 2
         if write and outcome.outcome == "refused":
             write.in_doubt_count -= 1
-        # The pending attempts stay in doubt, so the next ones of a write keep its key.
-        if any(f".{id}".encode() in self._request.sent_parts for id in outcome.shard_ids):
-            raise MissingTokenPartsError(outcome.shard_ids)
+        is_redirect = outcome.code == "wrong_shard" and self._replicas.is_member(endpoint)
+        sent_parts = self._request.sent_parts
+        if is_redirect or any(f".{id}".encode() in sent_parts for id in outcome.shard_ids):
+            raise CorrectableRefusalError(outcome)
         if write and outcome.timestamp and write.can_change_key() and now < self._deadline:
             self._start_attempt(endpoint, False, now, outcome.timestamp)
         else:
@@ -319,18 +369,18 @@ class Dispatch:
 
     def _exclude_endpoints(self, endpoint: Endpoint, code: str, now: float) -> None:
         """Excludes the endpoints that would repeat the error `code` from the current round."""
-        regions, budgets = self._dispatcher.regions, self._dispatcher.budgets
+        replicas, budgets = self._replicas, self._dispatcher.budgets
         self._failed.add(endpoint)
         if code in ("overloaded", "index_backlog"):
             self._has_met_overload = True
         elif code == "rate_limited":
             # The limit is meant for this key, so the round ends instead of moving its load.
-            self._failed.update(*regions)
+            self._failed.update(*replicas.regions, replicas.forwarders)
         elif code == "behind_token" and not budgets.try_withdraw_attempt(
             AttemptReason.TOKEN_RETRY, now
         ):
             # During a partition, many sessions wait in vain. They then try each region only once.
-            self._failed.update(next(region for region in regions if endpoint in region))
+            self._failed.update(replicas.find_region(endpoint))
             self._is_last_round = not self._request.is_in_doubt()
 
     def _build_exception(self) -> Exception:

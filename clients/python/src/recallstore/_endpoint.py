@@ -30,7 +30,8 @@ class Availability(enum.IntEnum):
 
     READY = 0
     WARMING = 1
-    AVOIDED = 2
+    FORWARDING = 2
+    AVOIDED = 3
 
 
 class ConcurrencyLimit:

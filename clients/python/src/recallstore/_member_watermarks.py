@@ -34,7 +34,7 @@ def fetch_member_watermarks(client: Client, prefix: str) -> tuple[ShardWatermark
         run_steps(fetch_report(dispatcher, f"?shard={shard_id}"))
         return shard_id, run_steps(fetch_uncached_report(dispatcher, f"?shard={shard_id}"))[1]
 
-    request = Request(b"GET", "/v1/shards", prefix, tokenless_type=ShardsResponse)
+    request = Request(b"GET", "/v1/shards", tokenless_type=ShardsResponse)
     _, body = run_steps(dispatcher.dispatch_request(request, dispatcher.clock()))
     shards = msgspec.json.decode(body, type=ShardsResponse).shards
     with ThreadPoolExecutor(MAX_CONCURRENT_SHARD_COUNT) as executor:

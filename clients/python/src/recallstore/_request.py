@@ -30,11 +30,13 @@ class Request(msgspec.Struct):
     method: bytes
     target: str
     assistant: str = ""
-    """Selects the replica within a region."""
+    """Selects the shard, and the replica within a region."""
     body: bytes | None = None
     headers: Headers = msgspec.field(default_factory=list)
     write: WriteAttempts | None = None
     is_long: bool = False
+    is_prefix: bool = False
+    """Whether `assistant` is only the start of the names that the request concerns."""
     requires_new_time_sample: bool = False
     """For a write whose receipt would not show that its timestamp precedes an earlier write."""
     replaced_ids: Sequence[str] = ()
@@ -100,6 +102,7 @@ class Request(msgspec.Struct):
         except (msgspec.DecodeError, UnicodeDecodeError):
             envelope = Envelope()
         if envelope.error:
+            envelope.error.owners = envelope.shards
             envelope.error.is_forwarded = bool(result.find_header(b"recall-forwarded"))
         # With another attempt in doubt, a write ends as unknown and keeps its token, so that the
         # next call reports a 410.

@@ -200,6 +200,8 @@ class ErrorDetail(Struct):
     """With `invalid_timestamp`, one that the replica would accept."""
     shard_ids: list[str] = field(default_factory=list)
     """With `token_part_required`, the shards whose parts the request must send."""
+    owners: list[Shard] = field(default_factory=list)
+    """With `wrong_shard`, the `shards` of the response."""
     is_forwarded: bool = False
     """Whether the response has `Recall-Forwarded`, and so concerns another replica."""
 
@@ -209,5 +211,6 @@ class Envelope(Struct):
 
     token: str | None = None
     error: ErrorDetail | None = None
+    shards: list[Shard] = field(default_factory=list)
     shard_id: str = ""
     """The `Recall-Shard` header of a response without a token."""

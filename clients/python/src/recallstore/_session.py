@@ -304,7 +304,7 @@ class Session:
 
         def fetch_page(cursor: str) -> Steps[Page[str]]:
             target = build_target("/v1/assistants", {}, **query, cursor=cursor)
-            request = Request(b"GET", target, prefix, is_long=True)
+            request = Request(b"GET", target, prefix, is_long=True, is_prefix=True)
             page = yield from self._send_request(request, AssistantPage)
             if page.next_cursor is None:
                 return Page(page.assistants, None)
@@ -511,4 +511,6 @@ def build_scan_request(scope: Scope, path: str, fields: JsonObject) -> Request:
     if not isinstance(scope, Prefix):
         return Request(b"POST", "/v1" + path, body=encode_body(body | {"assistants": list(scope)}))
     body |= {"assistant_prefix": scope.text} if scope.text != "" else {"assistants": "all"}
-    return Request(b"POST", "/v1" + path, scope.text, encode_body(body), is_long=True)
+    return Request(
+        b"POST", "/v1" + path, scope.text, encode_body(body), is_long=True, is_prefix=True
+    )

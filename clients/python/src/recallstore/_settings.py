@@ -30,6 +30,9 @@ class Settings:
     authorization: bytes = field(repr=False)
     authority: AuthorityFile | None
     """`None` selects the system's certificate store."""
+    direct_routing: bool = False
+    region: str | None = None
+    """The nearest one, if it is known."""
 
 
 def load_settings(
@@ -38,6 +41,7 @@ def load_settings(
     directory: FilePath | None,
     region: str | None,
     ca_file: FilePath | None,
+    direct_routing: bool = False,
 ) -> Settings:
     if urls is not None and directory is not None:
         raise ValueError("pass either urls or directory, but not both")
@@ -56,12 +60,20 @@ def load_settings(
         # The admin key of a directory must never reach a URL that came from elsewhere.
         raise ValueError("urls needs api_key, or the variable RECALLSTORE_API_KEY")
 
-    groups = [list(map(parse_address, group)) for group in group_urls(urls, region) if group]
+    # With direct routing, `region` also ranks the members of the shard map.
+    is_ranked = isinstance(urls, Mapping) or not direct_routing
+    url_groups = group_urls(urls, region if is_ranked else None)
+    groups = [list(map(parse_address, group)) for group in url_groups if group]
+    if region is None and isinstance(urls, Mapping):
+        region = next(iter(urls), None)
+    if region is None and direct_routing:
+        raise ValueError("direct_routing needs region, or urls that map each region to its URLs")
     if not groups:
         raise ValueError("urls is empty, but must name at least one replica")
     uses_tls = any(address.scheme == b"https" for group in groups for address in group)
     authority = AuthorityFile(ca_file) if uses_tls and ca_file else None
-    return Settings(groups, b"Bearer " + encode_header("api_key", api_key.strip()), authority)
+    authorization = b"Bearer " + encode_header("api_key", api_key.strip())
+    return Settings(groups, authorization, authority, direct_routing, region)
 
 
 def read_members(directory: Path) -> tuple[dict[str, list[str]], Path]:

@@ -102,6 +102,16 @@ def select_parts(parts: Parts, required_ids: Collection[str]) -> Parts:
     return tuple(selected)
 
 
+def select_shard_parts(parts: Parts, shard_id: str) -> Parts:
+    """Returns the parts for a member of `shard_id`: the related ones, and the latest."""
+    if len(parts) <= 1:
+        return parts
+    latest = max(parts, key=decode_timestamp)
+    return tuple(
+        each for each in parts if each is latest or are_related(get_shard_id(each), shard_id)
+    )
+
+
 def select_parts_to_merge(parts: Parts) -> Parts:
     """Returns one request's worth of the parts that share their shard, if those exceed that."""
     if count_bytes(parts) <= MAX_TOKEN_BYTES:
