@@ -35,7 +35,7 @@ EMBEDDINGS = DeterministicFakeEmbedding(size=DIMENSION)
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("shards") / "cluster"
-    with start_cluster(directory, boundaries=BOUNDARIES) as cluster:
+    with start_cluster(directory, replicas_per_region=3, boundaries=BOUNDARIES) as cluster:
         yield cluster
 
 
