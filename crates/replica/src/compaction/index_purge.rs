@@ -3,8 +3,9 @@
 use recallstore_model::{LogPosition, Timestamp};
 use recallstore_storage::{Directory, LogRange, Marker, Run, StorageError, StorageResult, Volume};
 
+use super::Compactor;
+use super::context::CompactionContext;
 use super::schedule::PURGE_MARKER;
-use crate::Replica;
 
 /// While a purge merges the index, the value for `PURGE_MARKER` once that is done. Otherwise zero.
 const INDEX_PURGE_MARKER: Marker<1> = Marker { suffix: ".erasing" };
@@ -27,10 +28,11 @@ pub(crate) fn finish_interrupted_purge(volume: &Volume) -> StorageResult<()> {
     INDEX_PURGE_MARKER.write_values(volume, [0])
 }
 
-impl Replica {
+impl Compactor {
     /// Returns whether no file has content any more that the passes up to `end` have found dead.
     pub(super) fn purge_index(
         &self,
+        context: &dyn CompactionContext,
         end: LogPosition,
         purge_time: Timestamp,
     ) -> StorageResult<bool> {
@@ -41,10 +43,10 @@ impl Replica {
             self.update_index_purge_marker(if has_space { purge_time.0 } else { 0 })?;
             if !has_space {
                 // An error would pause this worker, whose passes may free the space.
-                self.report_storage_error(&StorageError::DiskFull);
+                context.report_storage_error(&StorageError::DiskFull);
                 return Ok(false);
             }
-            self.merge_index_runs(Some(end))?;
+            self.lsm.merge_index_runs(Some(end))?;
         }
         let covered = self.get_first_index_range();
         if covered.end < end {
@@ -54,7 +56,8 @@ impl Replica {
         if !self.store.remove_orphaned_runs(&self.volume, Directory::Index, covered)? {
             return Ok(false);
         }
-        // Only this worker rewrites segments, so each staged one belongs to a job that has failed.
+        // With the claim, each staged segment belongs to a job that has failed.
+        let Some(_segments) = self.claim_segments() else { return Ok(false) };
         for name in self.volume.disk.list_files(Directory::Log)? {
             if LogRange::from_temporary_name(&name).is_some() {
                 self.volume.disk.remove_file(Directory::Log, &name)?;

@@ -9,11 +9,14 @@ use std::time::Duration;
 use recallstore_model::{LogPosition, Timestamp};
 use recallstore_storage::StorageResult;
 
-use super::compactor::Compactor;
+use super::Compactor;
+use super::context::CompactionContext;
 use super::merging::MergePass;
+use super::pass::PassRunner;
 use super::policy::{Purge, PurgeCause};
 use super::schedule::compute_min_pass_interval;
-use crate::{Progress, Replica, Worker};
+use crate::Progress;
+use crate::store::snapshot::Snapshot;
 
 /// A shorter wait is usual, as for a peer's acknowledgement, and is not worth a partial pass.
 const OBSTACLE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,7 +25,7 @@ const OBSTACLE_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct PendingPurge {
     cause: PurgeCause,
     stage: Stage,
-    /// Whether `Replica::may_confirm_purge` has held since the start.
+    /// Whether `may_confirm_purge` has held since the start.
     is_confirmable: bool,
     /// When the current stage first met an obstacle.
     obstacle_since: Option<Duration>,
@@ -41,9 +44,8 @@ enum Stage {
 
 impl PendingPurge {
     /// Call after each `Action::FinishPurgePass`.
-    pub fn record_pass_end(&mut self, replica: &Replica, is_complete: bool) {
-        let now = replica.host.get_monotonic_time();
-        self.next_pass_at = now + compute_min_pass_interval(&replica.store.borrow_snapshot());
+    pub fn record_pass_end(&mut self, is_complete: bool, snapshot: &Snapshot, now: Duration) {
+        self.next_pass_at = now + compute_min_pass_interval(snapshot);
         match &self.stage {
             Stage::Rewriting(purge, _) if is_complete => {
                 self.enter_stage(Stage::Confirming(purge.started_at));
@@ -54,9 +56,9 @@ impl PendingPurge {
     }
 
     /// A periodic purge shows no progress during its merging updates.
-    pub fn get_progress(&self, compactor: &Compactor, log_end: LogPosition) -> Option<Progress> {
+    pub fn get_progress(&self, passes: &PassRunner, log_end: LogPosition) -> Option<Progress> {
         let total_bytes = self.sealed_end.unwrap_or(log_end).0;
-        compactor.get_purge_progress().or(match self.stage {
+        passes.get_purge_progress().or(match self.stage {
             Stage::Merging(_) if self.cause == PurgeCause::Schedule => None,
             Stage::Confirming(_) => Some(Progress { done_bytes: total_bytes, total_bytes }),
             _ => Some(Progress { done_bytes: 0, total_bytes }),
@@ -87,42 +89,42 @@ impl PendingPurge {
     }
 }
 
-impl Replica {
-    /// A catch-up and salvage files can both put dead content back into the log.
-    fn may_confirm_purge(&self) -> bool {
-        self.has_caught_up() && !self.maintenance.has_salvage_files()
-    }
+/// A catch-up and salvage files can both put dead content back into the log.
+fn may_confirm_purge(context: &dyn CompactionContext) -> bool {
+    context.has_caught_up() && !context.has_salvage_files()
+}
 
+impl Compactor {
     /// A blocked purge starts again when the next one is due, so that it covers the later writes.
     pub(super) fn start_due_purge(
         &self,
-        compactor: &mut Compactor,
+        context: &dyn CompactionContext,
+        passes: &mut PassRunner,
         slot: &mut Option<PendingPurge>,
     ) {
-        let (now, is_confirmable) = (self.host.get_monotonic_time(), self.may_confirm_purge());
+        let (now, is_confirmable) = (self.host.get_monotonic_time(), may_confirm_purge(context));
         let interval = self.config.settings.compute_purge_interval();
         let due_cause = match slot {
             Some(pending) => (pending.is_blocked_for(interval, now)
                 || is_confirmable && !pending.is_confirmable)
                 .then_some(pending.cause),
             // A backup may have the only copy of an entry that was declared lost, and so is dead.
-            None if compactor.schedule.is_restored()
-                && self.has_caught_up()
-                && self.has_checked_all_losses() =>
+            None if passes.schedule.is_restored()
+                && context.has_caught_up()
+                && context.has_checked_all_losses() =>
             {
                 Some(PurgeCause::Restore)
             }
             // It would remove nothing, and the next one could be too late for the deadline.
             None if self.store.borrow_snapshot().aged.is_incomplete => None,
-            None => (compactor.schedule.is_purge_due(self.read_version_clock()))
+            None => (passes.schedule.is_purge_due(context.read_version_clock()))
                 .then_some(PurgeCause::Schedule),
         };
         let is_requested = slot.as_ref().is_none_or(|pending| pending.yields_to_request(now))
-            && std::mem::take(&mut self.maintenance.compaction.report.lock().is_purge_requested);
+            && std::mem::take(&mut self.report.lock().is_purge_requested);
         let Some(cause) = is_requested.then_some(PurgeCause::Request).or(due_cause) else { return };
-        let peers = self.update_core(|core, _| core.replicator.list_peer_statuses());
-        let peers = peers.iter().filter(|peer| peer.state.is_some()).map(|peer| peer.name);
-        compactor.mark_pass_partial();
+        let peers = context.list_connected_peers().into_iter();
+        passes.mark_pass_partial();
         let pending = slot.insert(PendingPurge {
             cause,
             stage: Stage::Merging(MergePass::new(
@@ -137,62 +139,66 @@ impl Replica {
         });
         // The purges that a restore has undone wrote their own merging updates.
         if cause == PurgeCause::Restore {
-            self.enter_rewriting_stage(pending);
+            self.enter_rewriting_stage(context, pending);
         }
     }
 
     /// Does one step other than those of a pass, and returns whether to call again at once.
     pub(super) fn advance_purge(
         &self,
-        compactor: &mut Compactor,
+        context: &dyn CompactionContext,
+        passes: &mut PassRunner,
         slot: &mut Option<PendingPurge>,
     ) -> bool {
         let Some(pending) = slot else { return false };
-        pending.is_confirmable &= self.may_confirm_purge();
+        pending.is_confirmable &= may_confirm_purge(context);
         // The flush may need the space that the pass frees.
-        if self.maintenance.has_failed_flush.load(Ordering::Relaxed)
-            && compactor.exclude_unflushed_segments(&self.store.borrow_snapshot())
+        if self.lsm.has_failed_flush()
+            && passes.exclude_unflushed_segments(&self.store.borrow_snapshot())
         {
             pending.sealed_end = None;
         }
-        if compactor.needs_index_purge && !compactor.has_purge_pass() {
+        if passes.needs_index_purge && !passes.has_purge_pass() {
             let purge_time = match pending.stage {
                 Stage::Confirming(started_at) => started_at,
-                _ => compactor.schedule.last_purge_time(),
+                _ => passes.schedule.last_purge_time(),
             };
-            let result = self.purge_index(compactor.scanned_end(), purge_time);
-            compactor.needs_index_purge = !self.tolerate_failure(Worker::Compact, result);
+            let result = self.purge_index(context, passes.scanned_end(), purge_time);
+            passes.needs_index_purge = !context.check_step_result(result);
         }
         let now = self.host.get_monotonic_time();
         let (has_advanced, has_obstacle) = match &mut pending.stage {
             Stage::Merging(pass) if pass.is_finished() => {
-                self.enter_rewriting_stage(pending);
+                self.enter_rewriting_stage(context, pending);
                 return true;
             }
             Stage::Merging(pass) => {
-                let result = self.advance_merge_pass(pass);
+                let result = self.advance_merge_pass(context, pass);
                 let has_failed = result.is_err() || pass.has_had_refusal;
-                (self.tolerate_failure(Worker::Compact, result), has_failed)
+                (context.check_step_result(result), has_failed)
             }
-            Stage::Rewriting(..) if compactor.has_complete_pass() || now < pending.next_pass_at => {
+            Stage::Rewriting(..) if passes.has_complete_pass() || now < pending.next_pass_at => {
                 return false;
             }
-            Stage::Rewriting(purge, end) if pending.is_confirmable && self.is_replicated(purge) => {
+            Stage::Rewriting(purge, end)
+                if pending.is_confirmable && self.is_replicated(context, purge) =>
+            {
                 let purge = purge.clone();
                 pending.sealed_end = pending.sealed_end.max(Some(*end));
-                self.start_purge_pass(compactor, pending, purge);
+                self.start_purge_pass(context, passes, pending, purge);
                 return true;
             }
             Stage::Confirming(started_at)
                 if pending.is_confirmable
-                    && !compactor.needs_index_purge
-                    && !compactor.has_purge_pass()
+                    && !self.has_outdated_jobs.load(Ordering::SeqCst)
+                    && !passes.needs_index_purge
+                    && !passes.has_purge_pass()
                     // A quarantined file expires in time for the deadline of a periodic purge.
                     && (pending.cause == PurgeCause::Schedule
-                        || self.maintenance.quarantine.is_empty()) =>
+                        || !context.has_quarantined_files()) =>
             {
-                let result = self.confirm_purge(compactor, pending.cause, *started_at);
-                let is_confirmed = self.tolerate_failure(Worker::Compact, result.map(|()| true));
+                let result = self.confirm_purge(passes, pending.cause, *started_at);
+                let is_confirmed = context.check_step_result(result.map(|()| true));
                 if is_confirmed {
                     *slot = None;
                     return true;
@@ -204,25 +210,25 @@ impl Replica {
         if has_obstacle {
             pending.record_obstacle(now);
         }
-        self.start_due_partial_pass(compactor, pending, now);
+        self.start_due_partial_pass(context, passes, pending, now);
         has_advanced
     }
 
     /// Call after a repair. The successor of a lost delete may be all that marks content as dead.
-    pub(super) fn extend_purge(&self, pending: &mut PendingPurge) {
+    pub(super) fn extend_purge(&self, context: &dyn CompactionContext, pending: &mut PendingPurge) {
         pending.sealed_end = None;
         if !matches!(pending.stage, Stage::Merging(_)) {
-            self.enter_rewriting_stage(pending);
+            self.enter_rewriting_stage(context, pending);
         }
     }
 
     /// Call it after taking the request, so that the purge covers every write that preceded that.
-    fn enter_rewriting_stage(&self, pending: &mut PendingPurge) {
+    fn enter_rewriting_stage(&self, context: &dyn CompactionContext, pending: &mut PendingPurge) {
         let snapshot = self.store.load_snapshot();
-        let purged_generation = self.maintenance.compaction.report.lock().purged_generation;
-        self.maintenance.min_pinned_generation.store(purged_generation, Ordering::SeqCst);
+        let purged_generation = self.report.lock().purged_generation;
+        self.min_pinned_generation.store(purged_generation, Ordering::SeqCst);
         self.request_seal(snapshot.log.end());
-        let purge = self.define_purge(&snapshot, pending.cause);
+        let purge = self.define_purge(context, &snapshot, pending.cause);
         pending.enter_stage(Stage::Rewriting(purge, snapshot.log.end()));
         pending.next_pass_at = Duration::ZERO;
     }
@@ -230,52 +236,54 @@ impl Replica {
     /// On a full disk, the writes that one pass made room for leave garbage for another.
     fn start_due_partial_pass(
         &self,
-        compactor: &mut Compactor,
+        context: &dyn CompactionContext,
+        passes: &mut PassRunner,
         pending: &mut PendingPurge,
         now: Duration,
     ) {
         let snapshot = self.store.load_snapshot();
-        let has_new_garbage = |end| self.disk_space.is_full() && end < snapshot.log.end();
+        let has_new_garbage = |end| context.is_disk_full() && end < snapshot.log.end();
         if pending.is_blocked_for(Duration::ZERO, now)
             && now >= pending.next_pass_at
-            && !compactor.has_purge_pass()
+            && !passes.has_purge_pass()
             && pending.sealed_end.is_none_or(has_new_garbage)
         {
-            let purge = self.define_purge(&snapshot, pending.cause);
-            let Some(policy) = self.build_garbage_policy(Some(&purge)) else { return };
+            let purge = self.define_purge(context, &snapshot, pending.cause);
+            let Some(policy) = self.build_garbage_policy(context, Some(&purge)) else { return };
             tracing::info!("an erasure is delayed, and removes what it can meanwhile");
-            self.maintenance.salvage_purge.request_purge(self, policy);
-            self.start_purge_pass(compactor, pending, purge);
-            compactor.mark_pass_partial();
+            context.request_salvage_purge(policy);
+            self.start_purge_pass(context, passes, pending, purge);
+            passes.mark_pass_partial();
         }
     }
 
     fn start_purge_pass(
         &self,
-        compactor: &mut Compactor,
+        context: &dyn CompactionContext,
+        passes: &mut PassRunner,
         pending: &mut PendingPurge,
         purge: Purge,
     ) {
         let snapshot = self.store.load_snapshot();
         // Otherwise each repeat would leave a small segment and two small runs.
-        pending.sealed_end.take_if(|_| self.disk_space.is_full());
+        pending.sealed_end.take_if(|_| context.is_disk_full());
         let end = *pending.sealed_end.get_or_insert(snapshot.log.end());
         self.request_seal(end);
-        compactor.start_pass(&snapshot, self.host.get_monotonic_time(), Some((purge, end)));
+        passes.start_pass(&snapshot, self.host.get_monotonic_time(), Some((purge, end)));
     }
 
     fn confirm_purge(
         &self,
-        compactor: &mut Compactor,
+        passes: &mut PassRunner,
         cause: PurgeCause,
         started_at: Timestamp,
     ) -> StorageResult<()> {
-        compactor.schedule.record_purge(&self.volume, cause, started_at)?;
-        let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
-        self.maintenance.compaction.report.lock().purged_generation = generation;
+        passes.schedule.record_purge(&self.volume, cause, started_at)?;
+        let generation = self.log_generation.load(Ordering::SeqCst);
+        self.report.lock().purged_generation = generation;
         // After a periodic purge, the deadline lets open backups continue until the next one.
         if cause != PurgeCause::Schedule {
-            self.maintenance.min_pinned_generation.store(generation, Ordering::SeqCst);
+            self.min_pinned_generation.store(generation, Ordering::SeqCst);
         }
         tracing::info!("finished an erasure pass");
         Ok(())

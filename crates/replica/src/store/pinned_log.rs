@@ -1,7 +1,5 @@
 //! Pins the log of one snapshot, so that a client can copy it (journal/backup.md).
 
-use std::sync::atomic::Ordering;
-
 use recallstore_model::{ErrorCode, KeyId, StoreError, VersionVector};
 use recallstore_storage::{LogRange, SalvageFile, StoredPage, read_synced_sequences};
 
@@ -21,15 +19,15 @@ pub struct PinnedLog {
 impl Replica {
     /// Whether a log that was pinned at `generation` may have erased content, and must not be served.
     pub fn is_generation_erased(&self, generation: u64) -> bool {
-        generation < self.maintenance.min_pinned_generation.load(Ordering::SeqCst)
+        self.compactor.is_generation_erased(generation)
     }
 
     /// Pins the whole log and the salvage files. The watermark covers every synced entry, but the
     /// pages can omit, repeat or have corrupt bytes of any entry. The key ids are omitted. It blocks.
     pub fn pin_corrupt_log(&self) -> Result<PinnedLog, StoreError> {
-        let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
+        let generation = self.compactor.get_log_generation();
         let build_error = |message: String| StoreError::new(ErrorCode::CatchingUp, message);
-        let files = (self.maintenance.list_salvage_contents())
+        let files = (self.repairer.list_salvage_contents())
             .ok_or_else(|| build_error("the salvage files are being scanned".into()))?;
         let salvage_pages = SalvageFile::split_into_pages(&self.volume, &files, PAGE_BYTES)
             .map_err(|error| build_error(format!("cannot open a salvage file: {error}")))?;
@@ -56,8 +54,8 @@ impl Replica {
         allow_stale: bool,
     ) -> Result<PinnedLog, StoreError> {
         // Loaded first, so that the snapshot is at least as new.
-        let generation = self.maintenance.log_generation.load(Ordering::SeqCst);
-        if allow_stale && self.maintenance.has_salvage_files() {
+        let generation = self.compactor.get_log_generation();
+        if allow_stale && self.repairer.has_salvage_files() {
             let message = "a corrupt entry keeps later ones out of the log; set allow_corrupt";
             return Err(StoreError::new(ErrorCode::Repairing, message));
         }

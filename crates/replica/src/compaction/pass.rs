@@ -17,7 +17,7 @@ use crate::store::snapshot::Snapshot;
 use crate::{Progress, ReplicaConfig, Settings};
 
 /// Call `start_pass` when `schedule` says so, and then `advance_pass` until `has_pass` is false.
-pub(super) struct Compactor {
+pub(super) struct PassRunner {
     pub schedule: Schedule,
     settings: Settings,
     pass: Option<Pass>,
@@ -28,7 +28,7 @@ pub(super) struct Compactor {
     pub needs_index_purge: bool,
 }
 
-/// What the caller of `Compactor::advance_pass` must do.
+/// What the caller of `PassRunner::advance_pass` must do.
 pub(super) enum Action {
     /// Call again after a flush, a commit or the maintenance interval.
     Wait,
@@ -63,7 +63,7 @@ enum Phase {
     Rewriting(VecDeque<RewriteJob>),
 }
 
-impl Compactor {
+impl PassRunner {
     pub fn open(volume: &Volume, config: &ReplicaConfig) -> StorageResult<Self> {
         let schedule = Schedule::open(volume, config)?;
         Ok(Self {
@@ -77,6 +77,11 @@ impl Compactor {
 
     pub fn has_pass(&self) -> bool {
         self.pass.is_some()
+    }
+
+    /// Whether the next `advance_pass` can return `Action::Rewrite`.
+    pub fn has_planned_jobs(&self) -> bool {
+        self.pass.as_ref().is_some_and(|pass| pass.iter_planned_jobs().next().is_some())
     }
 
     pub fn has_purge_pass(&self) -> bool {
