@@ -19,8 +19,10 @@ pub enum Worker {
     Merge,
     /// Derives missing or damaged runs from the log.
     Rebuild,
-    /// Rewrites log segments, to remove dead entries or to repair damage.
+    /// Rewrites log segments, to remove dead entries.
     Compact,
+    /// Rewrites corrupt log segments with the copies of peers.
+    Repair,
     /// Verifies stored data at a low rate.
     Scrub,
     /// Counts the writes that lost to a concurrent one.
@@ -30,13 +32,14 @@ pub enum Worker {
 }
 
 impl Worker {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Commit,
         Self::Ship,
         Self::Flush,
         Self::Merge,
         Self::Rebuild,
         Self::Compact,
+        Self::Repair,
         Self::Scrub,
         Self::Conflicts,
         Self::Checkpoint,
@@ -48,6 +51,7 @@ impl Worker {
             Self::Commit
             | Self::Flush
             | Self::Compact
+            | Self::Repair
             | Self::Scrub
             | Self::Conflicts
             | Self::Checkpoint => 1,

@@ -202,10 +202,11 @@ fn an_update_waits_for_its_parent_only_until_all_members_have_lacked_it() {
     // Both origins then share one link, on which the shorter backlog ends first.
     cluster.heal_network();
     cluster.partition_nodes(&[0], UNTIL_HEALED);
-    assert!(
-        cluster
-            .run_until(5 * SECOND, |cluster| get_sequence(cluster, 2) == get_sequence(cluster, 1))
-    );
+    // The steps of `run_until` grow long enough for both backlogs to arrive in one.
+    assert!((0..5000).any(|_| {
+        cluster.run_for(SECOND / 1000);
+        get_sequence(&cluster, 2) == get_sequence(&cluster, 1)
+    }));
     let complete_watermark = cluster.get_replica(1).get_status().watermark;
     for node in 0..2 {
         cluster.crash_process(node, Crash::PowerLoss);
@@ -229,7 +230,7 @@ fn start_catch_up_from_corrupt_source() -> Simulation {
     cluster.wait_for_convergence();
     cluster.put_memory(0, "drink", "tea").unwrap();
     cluster.wait_for_convergence();
-    cluster.starve_worker(0, Worker::Compact, UNTIL_HEALED);
+    cluster.starve_worker(0, Worker::Repair, UNTIL_HEALED);
     let fault = LastCopyFault { restarts: false, ..WIPE_AND_RESTART };
     cluster.corrupt_all_copies(0, get_latest_entry(&cluster), fault);
     assert!(cluster.run_until(5 * SECOND, is_connected_to_source));
