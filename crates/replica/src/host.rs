@@ -79,6 +79,11 @@ pub trait Host: Send + Sync {
     /// Sends the messages of `queue_message`. It may write to sockets without blocking, because the
     /// replica has released the lock of its protocol state.
     fn flush_messages(&self) {}
+    /// Whether so many bytes wait on `channel` that frames from the log would only take memory.
+    /// The host must wake `Worker::Ship` when that ends.
+    fn is_channel_congested(&self, _link: Link, _channel: Channel) -> bool {
+        false
+    }
     /// Receives what the host of a peer sent as `Message::Call`.
     fn handle_call(&self, _link: Link, _call: Call) {}
     /// Closes both channels. The host then establishes a new link to the same peer.

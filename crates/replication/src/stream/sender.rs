@@ -19,6 +19,8 @@ const FULL_BATCH_ENTRY_COUNT: u64 = 128;
 #[derive(Clone, Copy, Debug)]
 pub struct LogRead {
     pub link: Link,
+    /// The connection of `link` that will carry the frames.
+    pub channel: Channel,
     pub stream: Stream,
     pub after: Sequence,
     /// The receiver's remaining credit. No frame may start after this many bytes.
@@ -198,6 +200,7 @@ impl Replicator {
                         outbound.is_reading = true;
                         self.actions.push_back(Action::ReadLog(LogRead {
                             link,
+                            channel: outbound.channel,
                             stream,
                             after,
                             max_bytes,

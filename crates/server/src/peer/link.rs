@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use parking_lot::{Mutex, RwLock};
-use recallstore_replica::{Channel, Link, MAX_MESSAGE_BYTES, Message, Replica};
+use recallstore_replica::{Channel, Host, Link, MAX_MESSAGE_BYTES, Message, Replica, Worker};
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
@@ -65,6 +65,17 @@ impl LinkTable {
         outboxes.iter().for_each(|outbox| outbox.flush_queue());
     }
 
+    pub fn is_channel_congested(&self, link: Link, channel: Channel) -> bool {
+        self.find_outbox(link, channel).is_some_and(|outbox| outbox.is_congested())
+    }
+
+    /// Returns the size of the messages that wait for their sockets.
+    pub fn count_queued_bytes(&self) -> u64 {
+        let links = self.links_by_id.read();
+        let outboxes = links.values().flat_map(|link| &link.outboxes);
+        outboxes.map(|(_, outbox)| outbox.count_queued_bytes() as u64).sum()
+    }
+
     pub fn close_link(&self, link: Link) {
         self.links_by_id.write().remove(&link.id);
     }
@@ -79,7 +90,7 @@ impl LinkTable {
 /// Reports a link to the replica, and returns after it has been closed and reported as such.
 pub(super) async fn run_link(
     replica: &Arc<Replica>,
-    host: &ProcessHost,
+    host: &Arc<ProcessHost>,
     connections: [Connection; 2],
 ) {
     let link = Link { peer: connections[0].peer, id: NEXT_LINK_ID.fetch_add(1, Ordering::Relaxed) };
@@ -87,7 +98,8 @@ pub(super) async fn run_link(
     let mut outboxes = Vec::new();
     let channels = connections.map(|Connection { channel, stream, .. }| {
         let (reader, writer) = tokio::io::split(stream);
-        let (outbox, replica) = (Arc::new(Outbox::new(writer)), replica.clone());
+        let (host, replica) = (host.clone(), replica.clone());
+        let outbox = Arc::new(Outbox::new(writer, move || host.wake_worker(Worker::Ship)));
         outboxes.push((channel, outbox.clone()));
         async move {
             tokio::select! {
