@@ -5,12 +5,15 @@
 
 mod postings;
 mod query;
+mod scorer;
 mod search;
+mod shortlist;
 mod terms;
 mod tokenizer;
 
 pub(crate) use postings::PostingsCache;
 pub use query::KeywordQuery;
-pub use search::{HybridQuery, KeywordScores, KeywordSearch};
+pub use scorer::{HybridQuery, KeywordScores};
+pub use search::KeywordSearch;
 pub(crate) use terms::{TermHash, TermLists, append_terms};
 pub use tokenizer::tokenize_text;

@@ -86,12 +86,15 @@ impl Statistics {
         };
         let idfs = Vec::from_iter(self.document_frequencies.iter().map(compute_idf));
         let mean_length = self.term_count as f64 / memory_count;
-        TermWeights { idf_sum: idfs.iter().sum(), idfs, mean_length }
+        TermWeights { idf_sum: idfs.iter().sum(), idfs, absent_idf: compute_idf(&0), mean_length }
     }
 }
 
+#[derive(Clone)]
 pub(super) struct TermWeights {
     idfs: Vec<f64>,
+    /// The IDF of a term that no memory has, which is the greatest.
+    absent_idf: f64,
     idf_sum: f64,
     /// It is positive if any memory has a term.
     mean_length: f64,
@@ -112,5 +115,16 @@ impl TermWeights {
     #[inline]
     pub fn normalize_score(&self, bm25_score: f64) -> f64 {
         bm25_score / self.idf_sum
+    }
+
+    /// Returns a factor of at least 1 by which, at most, a keyword score with these weights exceeds
+    /// that with `provisional`, for the memories whose statistics gave `provisional`.
+    pub fn compute_max_ratio(&self, provisional: &Self) -> f64 {
+        let length_ratio = (self.mean_length / provisional.mean_length).max(1.0);
+        let idf_pairs = self.idfs.iter().zip(&provisional.idfs);
+        idf_pairs
+            .filter(|(_, old_idf)| **old_idf < provisional.absent_idf)
+            .map(|(idf, old_idf)| (idf / self.idf_sum) / (old_idf / provisional.idf_sum))
+            .fold(1.0, |max_ratio, ratio| (ratio * length_ratio).max(max_ratio))
     }
 }

@@ -101,3 +101,35 @@ fn long_texts_end_a_block_early() {
         checker.check_keyword_search("3 30 59", None, 10, None);
     }
 }
+
+/// Returns whether a top-3 search of `store` in parts reads all entries again.
+fn needs_second_pass(mut store: Store, keywords: &str, vector: Option<(&[f32], f64)>) -> bool {
+    // Without its run, each pass over the assistant reads the log, where reads are counted.
+    store.runs.clear();
+    let parts = store.as_snapshot().with_terms(true).iter_view_parts("a", 1).unwrap();
+    let mut checker = Checker::new(&store, vec![("a", parts.map(Result::unwrap).collect())]);
+    checker.mode = ExecutionMode::Blocking;
+    checker.check_keyword_search(keywords, vector, 3, None) > store.log.len()
+}
+
+#[test]
+fn a_search_in_parts_reads_the_assistant_again_only_if_it_must() {
+    let embedding = generate_embedding(7);
+    let build_text = |number: usize| match number {
+        1500 | 3500 | 5500 => "1 2".to_owned(),
+        _ => format!("{} 9 9 9", number % 7),
+    };
+    let store = fill_store(6000, build_text);
+    for vector in [None, Some((&embedding[..], 0.3))] {
+        assert!(!needs_second_pass(store.clone(), "1 2", vector));
+    }
+    // The term 1 is rare in the first ids and frequent in the others. So the first part prefers its
+    // memories with that term, but those with the term 2 are the best in the end.
+    let store = fill_store(6000, |number| match number {
+        1000..1020 => "1 9".to_owned(),
+        1020..1100 => "2 9".to_owned(),
+        3000.. => "1 9".to_owned(),
+        _ => "9 9".to_owned(),
+    });
+    assert!(needs_second_pass(store, "1 2", None));
+}
