@@ -22,7 +22,7 @@ from recallstore import Add, Client
 from tools.search.cluster import DIMENSION, ReplicaPair, start_pair
 
 MODES = ("vector", "hybrid", "keywords")
-CASES = {"cold": None, "warm": None, "warm, 10% filter": {"kind": 3}}
+WARM_CASES: dict[str, dict[str, Any] | None] = {"warm": None, "warm, 10% filter": {"kind": 3}}
 STOP_WORDS = ("the", "a", "of", "and", "to", "in", "is", "for", "with", "my")
 VOCABULARY_SIZE = 50_000
 BATCH_SIZE = 500
@@ -30,7 +30,8 @@ BATCH_SIZE = 500
 # cold searches.
 MEMORIES_PER_SIZE = 60_000
 MAX_ASSISTANT_COUNT = 100
-WARMUP_SEARCH_COUNT = 8
+# Each of the first searches of a large assistant builds a part of its cached data.
+MEMORIES_PER_WARMUP_SEARCH = 20_000
 WARM_SECONDS = 0.5
 SETTLE_SECONDS = 2
 
@@ -101,38 +102,42 @@ def generate_query(rng: np.random.Generator, mode: str) -> dict[str, Any]:
 
 
 def measure_searches(
-    pair: ReplicaPair, client: Client, searches: list[tuple[str, dict[str, Any]]]
+    pair: ReplicaPair,
+    client: Client,
+    assistants: list[str],
+    mode: str,
+    filter: dict[str, Any] | None,
 ) -> tuple[float, float]:
     """Returns the replica's CPU time and the latency of the mean search, in microseconds."""
+    rng = np.random.default_rng()
+    searches = [(assistant, generate_query(rng, mode)) for assistant in assistants]
     start_cpu_s, start_s = pair.read_cpu_seconds(), time.perf_counter()
     for assistant, query in searches:
-        client.search_memories(assistant, **query)
+        client.search_memories(assistant, filter=filter, **query)
     scale = 1e6 / len(searches)
     return (pair.read_cpu_seconds() - start_cpu_s) * scale, (time.perf_counter() - start_s) * scale
 
 
 def run_round(
-    pair: ReplicaPair, sizes: list[int], mode: str
+    pair: ReplicaPair, sizes: list[int], mode: str, warmup_count: int | None
 ) -> Iterator[tuple[tuple[int, str], tuple[float, float]]]:
-    rng = np.random.default_rng()
     pair.restart_with_cold_caches()
     time.sleep(SETTLE_SECONDS)
     with pair.create_client() as client:
         client.count_memories("opens the connection")
         for size in sizes:
-            for case, filter in CASES.items():
-                repeat_count = 1 if case == "cold" else WARMUP_SEARCH_COUNT
-                for is_measured in [True] if case == "cold" else [False, True]:
-                    searches = [
-                        (assistant, generate_query(rng, mode) | {"filter": filter})
-                        for assistant in list_assistants(size) * repeat_count
-                    ]
-                    cost = measure_searches(pair, client, searches)
-                    repeat_count = max(
-                        5, int(repeat_count * WARM_SECONDS * 1e6 / cost[1] / len(searches))
-                    )
-                    if is_measured:
-                        yield (size, case), cost
+            assistants = list_assistants(size)
+            yield (size, "cold"), measure_searches(pair, client, assistants, mode, None)
+            for case, filter in WARM_CASES.items():
+                repeat_count = warmup_count or 12 + size // MEMORIES_PER_WARMUP_SEARCH
+                _, latency_us = measure_searches(
+                    pair, client, assistants * repeat_count, mode, filter
+                )
+                repeat_count = max(5, int(WARM_SECONDS * 1e6 / latency_us / len(assistants)))
+                yield (
+                    (size, case),
+                    measure_searches(pair, client, assistants * repeat_count, mode, filter),
+                )
 
 
 def print_table(samples: dict[tuple[int, str], dict[str, list[tuple[float, float]]]]) -> None:
@@ -158,6 +163,7 @@ def main() -> None:
     add("--sizes", type=int, nargs="+", default=[100, 3000, 30_000, 1_000_000])
     add("--words", type=int, default=20, help="mean number of words in a text")
     add("--rounds", type=int, default=3)
+    add("--warmups", type=int, help="searches of each assistant before a warm measurement")
     add("--writers", type=int, default=8, help="number of loading processes")
     add("--tuning", nargs="+", default=["tail_bytes=33554432"], metavar="KEY=NUMBER")
     arguments = parser.parse_args()
@@ -169,7 +175,7 @@ def main() -> None:
         load_memories(pair, arguments)
         time.sleep(5 * SETTLE_SECONDS)
         for mode in MODES * arguments.rounds:
-            for key, cost in run_round(pair, arguments.sizes, mode):
+            for key, cost in run_round(pair, arguments.sizes, mode, arguments.warmups):
                 samples[key][mode].append(cost)
         memory_count = sum(size * len(list_assistants(size)) for size in arguments.sizes)
         print(f"index: {pair.count_stored_bytes('index') / memory_count:.0f} B per memory")

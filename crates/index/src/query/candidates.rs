@@ -54,7 +54,6 @@ impl<'a> Selection<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Candidate<'a, B> {
     pub selection: &'a Selection<'a>,
-    pub selection_index: usize,
     pub slot_index: usize,
     pub bound: B,
 }
@@ -129,12 +128,11 @@ impl<'a, B: Bound> CandidateQueue<'a, B> {
             let bounds = &mut self.bounds[group.index as usize];
             let offset = bounds.iter().position(|other| (*other).into() == group.max_bound);
             let offset = offset.expect("it is the maximum");
-            let selection_index = group.selection_index as usize;
-            let selection = &self.selections[selection_index];
+            let selection = &self.selections[group.selection_index as usize];
             let slot_index = selection.slots.find_by_rank(group.first_rank as usize + offset);
             let slot_index = slot_index.expect("each bound has a slot");
             let bound = std::mem::replace(&mut bounds[offset], B::NONE);
-            let candidate = Candidate { selection, selection_index, slot_index, bound };
+            let candidate = Candidate { selection, slot_index, bound };
             if is_excluded(candidate) {
                 PeekMut::pop(group);
                 continue;
@@ -153,16 +151,13 @@ impl<'a, B: Bound> CandidateQueue<'a, B> {
         let mut remaining_groups = Vec::new();
         while self.heap.peek().is_some_and(|top| top.max_bound == bound.into()) {
             let mut group = self.heap.pop().expect("the heap has a top");
-            let selection_index = group.selection_index as usize;
-            let selection = &self.selections[selection_index];
+            let selection = &self.selections[group.selection_index as usize];
             let first_slot = selection.slots.find_by_rank(group.first_rank as usize);
             let slots =
                 std::iter::successors(first_slot, |index| selection.slots.find_next(index + 1));
             let bounds = &mut self.bounds[group.index as usize];
             for (other, slot_index) in bounds.iter_mut().zip(slots) {
-                if *other == bound
-                    && is_excluded(Candidate { selection, selection_index, slot_index, bound })
-                {
+                if *other == bound && is_excluded(Candidate { selection, slot_index, bound }) {
                     *other = B::NONE;
                 }
             }

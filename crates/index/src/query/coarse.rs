@@ -32,7 +32,7 @@ fn is_dense(selection: &Selection<'_>) -> bool {
 }
 
 /// The coarse bounds of some selections.
-pub(super) struct CoarseScan<'a> {
+pub(crate) struct CoarseScan<'a> {
     selections: &'a [Selection<'a>],
     /// For each selection that has coarse codes, the index of its first group.
     first_groups: Vec<Option<usize>>,
@@ -46,12 +46,15 @@ pub(super) struct CoarseScan<'a> {
 impl<'a> CoarseScan<'a> {
     /// Returns `None` if too few slots of `selections` have coarse codes. It builds missing codes
     /// of chunks that are scanned often, as long as the cache has memory to spare.
+    ///
+    /// `convert_bounds` turns the cosine bounds of one selection's codes into bounds of the scores.
     pub fn new(
         query: &Query,
         k: usize,
         view: &AssistantIndex,
         selections: &'a [Selection<'a>],
         budget: &mut WorkBudget,
+        mut convert_bounds: impl FnMut(&Selection<'a>, &mut [f32]),
     ) -> StorageResult<Option<Self>> {
         let min_slot_count = MIN_GROUP_RATIO * count_first_groups(k) * GROUP_LENGTH;
         let slot_count: usize = selections.iter().map(|selection| selection.slot_count).sum();
@@ -72,15 +75,19 @@ impl<'a> CoarseScan<'a> {
         let query = CoarseQuery::new(query);
         let (mut bounds, mut max_bounds) =
             (Vec::with_capacity(group_count), Vec::with_capacity(group_count));
-        let mut scan_codes = |codes: &CoarseCodes| {
+        let mut scan_codes = |selection, codes: &CoarseCodes| {
             let first_group = bounds.len();
             bounds.resize(first_group + count_groups(codes), [f32::NEG_INFINITY; GROUP_LENGTH]);
             let groups = &mut bounds[first_group..];
-            query.compute_upper_bounds(codes, &mut groups.as_flattened_mut()[..codes.code_count()]);
+            let code_bounds = &mut groups.as_flattened_mut()[..codes.code_count()];
+            query.compute_upper_bounds(codes, code_bounds);
+            convert_bounds(selection, code_bounds);
             max_bounds.extend(groups.iter().map(find_max_bound));
             first_group
         };
-        let first_groups = codes.into_iter().map(|codes| codes.map(&mut scan_codes)).collect();
+        let first_groups = (selections.iter().zip(codes))
+            .map(|(selection, codes)| Some(scan_codes(selection, codes?)))
+            .collect();
         let mut sorted = max_bounds.clone();
         let (_, &mut first_threshold, _) = sorted
             .select_nth_unstable_by(count_first_groups(k), |left: &f32, right| {

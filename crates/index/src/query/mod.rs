@@ -9,6 +9,7 @@ mod ranking;
 mod search;
 
 pub(crate) use candidates::{Candidate, CandidateQueue, Selection, compute_vector_bounds};
+pub(crate) use coarse::CoarseScan;
 pub use count::Counting;
 pub use listing::{ListCursor, ListOrder, ListPage, Listing};
 pub(crate) use matcher::Matcher;

@@ -43,8 +43,9 @@ pub struct SearchResults {
 /// Defines the score of one kind of search.
 pub(crate) trait Scorer {
     type Bound: Bound;
-    /// Whether memories with equal embeddings have equal scores.
-    const DEPENDS_ONLY_ON_EMBEDDING: bool = false;
+
+    /// Returns a hash of all that the score depends on. Candidates with equal keys have equal scores.
+    fn get_score_key(&self, candidate: Candidate<'_, Self::Bound>) -> u64;
 
     /// Returns a value that is usually just below the score. It only affects the batch sizes.
     fn estimate_score(&self, candidate: Candidate<'_, Self::Bound>) -> f64;
@@ -63,7 +64,7 @@ pub(crate) struct Ranking<'a> {
     min_score: f64,
     pub matcher: Matcher<'a>,
     pub results: SearchResults,
-    /// The score of each embedding hash that was read after a first batch. It is never iterated.
+    /// The score of each score key that was read after a first batch. It is never iterated.
     known_scores: HashMap<u64, f64>,
 }
 
@@ -108,8 +109,8 @@ impl<'a> Ranking<'a> {
             for (candidate, entry) in batch.into_iter().zip(entries) {
                 let score = self.score_candidate(assistant, candidate, entry, scorer)?;
                 // A search without many ties ends after its first batch, and so needs no table.
-                if let Some(score) = score.filter(|_| S::DEPENDS_ONLY_ON_EMBEDDING && !is_first) {
-                    self.known_scores.insert(candidate.get_slot().embedding_hash, score);
+                if let Some(score) = score.filter(|_| !is_first) {
+                    self.known_scores.insert(scorer.get_score_key(candidate), score);
                 }
             }
             let hits = self.results.hits.iter();
@@ -138,7 +139,7 @@ impl<'a> Ranking<'a> {
             };
         let is_losing_copy = |candidate: Candidate<'_, S::Bound>| {
             let id = candidate.selection.data.get_id(candidate.slot_index);
-            let score = self.known_scores.get(&candidate.get_slot().embedding_hash);
+            let score = self.known_scores.get(&scorer.get_score_key(candidate));
             score.is_some_and(|score| self.is_excluded(*score, assistant, id))
         };
         let (mut batch, mut copy_count) = (Vec::with_capacity(max_length), 0_usize);

@@ -16,6 +16,8 @@ const MIN_INVERTED_TERM_COUNT: usize = 1024;
 /// Inverting a chunk costs about this many scans, so it is scanned that often first.
 const SCANS_PER_INVERSION: usize = 4;
 const POSTINGS_PER_BUCKET: usize = 8;
+/// The CPU prefetches the rest of a longer bucket by itself.
+const MAX_PREFETCHED_POSTING_COUNT: usize = 64;
 
 /// One term of a query in one slot.
 #[derive(Clone, Copy, Debug)]
@@ -31,7 +33,7 @@ pub(super) struct TermMatch {
 #[derive(Default)]
 pub(crate) struct PostingsCache {
     scan_count: AtomicUsize,
-    postings: OnceLock<Box<Postings>>,
+    postings: OnceLock<Postings>,
 }
 
 impl PostingsCache {
@@ -39,6 +41,20 @@ impl PostingsCache {
         self.postings.get().map_or(0, |postings| {
             size_of_val(&*postings.bucket_starts) + size_of_val(&*postings.postings)
         })
+    }
+
+    pub(super) fn prefetch_bucket_starts(&self, query: &KeywordQuery) {
+        if let Some(postings) = self.postings.get() {
+            query.terms.iter().for_each(|term| prefetch_bytes(postings.get_bucket_limits(term)));
+        }
+    }
+
+    pub(super) fn prefetch_buckets(&self, query: &KeywordQuery) {
+        if let Some(postings) = self.postings.get() {
+            for bucket in query.terms.iter().map(|term| postings.get_bucket(term)) {
+                prefetch_bytes(&bucket[..bucket.len().min(MAX_PREFETCHED_POSTING_COUNT)]);
+            }
+        }
     }
 
     /// Appends the matches in `slots` of the chunk with `terms`, ordered by term and then by slot.
@@ -84,7 +100,7 @@ impl PostingsCache {
         let scan_count = if should_invert { SCANS_PER_INVERSION } else { 1 };
         budget.reserve_work(Work::ScanTerms(scan_count * term_count))?;
         if should_invert {
-            self.postings.get_or_init(|| Box::new(Postings::new(terms)));
+            self.postings.get_or_init(|| Postings::new(terms));
         }
         Ok(should_invert)
     }
@@ -150,21 +166,26 @@ impl Postings {
         budget: &mut WorkBudget,
         mut visit: impl FnMut((u16, u16)),
     ) -> StorageResult<()> {
-        let get_bucket = |term| {
-            let index = get_bucket_index(term, self.bucket_starts.len() - 1);
-            &self.postings
-                [self.bucket_starts[index] as usize..self.bucket_starts[index + 1] as usize]
-        };
-        for bucket in query.terms.iter().map(get_bucket) {
-            budget.record_work(Work::ScanTerms(bucket.len()))?;
-            prefetch_bytes(bucket);
-        }
         for (term_index, term) in (0..).zip(&query.terms) {
-            for posting in get_bucket(term).iter().filter(|posting| posting.term == *term) {
+            let bucket = self.get_bucket(term);
+            budget.record_work(Work::ScanTerms(bucket.len()))?;
+            for posting in bucket.iter().filter(|posting| posting.term == *term) {
                 visit((term_index, posting.slot_index));
             }
         }
         Ok(())
+    }
+
+    /// Returns the start and the end of the bucket of `term`.
+    #[inline]
+    fn get_bucket_limits(&self, term: &TermHash) -> &[u32] {
+        &self.bucket_starts[get_bucket_index(term, self.bucket_starts.len() - 1)..][..2]
+    }
+
+    #[inline]
+    fn get_bucket(&self, term: &TermHash) -> &[Posting] {
+        let limits = self.get_bucket_limits(term);
+        &self.postings[limits[0] as usize..limits[1] as usize]
     }
 }
 

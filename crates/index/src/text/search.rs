@@ -2,19 +2,20 @@
 
 use std::ops::Range;
 
-use recallstore_model::filter::{Bitmap, Filter};
+use recallstore_model::filter::{Bitmap, Filter, RowSelection};
 use recallstore_storage::{ExecutionMode, StorageResult};
+use recallstore_vector::prefetch_bytes;
 
 use super::HybridQuery;
 use super::postings::TermMatch;
 use super::query::{Statistics, TermWeights};
-use super::scorer::HybridScorer;
+use super::scorer::{BoundBuffers, HybridScorer};
 use super::shortlist::Shortlist;
 use crate::budget::Work;
 use crate::cancellation::check_not_cancelled;
-use crate::query::{Matcher, Ranking, Selection};
+use crate::query::{CoarseScan, Matcher, Ranking, Selection};
 use crate::view::ViewChunk;
-use crate::{AssistantIndex, IndexSnapshot, SearchResults};
+use crate::{AssistantIndex, IndexSnapshot, SearchResults, VectorQuery};
 
 pub struct KeywordSearch<'a> {
     query: HybridQuery<'a>,
@@ -31,6 +32,15 @@ struct ViewMatches {
     matches: Vec<TermMatch>,
     /// For each chunk, its range in `matches`.
     ranges: Vec<Range<usize>>,
+}
+
+impl ViewMatches {
+    fn iter_chunks<'v>(
+        &'v self,
+        view: &'v AssistantIndex,
+    ) -> impl Iterator<Item = (&'v ViewChunk, &'v [TermMatch])> {
+        view.iter_chunks().zip(self.ranges.iter().map(|range| &self.matches[range.clone()]))
+    }
 }
 
 impl<'a> KeywordSearch<'a> {
@@ -64,9 +74,9 @@ impl<'a> KeywordSearch<'a> {
         let (statistics, shortlist) = self.previous_parts.take().unzip();
         let mut statistics = statistics.unwrap_or_else(|| Statistics::new(self.query.keywords));
         let matches = self.find_matches(view)?;
-        for (view_chunk, range) in view.iter_chunks().zip(&matches.ranges) {
+        for (view_chunk, matches) in matches.iter_chunks(view) {
             let (terms, live_slots) = (view_chunk.chunk.data().terms, view_chunk.get_live_slots());
-            statistics.add_chunk(terms, live_slots, &matches.matches[range.clone()]);
+            statistics.add_chunk(terms, live_slots, matches);
             if let Some(vector) = self.query.vector {
                 vector.count_embeddings(view_chunk, &mut self.ranking.results);
             }
@@ -77,7 +87,9 @@ impl<'a> KeywordSearch<'a> {
         }
         let mut shortlist =
             shortlist.unwrap_or_else(|| Shortlist::new(self.ranking.k, self.part_bytes));
-        shortlist.add_part(self.select_slots(view, &matches, &weights)?.build_queue(), &weights)?;
+        let scorer = HybridScorer::new(self.query, &weights, matches.iter_chunks(view));
+        let selections = Vec::from_iter(self.select_slots(view, &matches)?.into_iter().flatten());
+        shortlist.add_part(scorer.build_queue(&selections), &weights)?;
         if view.is_last_part() {
             return self.rank_parts(view, shortlist, &weights);
         }
@@ -93,15 +105,24 @@ impl<'a> KeywordSearch<'a> {
         let ViewMatches { mut matches, mut ranges } = ViewMatches::default();
         let (keywords, budget) = (self.query.keywords, &mut self.ranking.matcher.budget);
         let mut has_grown = false;
-        let result = view.iter_chunks().try_for_each(|view_chunk @ ViewChunk { chunk, .. }| {
-            check_not_cancelled()?;
-            let (start, terms, slots) =
-                (matches.len(), chunk.data().terms, view_chunk.get_live_slots());
-            has_grown |=
-                chunk.postings.append_matches(terms, keywords, slots, budget, &mut matches)?;
-            ranges.push(start..matches.len());
-            budget.record_work(Work::VisitSlots(keywords.terms.len() + matches.len() - start))
-        });
+        let chunks = Vec::from_iter(view.iter_chunks());
+        let result = chunks.iter().enumerate().try_for_each(
+            |(index, view_chunk @ ViewChunk { chunk, .. })| {
+                check_not_cancelled()?;
+                // A lookup is a chain of three cache misses. Each is started one chunk before the next.
+                let find_chunk =
+                    |distance: usize| chunks.get(index + distance).map(|each| &*each.chunk);
+                find_chunk(3).inspect(|chunk| prefetch_bytes(std::slice::from_ref(*chunk)));
+                find_chunk(2).inspect(|chunk| chunk.postings.prefetch_bucket_starts(keywords));
+                find_chunk(1).inspect(|chunk| chunk.postings.prefetch_buckets(keywords));
+                let (start, terms, slots) =
+                    (matches.len(), chunk.data().terms, view_chunk.get_live_slots());
+                has_grown |=
+                    chunk.postings.append_matches(terms, keywords, slots, budget, &mut matches)?;
+                ranges.push(start..matches.len());
+                budget.record_work(Work::VisitSlots(keywords.terms.len() + matches.len() - start))
+            },
+        );
         if has_grown {
             view.report_size();
         }
@@ -137,42 +158,60 @@ impl<'a> KeywordSearch<'a> {
         matches: &ViewMatches,
         weights: &TermWeights,
     ) -> StorageResult<()> {
-        let scorer = self.select_slots(view, matches, weights)?;
-        let selections = scorer.selections.iter();
-        let slot_count = selections.clone().map(|selection| selection.slot_count).sum();
-        let scanned = selections.filter(|_| self.query.vector.is_some());
-        let code_bytes = scanned.map(|each| each.slot_count * each.data.code_bytes).sum();
+        let scorer = HybridScorer::new(self.query, weights, matches.iter_chunks(view));
+        let [compared, uncompared] = self.select_slots(view, matches)?;
+        let slot_count = compared.iter().chain(&uncompared).map(|each| each.slot_count).sum();
+        let code_bytes = compared.iter().map(|each| each.slot_count * each.data.code_bytes).sum();
+        let mut coarse_scan = None;
+        if let Some(VectorQuery { query, .. }) = self.query.vector {
+            let (k, budget) = (self.ranking.k, &mut self.ranking.matcher.budget);
+            let buffers = &mut BoundBuffers::default();
+            coarse_scan =
+                CoarseScan::new(query, k, view, &compared, budget, |selection, bounds| {
+                    scorer.convert_coarse_bounds(selection, buffers, bounds);
+                })?;
+        }
         self.ranking.prepare_view(view, slot_count, Work::ScanCodeBytes(code_bytes))?;
-        self.ranking.score_candidates(view.assistant(), scorer.build_queue(), &scorer)
+        let mut rank_slots = |selections: &[Selection<'_>]| {
+            let queue = scorer.build_queue(selections);
+            self.ranking.score_candidates(view.assistant(), queue, &scorer)?;
+            StorageResult::Ok(self.ranking.get_threshold())
+        };
+        if let Some(coarse_scan) = coarse_scan {
+            let threshold = rank_slots(&coarse_scan.select_first_round())?;
+            rank_slots(&coarse_scan.select_second_round(threshold))?;
+        } else {
+            rank_slots(&compared)?;
+        }
+        rank_slots(&uncompared).map(drop)
     }
 
-    /// Returns the scorer of the slots of `view` that can be results.
+    /// Returns the slots of `view` that can be results: first those whose embeddings are compared
+    /// with the search's vector, and then the others.
     fn select_slots<'v>(
         &mut self,
         view: &'v AssistantIndex,
-        ViewMatches { matches, ranges }: &'v ViewMatches,
-        weights: &'v TermWeights,
-    ) -> StorageResult<HybridScorer<'v>>
-    where
-        'a: 'v,
-    {
-        let (query, matcher) = (self.query, &mut self.ranking.matcher);
-        let (mut selections, mut chunks) = (Vec::with_capacity(ranges.len()), Vec::new());
-        let result = view.iter_chunks().zip(ranges).try_for_each(|(view_chunk, range)| {
-            let matches = &matches[range.clone()];
-            let slots = match query.vector {
-                Some(_) => view_chunk.get_live_slots(),
-                None => collect_slots(matches),
+        matches: &'v ViewMatches,
+    ) -> StorageResult<[Vec<Selection<'v>>; 2]> {
+        let (matcher, mut selections) = (&mut self.ranking.matcher, [Vec::new(), Vec::new()]);
+        let result = matches.iter_chunks(view).try_for_each(|(view_chunk, matches)| {
+            let (slots, compared_slots) = match self.query.vector {
+                Some(VectorQuery { kind, .. }) => {
+                    (view_chunk.get_live_slots(), view_chunk.get_live_slots_of_kind(kind))
+                }
+                None => (collect_slots(matches), Bitmap::default()),
             };
-            let rows = matcher.select_slots(view_chunk, slots)?;
-            if let Some(selection) = Selection::new(&view_chunk.chunk, rows) {
-                selections.push(selection);
-                chunks.push((view_chunk, matches));
+            let RowSelection { rows, undecided_rows } = matcher.select_slots(view_chunk, slots)?;
+            for (list, rows) in
+                selections.iter_mut().zip([rows & compared_slots, rows - compared_slots])
+            {
+                let rows = RowSelection { rows, undecided_rows: undecided_rows & rows };
+                list.extend(Selection::new(&view_chunk.chunk, rows));
             }
             Ok(())
         });
         matcher.report_new_columns(view);
-        result.map(|()| HybridScorer { query, weights, selections, chunks })
+        result.map(|()| selections)
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use recallstore_index::{AssistantCache, AssistantIndex, CacheMiss, CacheSettings};
 use recallstore_model::filter::Filter;
-use recallstore_model::{Content, EntryDraft, OperationKind};
+use recallstore_model::{Content, EmbeddingKind, EntryDraft, OperationKind};
 use recallstore_storage::{ExecutionMode, Run};
 
 use crate::model::Checker;
@@ -132,4 +132,41 @@ fn a_search_in_parts_reads_the_assistant_again_only_if_it_must() {
         _ => "9 9".to_owned(),
     });
     assert!(needs_second_pass(store, "1 2", None));
+}
+
+#[test]
+fn hybrid_searches_with_coarse_codes_match_the_model_and_read_one_copy_of_a_tie() {
+    let (mut store, cache) = create_store();
+    for number in 0..16_000 {
+        let (id, text) = (&number.to_string(), &format!("{} {}", number % 3, number % 1000));
+        // Every fifth embedding is a copy, and some memories have no comparable one.
+        let embedding = generate_embedding(if number % 5 == 0 { 0 } else { number });
+        let (embedding_kind, embedding) = match number % 17 {
+            0 => (EmbeddingKind::None, &[][..]),
+            1 => (EmbeddingKind::BuiltIn, &embedding[..]),
+            _ => (KIND, &embedding[..]),
+        };
+        let embedding_bytes = bytemuck::cast_slice(embedding);
+        let content = Content { text, embedding_kind, embedding_bytes, ..Content::default() };
+        let operation = OperationKind::Put;
+        append_draft(
+            &mut store,
+            EntryDraft { operation, assistant: "a", id, content, ancestor: None },
+        );
+    }
+    let view = get_view(&store, &cache, true).unwrap();
+    let mut checker = Checker::new(&store, vec![("a", vec![view.clone()])]);
+    checker.mode = ExecutionMode::Blocking;
+    (0..6).for_each(|_| _ = checker.check_keyword_search("1", None, 1, None));
+    let initial_bytes = view.byte_count();
+    for seed in (1..24).chain([0]) {
+        let (embedding, weight) = (generate_embedding(seed), [0.3, 0.8, 1.0][seed % 3]);
+        let keywords = ["2", "1 34", "777 778"][seed / 2 % 3];
+        let read_count =
+            checker.check_keyword_search(keywords, Some((&embedding, weight)), 10, None);
+        assert!(read_count < 120, "{read_count} reads for seed {seed}");
+    }
+    if cfg!(target_arch = "x86_64") {
+        assert!(view.byte_count() > initial_bytes + 64 * 16_000 / 2);
+    }
 }
