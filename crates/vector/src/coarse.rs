@@ -24,24 +24,29 @@ use crate::rotation::BLOCK_LENGTH;
 
 const ROUNDING_MARGIN: f32 = 1.0 / 1024.0;
 const LANE_COUNT: usize = 16;
-const HALF_BLOCK_LENGTH: usize = BLOCK_LENGTH / 2;
 /// The level `n`, from 0 to 15, stands for `n - CENTER_LEVEL` steps.
 const CENTER_LEVEL: f32 = 7.5;
 /// About the product of DRAM latency and one core's bandwidth.
 const PREFETCH_LINE_COUNT: usize = 64;
 
-/// Byte `i` has the level of component `i` in its low half, and that of `i + 64` in its high half.
-#[derive(Clone, Copy)]
-#[repr(C, align(64))]
-pub(crate) struct CoarseBlock(pub [u8; HALF_BLOCK_LENGTH]);
+/// The vectors whose codes are interleaved, so that a scan needs no sum across SIMD lanes.
+pub(crate) const TILE_LENGTH: usize = 16;
+const COMPONENTS_PER_LINE: usize = 8;
 
-/// The bytes are i8 values.
-pub(crate) type CoarseQueryBlock = [u8; BLOCK_LENGTH];
+/// Eight components of each vector of a tile. Byte `i` of a vector has the level of component `i`
+/// in its low half, and that of component `i + 4` in its high half.
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+pub(crate) struct CoarseLine(pub [[u8; 4]; TILE_LENGTH]);
+
+/// The query's components for the low and the high halves of a line. The bytes are i8 values.
+pub(crate) type QueryLine = [[u8; 4]; 2];
 
 /// The coarse codes of one group of vectors, relative to the group's mean.
 pub struct CoarseCodes {
     mean: Vec<f32>,
-    blocks: Vec<CoarseBlock>,
+    /// The lines of each tile in turn. The last tile is padded with zeros.
+    lines: Vec<CoarseLine>,
     steps: Vec<f32>,
     /// For each vector, the terms of its bound that do not depend on the query.
     error_terms: Vec<f32>,
@@ -65,7 +70,7 @@ impl CoarseCodes {
 
     pub fn byte_count(&self) -> usize {
         let float_count = self.mean.len() + self.steps.len() + self.error_terms.len();
-        size_of::<Self>() + size_of_val(&*self.blocks) + float_count * size_of::<f32>()
+        size_of::<Self>() + size_of_val(&*self.lines) + float_count * size_of::<f32>()
     }
 }
 
@@ -80,8 +85,9 @@ pub(crate) fn encode_codes(codes: &[u8], factors: &[CodeFactors]) -> CoarseCodes
             *sum += f32::from(byte.cast_signed()) * weight;
         }
     }
+    let tile_line_count = code_bytes / COMPONENTS_PER_LINE;
     let mut coarse = CoarseCodes {
-        blocks: Vec::with_capacity(codes.len() / BLOCK_LENGTH),
+        lines: vec![CoarseLine::default(); factors.len().div_ceil(TILE_LENGTH) * tile_line_count],
         steps: Vec::with_capacity(factors.len()),
         error_terms: Vec::with_capacity(factors.len()),
         max_norm: 0.0,
@@ -97,11 +103,17 @@ pub(crate) fn encode_codes(codes: &[u8], factors: &[CodeFactors]) -> CoarseCodes
         // The lower limit keeps the reciprocal finite for a vector that equals the mean.
         let step = (f32::from_bits(max_bits) / (CENTER_LEVEL + 0.5)).max(f32::EPSILON);
         let (mut level_squares, mut error_squares) = ([0.0; LANE_COUNT], [0.0; LANE_COUNT]);
-        for block in residual.as_chunks::<BLOCK_LENGTH>().0 {
+        let (tile_index, lane) =
+            (coarse.steps.len() / TILE_LENGTH, coarse.steps.len() % TILE_LENGTH);
+        let tile = &mut coarse.lines[tile_index * tile_line_count..][..tile_line_count];
+        let block_lines = tile.as_chunks_mut::<{ BLOCK_LENGTH / COMPONENTS_PER_LINE }>().0;
+        for (block, lines) in residual.as_chunks::<BLOCK_LENGTH>().0.iter().zip(block_lines) {
             let levels =
                 quantize_block(block, step.recip(), &mut level_squares, &mut error_squares);
-            let pack_levels = |index| levels[index] | levels[index + HALF_BLOCK_LENGTH] << 4;
-            coarse.blocks.push(CoarseBlock(std::array::from_fn(pack_levels)));
+            let levels: [[u32; 2]; BLOCK_LENGTH / COMPONENTS_PER_LINE] = bytemuck::cast(levels);
+            for (line, [low, high]) in lines.iter_mut().zip(levels) {
+                line.0[lane] = (low | high << 4).to_ne_bytes();
+            }
         }
         let coarse_error = step * sum_lanes(&error_squares).sqrt();
         coarse.steps.push(step);
@@ -181,20 +193,26 @@ impl CoarseQuery {
         &self,
         codes: &CoarseCodes,
         bounds: &mut [f32],
-        compute_coarse_product: impl Fn(&[CoarseQueryBlock], &[CoarseBlock]) -> i32,
+        compute_tile_products: impl Fn(&[QueryLine], &[CoarseLine], &[CoarseLine]) -> [i32; TILE_LENGTH],
         prefetch_line: impl Fn(&u8),
     ) {
         assert!(bounds.is_empty() || self.code.len() == codes.mean.len(), "length of codes");
         assert_eq!(bounds.len(), codes.steps.len(), "length of bounds");
-        let query: &[CoarseQueryBlock] = self.code.as_chunks().0;
-        let mut unfetched = codes.blocks.iter();
-        unfetched.by_ref().take(PREFETCH_LINE_COUNT).for_each(|block| prefetch_line(&block.0[0]));
+        let (query, lines): (&[QueryLine], _) = (bytemuck::cast_slice(&self.code), &codes.lines);
+        lines.iter().take(PREFETCH_LINE_COUNT).for_each(|line| prefetch_line(&line.0[0][0]));
         for values in [&codes.mean, &codes.steps, &codes.error_terms] {
             bytemuck::cast_slice::<_, u8>(values).iter().step_by(64).for_each(&prefetch_line);
         }
-        for (bound, code) in bounds.iter_mut().zip(codes.blocks.chunks_exact(query.len())) {
-            unfetched.by_ref().take(query.len()).for_each(|block| prefetch_line(&block.0[0]));
-            *bound = compute_coarse_product(query, code) as f32;
+        for (tile_index, bounds) in bounds.chunks_mut(TILE_LENGTH).enumerate() {
+            let get_lines =
+                |start: usize| &lines[start.min(lines.len() - query.len())..][..query.len()];
+            let start = tile_index * query.len();
+            let products = compute_tile_products(
+                query,
+                get_lines(start),
+                get_lines(start + PREFETCH_LINE_COUNT),
+            );
+            bounds.iter_mut().zip(products).for_each(|(bound, product)| *bound = product as f32);
         }
         let common_terms = compute_dot_product(&self.unit_code, &codes.mean)
             + self.error_norm * codes.max_norm

@@ -16,6 +16,8 @@ use crate::budget::{Work, WorkBudget};
 const MIN_GROUP_RATIO: usize = 4;
 /// A smaller chunk is soon merged with others.
 const MIN_CODE_COUNT: usize = 256;
+/// If more than one in this many codes remain, scanning those costs more than the others save.
+const MIN_REDUCTION: usize = 5;
 /// One search builds the codes of at most this many chunks, which takes about 5 ms.
 const MAX_BUILD_COUNT: usize = 32;
 
@@ -63,7 +65,7 @@ impl<'a> CoarseScan<'a> {
         }
         build_missing_codes(view, selections, budget)?;
         let find_codes = |selection: &Selection<'a>| {
-            selection.chunk.coarse.find_codes().filter(|_| is_dense(selection))
+            is_dense(selection).then(|| selection.chunk.coarse.start_scan())?
         };
         let codes = Vec::from_iter(selections.iter().map(find_codes));
         let count_groups = |codes: &CoarseCodes| codes.code_count().div_ceil(GROUP_LENGTH);
@@ -107,12 +109,16 @@ impl<'a> CoarseScan<'a> {
     }
 
     /// Selects the slots with a coarse bound in `start..end`.
-    fn select_slots(&self, start: f32, end: f32, includes_unscanned: bool) -> Vec<Selection<'a>> {
+    fn select_slots(&self, start: f32, end: f32, is_first_round: bool) -> Vec<Selection<'a>> {
         let narrow_selection = |(selection, first_group): (&Selection<'a>, &Option<usize>)| {
             let rows = match first_group {
                 Some(first_group) => self.select_chunk_slots(selection, *first_group, start, end),
-                None => includes_unscanned.then_some(selection.slots)?,
+                None => is_first_round.then_some(selection.slots)?,
             };
+            if !is_first_round {
+                let is_success = rows.len() * MIN_REDUCTION <= selection.slot_count;
+                selection.chunk.coarse.finish_scan(is_success);
+            }
             let undecided_rows = selection.undecided_slots & rows;
             Selection::new(selection.chunk, RowSelection { rows, undecided_rows })
         };
@@ -149,9 +155,10 @@ fn build_missing_codes(
     selections: &[Selection<'_>],
     budget: &mut WorkBudget,
 ) -> StorageResult<()> {
-    let missing = selections
-        .iter()
-        .filter(|selection| is_dense(selection) && selection.chunk.coarse.find_codes().is_none());
+    let missing = selections.iter().filter(|selection| {
+        let cache = &selection.chunk.coarse;
+        is_dense(selection) && !cache.has_codes() && cache.is_worth_building()
+    });
     // Coarse codes save no disk read, so they must not evict anything.
     let missing_bytes: usize =
         missing.clone().map(|selection| selection.data.codes.len() / 2).sum();
@@ -160,14 +167,10 @@ fn build_missing_codes(
     {
         return Ok(());
     }
-    let mut due = Vec::from_iter(missing.filter(|selection| selection.chunk.coarse.record_scan()));
-    due.truncate(MAX_BUILD_COUNT);
-    if !due.is_empty() {
-        budget.reserve_work(Work::ProcessRecords(
-            due.iter().map(|each| each.data.factors.len()).sum(),
-        ))?;
-        due.iter().for_each(|selection| selection.chunk.coarse.build_codes(&selection.data));
-        view.report_size();
-    }
+    let due = Vec::from_iter(missing.take(MAX_BUILD_COUNT));
+    let code_count = due.iter().map(|selection| selection.data.factors.len()).sum();
+    budget.reserve_work(Work::ProcessRecords(code_count))?;
+    due.iter().for_each(|selection| selection.chunk.coarse.build_codes(&selection.data));
+    view.report_size();
     Ok(())
 }

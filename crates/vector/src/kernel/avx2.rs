@@ -5,7 +5,7 @@ use std::arch::x86_64::*;
 use bytemuck::cast;
 
 use crate::bound::{CodeBlock, QueryBlock};
-use crate::coarse::{CoarseBlock, CoarseQueryBlock};
+use crate::coarse::{CoarseLine, QueryLine, TILE_LENGTH};
 
 const HAS_FAST_COARSE_SCAN: bool = true;
 
@@ -26,21 +26,25 @@ fn compute_dot_product(query: &[QueryBlock], code: &[CodeBlock]) -> i32 {
 
 #[inline]
 #[target_feature(enable = "avx2")]
-fn compute_coarse_product(query: &[CoarseQueryBlock], code: &[CoarseBlock]) -> i32 {
-    let (mut sums, mask) = (_mm256_setzero_si256(), _mm256_set1_epi8(15));
-    for (query, code) in query.iter().zip(code) {
-        let (query, code): ([__m256i; 4], [__m256i; 2]) = (cast(*query), cast(code.0));
-        // A 16-bit lane adds eight products, each of at most 15 * 128.
-        let mut block_sums = _mm256_setzero_si256();
-        for (index, levels) in code.into_iter().enumerate() {
-            let low = _mm256_maddubs_epi16(_mm256_and_si256(levels, mask), query[index]);
+fn compute_tile_products(
+    query: &[QueryLine],
+    lines: &[CoarseLine],
+    later_lines: &[CoarseLine],
+) -> [i32; TILE_LENGTH] {
+    let (mut sums, mask) = ([_mm256_setzero_si256(); 2], _mm256_set1_epi8(15));
+    for ((query, line), later_line) in query.iter().zip(lines).zip(later_lines) {
+        prefetch_line(&later_line.0[0][0]);
+        let (low_query, high_query) =
+            (_mm256_set1_epi32(cast(query[0])), _mm256_set1_epi32(cast(query[1])));
+        for (sums, levels) in sums.iter_mut().zip(cast::<_, [__m256i; 2]>(line.0)) {
+            let low = _mm256_maddubs_epi16(_mm256_and_si256(levels, mask), low_query);
             let high_levels = _mm256_and_si256(_mm256_srli_epi16::<4>(levels), mask);
-            let high = _mm256_maddubs_epi16(high_levels, query[index + 2]);
-            block_sums = _mm256_add_epi16(block_sums, _mm256_add_epi16(low, high));
+            // A 16-bit lane adds four products, each of at most 15 * 128.
+            let pairs = _mm256_add_epi16(low, _mm256_maddubs_epi16(high_levels, high_query));
+            *sums = _mm256_add_epi32(*sums, _mm256_madd_epi16(pairs, _mm256_set1_epi16(1)));
         }
-        sums = _mm256_add_epi32(sums, _mm256_madd_epi16(block_sums, _mm256_set1_epi16(1)));
     }
-    cast::<_, [i32; 8]>(sums).iter().sum()
+    cast(sums)
 }
 
 #[inline]

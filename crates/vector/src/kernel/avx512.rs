@@ -6,7 +6,7 @@ use bytemuck::cast;
 
 use super::avx2::prefetch_line;
 use crate::bound::{CodeBlock, QueryBlock};
-use crate::coarse::{CoarseBlock, CoarseQueryBlock};
+use crate::coarse::{CoarseLine, QueryLine, TILE_LENGTH};
 
 const HAS_FAST_COARSE_SCAN: bool = true;
 
@@ -36,17 +36,26 @@ fn compute_dot_product(query: &[QueryBlock], code: &[CodeBlock]) -> i32 {
 
 #[inline]
 #[target_feature(enable = "avx512f,avx512bw,avx512vl,avx512vnni")]
-fn compute_coarse_product(query: &[CoarseQueryBlock], code: &[CoarseBlock]) -> i32 {
-    let (mut sums, mask) = (_mm512_setzero_si512(), _mm512_set1_epi8(15));
-    for (query, code) in query.iter().zip(code) {
-        let (low_query, high_query) = query.split_at(code.0.len());
-        // SAFETY: each of the three refers to 64 bytes, and the load needs no alignment.
-        let load_bytes = |bytes: &[u8]| unsafe { _mm512_loadu_epi8(bytes.as_ptr().cast()) };
-        let (low_query, high_query, levels) =
-            (load_bytes(low_query), load_bytes(high_query), load_bytes(&code.0));
-        sums = _mm512_dpbusd_epi32(sums, _mm512_and_si512(levels, mask), low_query);
+fn compute_tile_products(
+    query: &[QueryLine],
+    lines: &[CoarseLine],
+    later_lines: &[CoarseLine],
+) -> [i32; TILE_LENGTH] {
+    // Two accumulators halve the dependency chain.
+    let (mut low_sums, mut high_sums) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+    let mask = _mm512_set1_epi8(15);
+    for (([low, high], line), later_line) in query.iter().zip(lines).zip(later_lines) {
+        prefetch_line(&later_line.0[0][0]);
+        // SAFETY: a line has 64 bytes.
+        let levels = unsafe { _mm512_loadu_epi8(line.0.as_ptr().cast()) };
+        let (low_query, high_query) =
+            (_mm512_set1_epi32(cast(*low)), _mm512_set1_epi32(cast(*high)));
+        low_sums = _mm512_dpbusd_epi32(low_sums, _mm512_and_si512(levels, mask), low_query);
         let high_levels = _mm512_and_si512(_mm512_srli_epi16::<4>(levels), mask);
-        sums = _mm512_dpbusd_epi32(sums, high_levels, high_query);
+        high_sums = _mm512_dpbusd_epi32(high_sums, high_levels, high_query);
     }
-    _mm512_reduce_add_epi32(sums)
+    let mut products = [0; TILE_LENGTH];
+    // SAFETY: `products` has 64 bytes, and the store needs no alignment.
+    unsafe { _mm512_storeu_epi32(products.as_mut_ptr(), _mm512_add_epi32(low_sums, high_sums)) };
+    products
 }

@@ -11,7 +11,7 @@ use crate::coarse::{CoarseCodes, CoarseQuery};
 use crate::code::CodeFactors;
 
 /// Defines `detect_kernel` from the calling module's `compute_dot_product`,
-/// `compute_coarse_product`, `prefetch_line` and `HAS_FAST_COARSE_SCAN`.
+/// `compute_tile_products`, `prefetch_line` and `HAS_FAST_COARSE_SCAN`.
 macro_rules! define_kernel {
     ($name:literal $(, $is_detected:ident, [$($feature:tt),+])?) => {
         pub(super) fn detect_kernel() -> Option<$crate::Kernel> {
@@ -47,7 +47,7 @@ macro_rules! define_kernel {
                 query.scan_codes(
                     codes,
                     bounds,
-                    |query, code| compute_coarse_product(query, code),
+                    |query, lines, later_lines| compute_tile_products(query, lines, later_lines),
                     |byte| prefetch_line(byte),
                 );
             }

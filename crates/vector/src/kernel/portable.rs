@@ -1,7 +1,7 @@
 //! The kernel for any CPU, and the reference for the others.
 
 use crate::bound::{CodeBlock, QueryBlock};
-use crate::coarse::{CoarseBlock, CoarseQueryBlock};
+use crate::coarse::{CoarseLine, QueryLine, TILE_LENGTH};
 
 /// Unpacking the levels without SIMD costs more than their size saves (journal/coarse-codes.md).
 const HAS_FAST_COARSE_SCAN: bool = false;
@@ -14,17 +14,23 @@ fn compute_dot_product(query: &[QueryBlock], code: &[CodeBlock]) -> i32 {
     pairs.map(|(&query, &code)| i32::from(query) * i32::from(code.cast_signed())).sum()
 }
 
+/// Returns the dot product of each vector of a tile. Other kernels prefetch `later_lines` meanwhile.
 #[inline]
-pub(super) fn compute_coarse_product(query: &[CoarseQueryBlock], code: &[CoarseBlock]) -> i32 {
-    let mut sum = 0;
-    for (query, CoarseBlock(code)) in query.iter().zip(code) {
-        let (low_query, high_query) = query.split_at(code.len());
-        for ((low, high), levels) in low_query.iter().zip(high_query).zip(code) {
-            let low_product = i16::from(low.cast_signed()) * i16::from(levels & 15);
-            sum += i32::from(low_product + i16::from(high.cast_signed()) * i16::from(levels >> 4));
+pub(super) fn compute_tile_products(
+    query: &[QueryLine],
+    lines: &[CoarseLine],
+    _later_lines: &[CoarseLine],
+) -> [i32; TILE_LENGTH] {
+    let mut sums = [0; TILE_LENGTH];
+    for ([low_query, high_query], line) in query.iter().zip(lines) {
+        for (sum, bytes) in sums.iter_mut().zip(line.0) {
+            for ((low, high), levels) in low_query.iter().zip(high_query).zip(bytes) {
+                *sum += i32::from(low.cast_signed()) * i32::from(levels & 15);
+                *sum += i32::from(high.cast_signed()) * i32::from(levels >> 4);
+            }
         }
     }
-    sum
+    sums
 }
 
 /// Stable Rust has no portable prefetch.
