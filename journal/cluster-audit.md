@@ -53,6 +53,12 @@ Debug builds on a busy 2-core machine, with the data in the page cache. Nothing 
 | 50 s of the black-box workload on 4 replicas, without retention, through partitions, erasures, a lost index and a wiped disk | 30 audits, all passed |
 | One entry altered on one replica, with a corrected checksum | Named during writes, as a different digest and as an index mismatch. After a rebuild that replica passes its own audit, and the cluster audit still names the assistant. |
 
-## Not covered
+## Assistants without rows
 
-The scan starts from the rows. An assistant that has index entries but no row on any replica is found only by the plain audit.
+The scan starts from the rows, so the names of the index are checked for rows separately, for 1/256 of the hashes at a time. In release 0.4.0 that check listed all names in sorted pages,
+and scanned all memtable rows once for each assistant, under the lock that commits need.
+
+A slice now skips the assistants that its own scan has seen, and hashes the names without sorting or copying them. Only the part of the last partition beyond the slice needs more: one pass over the memtables,
+and a seek in the runs for each remaining name, which the rate limit counts. Dropping the partitions would need no seek, but every slice would then pass over all names.
+
+With 30,000 assistants and 130,000 unflushed memories, the coordinator took 12.3 to 16.9 s of CPU in 0.4.0, and takes 1.4 to 1.8 s. Its local audit takes 0.6 to 1.0 s (three concurrent runs on a busy machine).
