@@ -1,7 +1,7 @@
 // Requests to the replica that served the page, and the fields of docs/api.md that the console uses.
 
 /** @typedef {{done_bytes: number, total_bytes: number}} Progress */
-/** @typedef {"ready" | "catching_up" | "unreachable"} State */
+/** @typedef {"ready" | "catching_up" | "isolated" | "unreachable"} State */
 /** @typedef {{name: string, state: State, entries_behind: number, entries_ahead: number}} Peer */
 /** @typedef {{request_count: number, failure_count: number, latency_counts: number[]}} RequestTotals */
 /**
@@ -29,7 +29,8 @@
 /** @typedef {{origin: string, sequence: number}} EntryId */
 /** @typedef {EntryId & {op: string, timestamp: string, text?: string, metadata?: object, lost_to?: EntryId, merged?: boolean}} Entry */
 /** @typedef {{text: EntryId, embedding: EntryId, metadata: EntryId, metadata_keys?: Record<string, EntryId>}} FieldSources */
-/** @typedef {{current: Entry, stored?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], fields?: FieldSources}} Trace */
+/** @typedef {{id: string, lost: Entry, winner: Entry, fields: string[], metadata_keys: (string | null)[]}} Conflict */
+/** @typedef {{current: Entry, stored?: Entry, history: Entry[], history_truncated?: boolean, held_by: string[], conflicts: Conflict[], fields?: FieldSources}} Trace */
 
 const KEY_ITEM = "recallstore-api-key";
 

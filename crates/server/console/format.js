@@ -71,5 +71,8 @@ export function formatSubject(names) {
 
 /** @param {unknown} error */
 export function formatError(error) {
+  if (error instanceof DOMException && error.name === "TimeoutError") {
+    return "The replica did not answer in time";
+  }
   return error instanceof Error ? error.message : String(error);
 }

@@ -15,6 +15,7 @@ const LAG_WARNING_ENTRIES = 100_000;
 export const STATE_STYLES = {
   ready: { severity: "ok", label: "Ready" },
   catching_up: { severity: "warning", label: "Catching up" },
+  isolated: { severity: "critical", label: "No peer" },
   unreachable: { severity: "critical", label: "Unreachable" },
 };
 
@@ -51,6 +52,11 @@ function findPeer(observer, member) {
   return observer.report?.peers.find((peer) => peer.name === member.name);
 }
 
+/** @param {Report} report */
+function isIsolated({ peers }) {
+  return peers.length > 0 && peers.every((peer) => peer.state === "unreachable");
+}
+
 /**
  * A member without a report may still be in contact with one that has reported.
  * @param {Cluster} cluster
@@ -58,6 +64,7 @@ function findPeer(observer, member) {
  * @returns {State}
  */
 export function getMemberState(cluster, member) {
+  if (member.report?.state === "ready" && isIsolated(member.report)) return "isolated";
   if (member.report) return member.report.state;
   const states = cluster.members.map((observer) => findPeer(observer, member)?.state);
   return states.find((state) => state && state !== "unreachable") ?? "unreachable";
@@ -94,6 +101,9 @@ export function countSingleRegionEntries(cluster) {
  * @param {Cluster} cluster
  */
 function describePartition(cluster) {
+  const own = cluster.members.find(({ name }) => name === cluster.replica)?.report;
+  // The fault is more likely this replica's own, such as a pause, than that of all others.
+  if (own && isIsolated(own)) return `${cluster.replica} reaches no other member`;
   /** @param {Member} member */
   const isUnreachable = (member) => getMemberState(cluster, member) === "unreachable";
   const unreachable = groupByRegion(cluster).flatMap(([region, members]) =>
@@ -108,6 +118,16 @@ function describePartition(cluster) {
   );
   const downCount = links.filter((link) => link.state === "down").length;
   return downCount > 0 ? `Partial partition: ${downCount} of ${links.length} links down` : null;
+}
+
+/** @param {Cluster} cluster */
+function describeWriters({ members }) {
+  const writers = members.filter(
+    ({ report }) =>
+      report?.state === "ready" && report.peers.some(({ state }) => state === "ready"),
+  );
+  if (writers.length === 0) return "None of them accepts writes.";
+  return `Writes are accepted by ${formatList(writers.map(({ name }) => name))}.`;
 }
 
 /** Follows the cluster from a partition through the exchange of its backlog to the heal. */
@@ -127,7 +147,7 @@ export class HealthTracker {
     this.#partition = { startTime: this.#partition?.startTime ?? time };
     const detail =
       `Seen from ${cluster.replica} since ${formatTime(this.#partition.startTime)}. ` +
-      "The figures cover the replicas that it reaches.";
+      `The figures cover the replicas that it reaches. ${describeWriters(cluster)}`;
     return { phase: "partitioned", severity: "critical", title, detail };
   }
 

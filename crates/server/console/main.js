@@ -70,18 +70,25 @@ async function pollCluster() {
 }
 
 function showSelectedView() {
-  const selected = location.hash === "#memories" ? "#memories" : "#cluster";
+  const selected = location.hash.startsWith("#memories") ? "#memories" : "#cluster";
   for (const link of document.querySelectorAll("a")) {
     link.ariaCurrent = link.hash === selected ? "page" : null;
     getElement(`${link.hash.slice(1)}-view`).hidden = link.hash !== selected;
   }
+  memoryBrowser.selectTarget(new URLSearchParams(location.hash.split("?")[1]));
   memoryBrowser.setVisible(selected === "#memories");
 }
 
 getElement("sign-out").onclick = () => signOut();
 getElement("sign-in").onsubmit = (event) => {
   event.preventDefault();
-  storeApiKey(getInput("api-key").value.trim());
+  const key = getInput("api-key").value.trim();
+  const invalidCharacter = key.match(/[^!-~]/u)?.[0];
+  if (invalidCharacter) {
+    const character = JSON.stringify(invalidCharacter);
+    return showSignInForm(`The key has the character ${character}, which no API key has.`);
+  }
+  storeApiKey(key);
   signIn();
 };
 if (hasApiKey()) signIn();

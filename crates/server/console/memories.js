@@ -1,11 +1,11 @@
 // Browses and searches the memories of one assistant.
 
-/** @import { Memory } from "./api.js" */
+/** @import { Conflict, Memory } from "./api.js" */
 import { parseJson, sendRequest } from "./api.js";
 import { createBadge, createHtml, createPlaceholder, getElement, getInput } from "./dom.js";
 import { formatCount, formatDateTime, formatError } from "./format.js";
 import { Panel } from "./panel.js";
-import { createContent, loadTrace } from "./trace.js";
+import { createContent, describeConflict, loadTrace } from "./trace.js";
 
 const PAGE_SIZE = 50;
 
@@ -31,6 +31,11 @@ export class MemoryBrowser {
 
   constructor() {
     getElement("assistant-prefix").oninput = () => this.#showAssistants();
+    // The list omits an assistant that has no live memory.
+    getElement("assistant-prefix").onkeydown = ({ key }) => {
+      const name = getInput("assistant-prefix").value;
+      if (key === "Enter" && name) this.#selectAssistant(name);
+    };
     getElement("query").onsubmit = (event) => {
       event.preventDefault();
       this.#runQuery();
@@ -45,6 +50,26 @@ export class MemoryBrowser {
    */
   setVisible(isVisible) {
     for (const panel of [this.#assistants, this.#results, this.#trace]) panel.setVisible(isVisible);
+  }
+
+  /**
+   * Shows the assistant and the trace that a URL names, if it names any.
+   * @param {URLSearchParams} parameters
+   */
+  selectTarget(parameters) {
+    const assistant = parameters.get("assistant");
+    if (!assistant) return;
+    this.#selectAssistant(assistant);
+    this.#showTrace(parameters.get("id"));
+  }
+
+  /** @param {string} name */
+  #selectAssistant(name) {
+    this.#assistant = name;
+    getElement("selected-assistant").textContent = name;
+    getElement("query").hidden = false;
+    getInput("query-text").value = "";
+    this.#runQuery();
   }
 
   #showAssistants() {
@@ -62,16 +87,9 @@ export class MemoryBrowser {
 
   /** @param {string} name */
   #createAssistant(name) {
-    const selectAssistant = () => {
-      this.#assistant = name;
-      getElement("selected-assistant").textContent = name;
-      getElement("query").hidden = false;
-      getInput("query-text").value = "";
-      this.#runQuery();
-    };
     return this.#assistants.createItem(
       name === this.#assistant,
-      selectAssistant,
+      () => this.#selectAssistant(name),
       createHtml("span", { class: "user-text" }, name),
     );
   }
@@ -80,6 +98,7 @@ export class MemoryBrowser {
     const [mode, text] = [getInput("query-mode").value, getInput("query-text").value];
     if (text && mode === "id") return this.#showTrace(text);
     this.#showTrace(null);
+    if (mode === "conflicts") return this.#showConflicts();
     const assistants = [this.#assistant];
     const filterText = getInput("query-filter").value.trim();
     this.#results.showQuery(async (signal, cursor) => {
@@ -97,6 +116,24 @@ export class MemoryBrowser {
         nodes: page.memories.map((memory) => this.#createMemory(memory)),
         nextCursor: page.next_cursor,
       };
+    });
+  }
+
+  #showConflicts() {
+    this.#results.showQuery(async (signal, cursor) => {
+      const query = new URLSearchParams({ assistant: this.#assistant, limit: String(PAGE_SIZE) });
+      if (cursor) query.set("cursor", cursor);
+      /** @type {{conflicts: Conflict[], next_cursor: string | null}} */
+      const page = await sendRequest(`/v1/conflicts?${query}`, signal);
+      const nodes = page.conflicts.map((conflict) =>
+        this.#results.createItem(
+          conflict.id === this.#tracedId,
+          () => this.#showTrace(conflict.id),
+          createHtml("code", { class: "user-text" }, conflict.id),
+          createHtml("span", {}, `The ${conflict.lost.op} lost ${describeConflict(conflict)}.`),
+        ),
+      );
+      return { nodes, nextCursor: page.next_cursor };
     });
   }
 
@@ -135,6 +172,10 @@ export class MemoryBrowser {
   /** @param {string | null} id */
   #showTrace(id) {
     this.#tracedId = id;
+    if (this.#assistant) {
+      const target = new URLSearchParams({ assistant: this.#assistant, ...(id && { id }) });
+      history.replaceState(null, "", `#memories?${target}`);
+    }
     this.#trace.showQuery(async (signal) => ({
       nodes: id === null ? [] : await loadTrace(this.#assistant, id, signal),
     }));

@@ -1,9 +1,9 @@
 // Shows a memory's versions and the replicas that hold the current one.
 
-/** @import { Cluster, Entry, EntryId, Trace } from "./api.js" */
+/** @import { Cluster, Conflict, Entry, EntryId, Trace } from "./api.js" */
 import { buildTraceTarget, sendRequest } from "./api.js";
 import { createBadge, createField, createHtml, createPlaceholder } from "./dom.js";
-import { formatCount, formatDateTime } from "./format.js";
+import { formatCount, formatDateTime, formatList } from "./format.js";
 
 /** @param {{text?: string, metadata?: object}} content */
 export function createContent({ text = "", metadata = {} }) {
@@ -12,6 +12,12 @@ export function createContent({ text = "", metadata = {} }) {
     nodes.push(createHtml("code", { class: "metadata user-text" }, JSON.stringify(metadata)));
   }
   return nodes;
+}
+
+/** @param {Conflict} conflict */
+export function describeConflict({ winner, fields, metadata_keys }) {
+  const names = [...fields, ...metadata_keys.map((key) => `metadata.${key ?? "(not shown)"}`)];
+  return `${formatList(names)} to the ${winner.op} ${winner.sequence} of ${winner.origin}`;
 }
 
 /**
@@ -97,6 +103,9 @@ function createVersion(entry, trace) {
       createField("Origin", createHtml("code", {}, entry.origin)),
       createField("Sequence", formatCount(entry.sequence)),
       ...(suppliedFields.length > 0 ? [createField("Supplies", suppliedFields.join(", "))] : []),
+      ...trace.conflicts
+        .filter(({ lost }) => lost.origin === entry.origin && lost.sequence === entry.sequence)
+        .map((conflict) => createField("Lost", describeConflict(conflict))),
     ),
   );
   if (entry.text !== undefined) {

@@ -1,3 +1,5 @@
+import re
+
 import pytest
 from playwright.async_api import expect
 
@@ -26,6 +28,7 @@ async def test_partition_heal_and_conflict_loser_are_shown(cluster, page):
         cluster, "conflict", [{"op": "update", "id": "drink", "text": "Coffee"}], "r3-1"
     )
     await expect(banner).to_contain_text("Partition or outage: region r3 is unreachable")
+    await expect(banner).to_contain_text("Writes are accepted by r1-1, r1-2, r2-1 and r2-2.")
     await expect(banner).to_have_class("critical")
     await expect(page.locator(".region.critical .name")).to_have_text("r3")
     await expect(page.locator(".line.critical")).to_have_text(["down · lag 1"] * 2)
@@ -44,6 +47,18 @@ async def test_partition_heal_and_conflict_loser_are_shown(cluster, page):
     )
     await expect(versions).to_contain_text(["delete", "Coffee", "Tea"])
     await expect(versions.locator("code")).to_contain_text(["r1-1.", "r3-1.", "r1-1."])
+    loss = re.compile(r"text.* to the delete \d+ of r1-1\.")
+    await expect(versions.nth(1)).to_contain_text(loss)
+    await run_query(page, "Conflicts", "")
+    await expect(page.locator("#results .item")).to_have_text([loss])
+
+
+async def test_replica_without_a_peer_is_not_shown_as_ready(cluster, page):
+    cluster.network.reset_links(cluster.get_boundary_links(cluster.replicas[:1]))
+    banner = page.get_by_role("status")
+    await expect(banner).to_contain_text("r1-1 reaches no other member")
+    await expect(banner).to_contain_text("None of them accepts writes.")
+    await expect(page.locator("#replicas .badge")).to_have_text(["No peer", *5 * ["Unreachable"]])
 
 
 async def test_single_broken_link_is_not_reported_as_an_outage(cluster, page):

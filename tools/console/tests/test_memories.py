@@ -110,3 +110,24 @@ async def test_limited_key_sees_only_its_assistant_until_it_is_revoked(cluster, 
     await cluster.transport.send_request("r1-1", "POST", path, {"id": key["id"]}, timeout_s=60)
     await expect(page.get_by_label("API key")).to_be_visible()
     assert "Text of own" not in await page.content()
+
+
+async def test_trace_of_an_assistant_without_memories_has_a_url(cluster, page):
+    assistant, memory_id = "emptied?a=b#c", "a&b ?"
+    operations = [build_put(memory_id, "Tea"), {"op": "delete", "id": memory_id}]
+    await write_batch(cluster, assistant, operations)
+    await page.get_by_role("link", name="Memories").click()
+    await page.get_by_label("Name prefix").fill(assistant)
+    await page.get_by_label("Name prefix").press("Enter")
+    await run_query(page, "Trace id", memory_id)
+    await expect(page.locator(".version b")).to_have_text(["delete", "put"])
+    await page.get_by_role("button", name="Sign out").click()
+    await submit_key(page, cluster.transport.endpoints.api_key)
+    await expect(page.locator("#selected-assistant")).to_have_text(assistant)
+    await expect(page.locator(".version b")).to_have_text(["delete", "put"])
+
+
+async def test_key_in_curly_quotes_gets_a_message_that_names_them(cluster, page):
+    await page.get_by_role("button", name="Sign out").click()
+    await submit_key(page, f"\u201c{cluster.transport.endpoints.api_key}\u201d")
+    await expect(page.get_by_role("alert")).to_contain_text('the character "\u201c"')
