@@ -15,3 +15,10 @@ The text of an add mixes with an import [in the same way](added-text-misreported
 **Cost.** The timestamp of a merging update no longer shows when the purge ran.
 
 **Test.** `test_erasure_keeps_text_of_concurrently_imported_memory` in `tools/regressions/test_concurrent_creation.py`.
+
+**Refusals that were considered later.** Neither was built.
+
+- Refusing an import that creates an id while two members are unreachable ends the mixture in a noticed partition. It also refuses every import of a cut-off region, which an [earlier attempt](import-id-depended-on-notation.md) had to undo.
+- Refusing an update of only the embedding until all members hold the memory's creation would stop the usual flow of an add followed by its embedding in every cut-off region.
+
+Since replicas of different releases no longer link, the objections about an upgrade have lapsed. The next thing to try is that such an update raises the metadata and `created_at` with the text, for adds too. The conflict rules and both checkers know raised positions only for the text, so that belongs with a change of those rules.
