@@ -1,7 +1,7 @@
 //! Commands that are repeated after a failure.
 
 use recallstore_testkit::{Cluster, wait_until};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::relay::run_through_relay;
 use crate::support::*;
