@@ -207,14 +207,21 @@ impl KeyTable {
         states.map(|(id, _)| *id).collect()
     }
 
-    /// Yields each unlogged revocation with its date.
-    pub(crate) fn iter_unlogged_revocations(&self) -> impl Iterator<Item = (KeyId, DateTime)> {
-        self.unlogged_revocations.iter().filter_map(|id| Some((*id, self.states[id].revoked_at()?)))
+    /// Yields each unlogged revocation with its date, in a cyclic order from the id `start`.
+    pub(crate) fn iter_unlogged_revocations(
+        &self,
+        start: KeyId,
+    ) -> impl Iterator<Item = (KeyId, DateTime)> {
+        iter_cyclically(&self.unlogged_revocations, start)
+            .filter_map(|id| Some((*id, self.states[id].revoked_at()?)))
     }
 
-    /// Yields each unlogged key with the date of its creation.
-    pub(crate) fn iter_unlogged_keys(&self) -> impl Iterator<Item = (&ApiKey, DateTime)> {
-        let states = self.unlogged_creations.iter().map(|id| &self.states[id]);
+    /// Yields each unlogged key with the date of its creation, in a cyclic order from the id `start`.
+    pub(crate) fn iter_unlogged_keys(
+        &self,
+        start: KeyId,
+    ) -> impl Iterator<Item = (&ApiKey, DateTime)> {
+        let states = iter_cyclically(&self.unlogged_creations, start).map(|id| &self.states[id]);
         states.filter_map(|state| state.key.as_deref().zip(state.created_at()))
     }
 
@@ -265,6 +272,10 @@ impl KeyTable {
         let missing = self.list_summaries(bucket).into_iter().filter(is_missing);
         missing.filter_map(|summary| self.find_copy(summary.id)).collect()
     }
+}
+
+fn iter_cyclically(ids: &imbl::OrdSet<KeyId>, start: KeyId) -> impl Iterator<Item = &KeyId> {
+    ids.range(start..).chain(ids.range(..start))
 }
 
 const BUCKET_SHIFT: u32 = u64::BITS - KEY_BUCKET_COUNT.ilog2();

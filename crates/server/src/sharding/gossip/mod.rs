@@ -40,8 +40,9 @@ const BUCKETS_PER_CALL: usize = 16;
 const READY_SEARCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval between the calls of that search, and at which a replica checks whether it is due.
 const READY_SEARCH_INTERVAL: Duration = Duration::from_millis(25);
-/// The interval at which a ready replica checks whether a pause has made it catch up again.
-const READY_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval at which a ready replica checks whether it is catching up again. Only a longer
+/// pause causes that, so the check is due as soon as the process resumes.
+const READY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Gossip {
@@ -204,10 +205,7 @@ impl Gossip {
 
     /// Fetches what `member` has in the buckets whose digests differ from `bucket_digests`.
     async fn pull_keys(&'static self, member: &Member, bucket_digests: &[u64]) -> Result<()> {
-        let mut buckets = Vec::from_iter(0..bucket_digests.len().min(KEY_BUCKET_COUNT));
-        // The members of one shard then start with different buckets, and log each key about once.
-        fastrand::shuffle(&mut buckets);
-        let mut buckets = buckets.into_iter();
+        let mut buckets = 0..bucket_digests.len().min(KEY_BUCKET_COUNT);
         loop {
             let table = self.replica.load_key_table();
             let differs =
@@ -237,7 +235,7 @@ impl Gossip {
         loop {
             self.unlogged_keys.notified().await;
             while let Ok(Ok(Some(write))) =
-                spawn_blocking(|| self.replica.prepare_key_copies()).await
+                spawn_blocking(|| self.replica.prepare_key_copies(fastrand::u64(..))).await
             {
                 let (sender, receiver) = oneshot::channel();
                 self.replica.submit_write(write, Box::new(|result| _ = sender.send(result)));
