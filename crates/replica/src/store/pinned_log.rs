@@ -74,7 +74,7 @@ impl Replica {
         Ok(PinnedLog {
             generation,
             watermark: snapshot.watermark.clone(),
-            active_key_ids: snapshot.keys.list_active_ids()?,
+            active_key_ids: snapshot.control.list_active_ids()?,
             pages: snapshot.log.split_into_pages(LogRange { start, end }, PAGE_BYTES),
         })
     }
