@@ -16,6 +16,7 @@ An earlier shortcut trusted an unkeyed hash, and was removed because collisions 
 
 The key needs no storage, because unequal hashes prove nothing: records of an earlier process cost one more batch of reads. The hash replaces the unkeyed one in the slot, and is never sent to a client.
 An audit cannot recompute it, and so no longer compares a hash of the embedding. It still compares the code and its two factors. A rebuilt run no longer has the same bytes as the original.
+That was overlooked for the simulator, whose fingerprint covers its files and then differed between processes. It now selects a fixed key.
 
 A search remembers the scores of the hashes from its second batch on, so one that ends after its first batch builds no table. A candidate with a known score is decided by its id.
 After 128 such candidates, one pass over the groups with that bound drops the other copies without heap operations. That part was not measured by itself.

@@ -49,6 +49,7 @@ impl Simulation {
     /// Starts every replica on an empty disk.
     pub fn new(parameters: Parameters) -> Self {
         counters::start_counting();
+        recallstore_index::use_fixed_embedding_key();
         let mut rng = Rng::with_seed(parameters.seed);
         let mut nodes = Vec::new();
         for (region, &size) in ('a'..).zip(&parameters.region_sizes) {
