@@ -15,13 +15,20 @@ from tools.peak.steady_state import run_steady_state
 from tools.peak.summary import Run
 from tools.peak.tables import Tables
 
-BUILD_DIRECTORY = Path("target/release")
+BUILD_DIRECTORY = "target/release"
 LOOPBACK = "127.0.0.1"
 
 
 def parse_window(text: str) -> range:
     start, _, end = text.partition("-")
     return range(int(start), int(end))
+
+
+def parse_program(text: str) -> Path:
+    """Returns an absolute path, because `Path` drops the `./` that prevents a search of PATH."""
+    if not Path(text).is_file():
+        raise argparse.ArgumentTypeError(f"{text} is no file")
+    return Path(text).absolute()
 
 
 def create_stop_event() -> threading.Event:
@@ -152,10 +159,10 @@ def parse_arguments() -> argparse.Namespace:
     for command in (node, local, steady_state, summary):
         command.add_argument("--results", type=Path, required=True, help="a directory for one run")
     for command in (init, node, local, steady_state):
-        command.add_argument("--binary", type=Path, default=BUILD_DIRECTORY / "recallstore")
+        command.add_argument("--binary", type=parse_program, default=f"{BUILD_DIRECTORY}/recallstore")
     for command in (node, local, steady_state):
         command.add_argument(
-            "--generator", type=Path, default=BUILD_DIRECTORY / "recallstore-bench"
+            "--generator", type=parse_program, default=f"{BUILD_DIRECTORY}/recallstore-bench"
         )
         command.add_argument(
             "--data-directory", type=Path, default=Path("/var/tmp"), help="the disk"
