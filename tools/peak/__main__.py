@@ -159,7 +159,9 @@ def parse_arguments() -> argparse.Namespace:
     for command in (node, local, steady_state, summary):
         command.add_argument("--results", type=Path, required=True, help="a directory for one run")
     for command in (init, node, local, steady_state):
-        command.add_argument("--binary", type=parse_program, default=f"{BUILD_DIRECTORY}/recallstore")
+        command.add_argument(
+            "--binary", type=parse_program, default=f"{BUILD_DIRECTORY}/recallstore"
+        )
     for command in (node, local, steady_state):
         command.add_argument(
             "--generator", type=parse_program, default=f"{BUILD_DIRECTORY}/recallstore-bench"

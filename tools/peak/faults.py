@@ -43,6 +43,7 @@ class Supervisor:
                 if self._stop_event.wait(POLL_INTERVAL_SECONDS):
                     break
                 self.unexpected_exits.append((time.time(), status))
+                print(f"{self._member.name} exited with status {status}", flush=True)
                 self._process.start()
             if time.time() >= deadline:
                 return True

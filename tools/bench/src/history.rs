@@ -97,3 +97,20 @@ impl History {
         self.added_ids.get(&memory).cloned()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_closed_history_keeps_only_the_ids_that_its_answers_can_contain() {
+        let mut history = History::default();
+        let recorded = [10, 11, 12, 13].map(|content| history.try_start_write(2, content));
+        assert_eq!((recorded, history.is_open()), ([true, true, false, false], false));
+        history.added_ids.extend((10..14).map(|memory| (memory, String::new())));
+        (10..13).for_each(|memory| history.release_id(memory));
+        let mut kept = Vec::from_iter(history.added_ids.into_keys());
+        kept.sort_unstable();
+        assert_eq!(kept, [10, 11, 13]);
+    }
+}

@@ -5,6 +5,7 @@ mod certificates;
 mod cluster_audit;
 mod conflicts;
 mod counts;
+mod direct_routing;
 mod erasure;
 mod errors;
 mod faults;
