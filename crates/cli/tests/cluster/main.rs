@@ -3,6 +3,7 @@
 mod access;
 mod certificates;
 mod cluster_audit;
+mod conditional_writes;
 mod conflicts;
 mod counts;
 mod direct_routing;

@@ -65,6 +65,8 @@ impl ShardHandshaker {
         name: ReplicaName,
     ) -> Result<TlsStream<BufReader<MovableStream>>> {
         socket.set_nodelay(true)?;
+        // Otherwise the kernel would deliver the writes of a dropped connection after a partition.
+        socket.set_zero_linger()?;
         crate::runtime::listener::limit_unsent_bytes(&socket);
         let socket = BufReader::with_capacity(READ_BUFFER_BYTES, MovableStream::new(socket));
         let connector = self.tls.borrow().peer_connector.clone();
