@@ -1,6 +1,6 @@
 //! Bodies of the routes under `/v1/backups`.
 
-use recallstore_model::{DateTime, Origin};
+use recallstore_model::{DateTime, Origin, Shard, ShardId, ShardRange};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -29,7 +29,7 @@ pub struct OpenBackupResponse {
     pub source: BackupSource,
 }
 
-/// The cluster and the instant that a backup was taken from.
+/// The cluster, the shard and the instant that a backup was taken from.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct BackupSource {
     pub format_version: u32,
@@ -38,6 +38,13 @@ pub struct BackupSource {
     #[serde(with = "optional_text")]
     pub restored_at: Option<DateTime>,
     pub dimension: usize,
+    /// The backup has only the assistants of this shard, from `range_start` up to `range_end`.
+    #[serde(default)]
+    pub shard_id: ShardId,
+    #[serde(default)]
+    pub range_start: String,
+    #[serde(default)]
+    pub range_end: Option<String>,
     #[serde(with = "text")]
     pub origin: Origin,
     #[serde(with = "text")]
@@ -45,4 +52,11 @@ pub struct BackupSource {
     pub watermark: Watermark,
     /// The API keys that are not revoked.
     pub active_key_ids: Vec<String>,
+}
+
+impl BackupSource {
+    pub fn to_shard(&self) -> Shard {
+        let range = ShardRange { start: self.range_start.clone(), end: self.range_end.clone() };
+        Shard { id: self.shard_id, range }
+    }
 }

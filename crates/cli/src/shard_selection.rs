@@ -9,7 +9,7 @@ use recallstore_client::{Client, Error, ReplicaClient, ShardId};
 use crate::connection::ClientArguments;
 use crate::output::{join_values, print_diagnostic};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct ShardArguments {
     /// Cover only the members of this shard; may be repeated
     #[arg(long = "shard", value_name = "ID")]

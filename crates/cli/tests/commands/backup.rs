@@ -14,7 +14,7 @@ fn configure_pair() -> ClusterBuilder {
 }
 
 /// Runs `line` in `working_directory`, so that it can name files without a path.
-fn run_line(cluster: &Cluster, working_directory: &Path, line: &str) -> CommandOutput {
+pub fn run_line(cluster: &Cluster, working_directory: &Path, line: &str) -> CommandOutput {
     let arguments: Vec<_> = line.split_whitespace().collect();
     let mut command = build_command(BINARY, cluster.directory(), &arguments);
     CommandOutput::capture(command.current_dir(working_directory))
@@ -22,8 +22,17 @@ fn run_line(cluster: &Cluster, working_directory: &Path, line: &str) -> CommandO
 
 /// Returns a stopped cluster that `restore cluster` has created with `options`.
 pub fn restore_pair(working_directory: &Path, options: &str) -> Cluster {
+    restore_cluster(build_pair(), working_directory, options)
+}
+
+/// Like `restore_pair`. `builder` must describe a pair for each shard of the backup.
+pub fn restore_cluster(
+    builder: ClusterBuilder,
+    working_directory: &Path,
+    options: &str,
+) -> Cluster {
     // Of this cluster, only the ports and the root key are kept.
-    let cluster = build_pair().create_stopped().unwrap();
+    let cluster = builder.create_stopped().unwrap();
     let root_hash = cluster["r1-1"].read_config()["admin_key_hash"].clone();
     fs::remove_dir_all(cluster.directory()).unwrap();
     let port = cluster["r1-1"].address.port();

@@ -12,6 +12,7 @@ mod members;
 mod memories;
 mod relay;
 mod retries;
+mod shard_backups;
 mod shard_operations;
 mod shard_provisioning;
 mod support;
