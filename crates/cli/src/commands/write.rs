@@ -123,11 +123,11 @@ pub async fn run_add(arguments: AddArguments) -> Result<()> {
     }
     let embedding = if no_embedding { Some(None) } else { embedding.map(Some) };
     let memory = MemoryBody { text, metadata, embedding, ..MemoryBody::default() };
-    let result = match id {
-        Some(id) => session.put_memory(&assistant, &id, &memory, write.to_options()).await,
+    let result = match &id {
+        Some(id) => session.put_memory(&assistant, id, &memory, write.to_options()).await,
         None => session.add_memory(&assistant, &memory, write.to_options()).await,
     };
-    print_receipt(result, &write.client)
+    print_receipt(result, &write.client, id.map(|_| session.token().export()))
 }
 
 pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
@@ -154,7 +154,7 @@ pub async fn run_update(arguments: UpdateArguments) -> Result<()> {
     let (session, batch) =
         (write.client.create_session()?, BatchRequest { operations: vec![operation] });
     let result = session.write_batch(&assistant, &batch, write.to_options()).await;
-    print_receipt(result.map(|mut response| response.receipts.remove(0)), &write.client)
+    print_receipt(result.map(|mut response| response.receipts.remove(0)), &write.client, None)
 }
 
 pub async fn run_delete(arguments: DeleteArguments) -> Result<()> {
@@ -178,7 +178,7 @@ pub async fn run_delete(arguments: DeleteArguments) -> Result<()> {
         (.., true) => session.erase_assistant(&assistant, write.to_options()).await,
         _ => unreachable!("the selection group is required"),
     };
-    print_receipt(result, &write.client)
+    print_receipt(result, &write.client, None)
 }
 
 pub async fn print_idempotency_key(client: ClientArguments) -> Result<()> {
@@ -216,7 +216,7 @@ async fn delete_matches(
         };
         let result = send_round.await;
         let response = result
-            .inspect_err(|error| print_unknown_outcome(error, &write.client))
+            .inspect_err(|error| print_unknown_outcome(error, &write.client, None))
             .map_err(anyhow::Error::from)
             .map_err(|error| match deleted_count {
                 0 => error.context("failed after 0 deletes"),
@@ -250,7 +250,7 @@ async fn delete_matches(
 }
 
 /// Prints the key with which the write can be repeated, if `error` leaves its outcome unknown.
-pub fn print_unknown_outcome(error: &Error, client: &ClientArguments) {
+pub fn print_unknown_outcome(error: &Error, client: &ClientArguments, put_token: Option<String>) {
     let Error::Unknown(unknown) = error else { return };
     let key = &unknown.idempotency_key;
     print_diagnostic(&if matches!(
@@ -264,14 +264,26 @@ pub fn print_unknown_outcome(error: &Error, client: &ClientArguments) {
              writes, because that key is not from `recallstore idempotency-key`"
         )
     });
+    let mut report = json!({"outcome": "unknown", "idempotency_key": key});
+    if let Some(token) = put_token {
+        print_diagnostic(&format!(
+            "To update this memory without that repeat, use: --token {token}"
+        ));
+        report["token"] = token.into();
+    }
     if client.json {
         // A failure to print must not replace `error`, which decides the exit status.
-        let _ = print_json(&json!({"outcome": "unknown", "idempotency_key": key}));
+        let _ = print_json(&report);
     }
 }
 
-fn print_receipt(result: Result<Receipt<'_>, Error>, client: &ClientArguments) -> Result<()> {
-    let receipt = &result.inspect_err(|error| print_unknown_outcome(error, client))?;
+/// For a put, `put_token` is the session's token, which names that put if its outcome is unknown.
+fn print_receipt(
+    result: Result<Receipt<'_>, Error>,
+    client: &ClientArguments,
+    put_token: Option<String>,
+) -> Result<()> {
+    let receipt = &result.inspect_err(|error| print_unknown_outcome(error, client, put_token))?;
     if receipt.clock_behind {
         print_diagnostic(
             "warning: the replica's clock is behind; repeat the erase when all members are reachable",

@@ -48,6 +48,26 @@ fn second_call_with_the_printed_key_undoes_no_later_write() {
 }
 
 #[test]
+fn an_update_with_the_printed_token_is_not_undone_by_the_unknown_put() {
+    let cluster = build_pair().with_topology(2, 2).with_proxies().start().unwrap();
+    run_on(&cluster, "r2-1", &["add", "a", "first", "--id", "m"]).expect_success();
+    cluster.wait_until_converged();
+    cluster.partition_network(&["r1"]);
+    let is_read = |requests: &str, _| !requests.contains("idempotency-key");
+    let output = run_through_relay(&cluster, &["add", "a", "put", "--id", "m", "--json"], is_read);
+    let report: Value = output.stdout.parse().unwrap();
+    let token = report["token"].as_str().unwrap();
+    let update = ["update", "a", "m", "--metadata-patch", FILTER, "--token", token];
+    run_on(&cluster, "r2-1", &[&update[..], &["--timeout", "4"]].concat())
+        .expect_failure(3, "a put with an unknown outcome");
+
+    cluster.heal_network();
+    run_on(&cluster, "r2-1", &update).expect_success();
+    let memory = run_on(&cluster, "r2-1", &["get", "a", "m"]).expect_json();
+    assert!(memory["text"] == "put" && memory["metadata"]["n"] == 1, "{memory}");
+}
+
+#[test]
 fn a_superseded_write_prints_a_warning() {
     let cluster = build_pair().start().unwrap();
     let key = run_command(cluster.directory(), &["idempotency-key"]).expect_success();
