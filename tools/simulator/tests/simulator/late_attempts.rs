@@ -86,3 +86,25 @@ fn the_updates_that_a_late_put_keeps_are_reported_if_a_concurrent_erase_hides_it
     cluster.check_recovery();
     assert_eq!(cluster.get_text(0, "drink"), Err(ErrorCode::NotFound));
 }
+
+#[test]
+fn a_late_put_that_meets_a_later_update_in_the_commit_queue_returns_to_its_host() {
+    let mut cluster = Simulation::start_cluster(&[2]);
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let put = cluster.begin_put("drink", "water");
+    cluster.create_attempt(put, 0);
+    let late = cluster.create_attempt(put, 0);
+    cluster.run_for(SECOND);
+    let update = cluster.begin_batch(vec![build_text_update("drink", "coffee")]);
+    let update = cluster.create_attempt(update, 0);
+    cluster.run_for(SECOND / 10);
+    cluster.starve_worker(0, recallstore_replica::Worker::Commit, SECOND / 10);
+    cluster.deliver_attempt(update, 0);
+    cluster.run_for(SECOND / 100);
+
+    cluster.execute_attempt(late, 0).unwrap_err();
+    assert!(matches!(cluster.get_attempt_result(late), Some(Err(error)) if error.is_plan_outdated));
+    cluster.complete_write(put, 0).unwrap();
+    assert_eq!(cluster.get_text(0, "drink").unwrap(), "coffee");
+    cluster.check_recovery();
+}
