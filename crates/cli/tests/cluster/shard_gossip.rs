@@ -128,6 +128,23 @@ fn a_shard_that_was_down_as_a_whole_never_accepts_a_key_that_was_revoked_meanwhi
 }
 
 #[test]
+fn a_revocation_arrives_before_readiness_even_if_no_replica_of_its_shard_is_ready() {
+    let cluster = start_two_shards();
+    let (key, restarted) = (create_key(&cluster["r1-1"]), cluster.select_replicas("s1"));
+    restarted.iter().for_each(|replica| replica.kill());
+    revoke_key(&cluster["r1-1"], &key);
+    cluster["r1-3"].kill();
+    cluster["r1-1"].restart();
+    wait_until("r1-1 listens", || try_key(&cluster["r1-1"], &key) == 503);
+    restarted.iter().for_each(|replica| replica.start());
+    for replica in restarted {
+        replica.wait_until_ready();
+        assert_eq!(try_key(replica, &key), 401);
+    }
+    assert!(!cluster["r1-1"].is_ready());
+}
+
+#[test]
 fn concurrent_changes_reach_a_shard_whose_disks_were_all_lost() {
     let cluster = start_two_shards();
     std::thread::scope(|scope| {

@@ -99,6 +99,12 @@ pub struct KeyCopy {
     revoked_at_micros: Option<i64>,
 }
 
+impl KeyCopy {
+    pub fn is_revoked(&self) -> bool {
+        self.revoked_at_micros.is_some()
+    }
+}
+
 /// What replicas compare about one id. It omits the dates, which can differ between shards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeySummary {

@@ -32,6 +32,8 @@ pub(super) struct Comparison {
     pub digests: Digests,
     /// Empty if the maps are equal.
     pub records: Vec<ShardRecord>,
-    /// `None` if the sender is not ready or may lack a revocation, and empty if the keys are equal.
-    pub bucket_digests: Option<Vec<u64>>,
+    /// Empty if the keys are equal.
+    pub bucket_digests: Vec<u64>,
+    /// False if the sender is not ready or may lack a revocation. It then supplies only revocations.
+    pub has_current_keys: bool,
 }

@@ -8,6 +8,7 @@ mod key_push;
 mod message;
 mod responder;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +22,7 @@ use recallstore_replica::{KEY_BUCKET_COUNT, KeyCopy, Replica};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, oneshot};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::key_push::PushQueue;
 pub(crate) use self::message::CALL_NAME;
@@ -82,8 +83,8 @@ impl Gossip {
             let next_round_at = Instant::now() + ROUND_INTERVAL;
             if let Some(partner) = self.choose_partner().filter(|_| !self.replica.is_leaving()) {
                 let exchange = async {
-                    let bucket_digests = self.compare_digests(&partner).await?;
-                    self.pull_keys(&partner, &bucket_digests.unwrap_or_default()).await
+                    let comparison = self.compare_digests(&partner).await?;
+                    self.pull_keys(&partner, &comparison.bucket_digests).await
                 };
                 if let Err(error) = exchange.await {
                     tracing::debug!("gossip with {} failed: {error:#}", partner.name);
@@ -126,21 +127,28 @@ impl Gossip {
         }
     }
 
-    /// Returns whether it has succeeded. A transfer of keys that has begun outlasts the timeout.
+    /// Returns whether it has succeeded. A transfer from a ready replica outlasts the timeout.
+    ///
+    /// It also takes the revocations of the others, because all shards may be starting at once.
     async fn exchange_with_ready_replica(&'static self) -> bool {
         let deadline = Instant::now() + READY_SEARCH_TIMEOUT;
         let members = self.list_search_order();
         let (mut candidates, mut calls) = (members.iter().cycle(), FuturesUnordered::new());
-        let mut next_call_at = Instant::now();
+        let (mut next_call_at, mut pulled_digests) = (Instant::now(), HashSet::new());
         loop {
             tokio::select! {
                 biased;
                 Some((member, result)) = calls.next() => {
-                    let result: Result<Option<Vec<u64>>> = result;
-                    if let Ok(Some(bucket_digests)) = result
-                        && self.pull_keys(member, &bucket_digests).await.is_ok()
-                    {
-                        return true;
+                    let Ok(Comparison { digests, bucket_digests, has_current_keys, .. }) = result else {
+                        continue;
+                    };
+                    let pull = self.pull_keys(member, &bucket_digests);
+                    if has_current_keys {
+                        if pull.await.is_ok() {
+                            return true;
+                        }
+                    } else if pulled_digests.insert(digests.key_digest) {
+                        _ = timeout_at(deadline, pull).await;
                     }
                 }
                 () = sleep_until(deadline) => return false,
@@ -181,13 +189,13 @@ impl Gossip {
         }
     }
 
-    /// Gives both replicas the later time and the merged map. Returns `Comparison::bucket_digests`.
-    async fn compare_digests(&self, member: &Member) -> Result<Option<Vec<u64>>> {
-        let Comparison { digests, records, bucket_digests } =
-            self.call_member(member, &Call::Compare(self.build_digests())).await?;
+    /// Gives both replicas the later time and the merged map.
+    async fn compare_digests(&self, member: &Member) -> Result<Comparison> {
+        let comparison = self.call_member(member, &Call::Compare(self.build_digests())).await?;
+        let Comparison { digests, records, .. } = &comparison;
         self.replica.handle_version_report(digests.version_clock);
         if !records.is_empty() {
-            let result = self.shards.merge_records(&records);
+            let result = self.shards.merge_records(records);
             let view = self.shards.load_view();
             if let Err(error) = result {
                 // The keys are still exchanged, so that a wrong map delays no revocation.
@@ -200,7 +208,7 @@ impl Gossip {
                     .await?;
             }
         }
-        Ok(bucket_digests)
+        Ok(comparison)
     }
 
     /// Fetches what `member` has in the buckets whose digests differ from `bucket_digests`.

@@ -22,11 +22,13 @@ impl Gossip {
                 encode_response(&())
             }
             Call::PullKeys(buckets) => {
-                self.replica.check_keys_current()?;
+                let has_current_keys = self.replica.check_keys_current().is_ok();
                 let table = self.replica.load_key_table();
                 let copies = buckets.iter().flat_map(|(bucket, known)| {
                     table.list_missing_copies(usize::from(*bucket) % KEY_BUCKET_COUNT, known)
                 });
+                // A key without its revocation would come into force in the caller's shard.
+                let copies = copies.filter(|copy| has_current_keys || copy.is_revoked());
                 encode_response(&Vec::from_iter(copies))
             }
             Call::PushKeys(copies) => encode_response(&self.accept_push(&copies).await?),
@@ -59,7 +61,7 @@ impl Gossip {
         if digests.key_digest != caller.key_digest {
             bucket_digests = self.replica.load_key_table().get_bucket_digests().to_vec();
         }
-        Comparison { digests, records, bucket_digests: has_current_keys.then_some(bucket_digests) }
+        Comparison { digests, records, bucket_digests, has_current_keys }
     }
 }
 
