@@ -53,8 +53,8 @@ async def test_shard_that_starts_with_wrong_wall_clocks_takes_the_time_of_anothe
         run_command(get_binary(), "cluster", "init", *options)
         with run_shard(tmp_path, "s0", 0):
             await measure_clock_errors(tmp_path, base_port, "s0")
-            # The first start has empty disks, and the later ones have a saved time.
-            for clock_offset_s in DAY_S, 2 * DAY_S, -DAY_S:
+            # The first start has empty disks. Each later one races with the rounds of gossip.
+            for clock_offset_s in [*range(DAY_S, 10 * DAY_S, DAY_S), -DAY_S]:
                 with run_shard(tmp_path, "s1", clock_offset_s):
                     for shard_id in "s1", "s0":
                         errors_s = await measure_clock_errors(tmp_path, base_port, shard_id)
