@@ -174,10 +174,11 @@ def main() -> None:
     with start_pair(*options) as pair:
         load_memories(pair, arguments)
         time.sleep(5 * SETTLE_SECONDS)
+        memory_count = sum(size * len(list_assistants(size)) for size in arguments.sizes)
+        print(f"load: {pair.read_cpu_seconds() * 1e6 / memory_count:.1f} us of CPU per memory")
         for mode in MODES * arguments.rounds:
             for key, cost in run_round(pair, arguments.sizes, mode, arguments.warmups):
                 samples[key][mode].append(cost)
-        memory_count = sum(size * len(list_assistants(size)) for size in arguments.sizes)
         print(f"index: {pair.count_stored_bytes('index') / memory_count:.0f} B per memory")
     print_table(samples)
 
