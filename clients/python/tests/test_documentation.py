@@ -19,3 +19,11 @@ def test_each_python_snippet_finds_its_memory(path, cluster, monkeypatch, capsys
     for snippet in snippets:
         exec(snippet, {"embeddings": embeddings, "embed": embeddings.embed_query})
         assert "tea" in capsys.readouterr().out
+
+
+def test_the_assertions_of_the_search_guide_hold(cluster, monkeypatch):
+    monkeypatch.setenv("RECALLSTORE_DIR", str(cluster.directory))
+    text = (Path(__file__).parents[3] / "docs/search.md").read_text()
+    program = "\n".join(re.findall(r"```python\n(.*?)```", text, re.DOTALL))
+    assert "assert" in program
+    exec(program, {"embed": DeterministicFakeEmbedding(size=DIMENSION).embed_query})
