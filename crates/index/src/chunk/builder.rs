@@ -34,7 +34,9 @@ impl ChunkBuilder {
         // is superseded.
         let may_be_live = is_live || record.slot.lacks_content(erase);
         let has_code = !record.code.is_empty() && may_be_live;
-        self.terms.extend_from_slice(if may_be_live { record.terms } else { &[] });
+        if may_be_live {
+            record.terms.append_to(&mut self.terms);
+        }
         self.term_ends.push(self.terms.len() as u32);
         self.slots.push(*record.slot);
         self.extents.push(Extent {
@@ -85,7 +87,8 @@ impl ChunkBuilder {
         self.factors.reserve(records.len());
         self.extents.reserve(records.len());
         self.term_ends.reserve(records.len());
-        self.terms.reserve(records.iter().map(|record| record.terms.len()).sum());
+        let term_bytes: usize = records.iter().map(|record| record.terms.as_bytes().len()).sum();
+        self.terms.reserve(term_bytes / size_of::<TermHash>());
         let count_heap_bytes =
             |record: &Record<'_>| record.id.len() + record.history.len() + record.metadata.len();
         self.heap.reserve(records.iter().map(count_heap_bytes).sum());

@@ -9,7 +9,7 @@ use recallstore_vector::CodeFactors;
 
 use super::MAX_CHUNK_SLOTS;
 use crate::record::{Record, Slot};
-use crate::text::TermLists;
+use crate::text::{TermLists, Terms};
 
 const CACHE_LINE_BYTES: usize = 64;
 pub(super) const NO_CODE: u16 = u16::MAX;
@@ -212,7 +212,7 @@ impl<'a> ChunkData<'a> {
             metadata,
             factors,
             code,
-            terms: self.terms.get_terms(index),
+            terms: Terms::Hashes(self.terms.get_terms(index)),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Keyword and hybrid search (journal/keyword-search.md).
 //!
-//! Each record has the terms of its text. A run stores them in front of each chunk, so that one
-//! read gets a chunk with or without them. A view has the terms of all its records, or of none.
+//! A flush tokenizes the text of each record. A run stores the terms in front of each chunk, so
+//! that one read gets a chunk with or without them. A view has the terms of all its records, or of
+//! none.
 
 mod postings;
 mod query;
@@ -15,5 +16,5 @@ pub(crate) use postings::PostingsCache;
 pub use query::KeywordQuery;
 pub use scorer::{HybridQuery, KeywordScores};
 pub use search::KeywordSearch;
-pub(crate) use terms::{TermHash, TermLists, append_terms};
+pub(crate) use terms::{TermHash, TermLists, Terms};
 pub use tokenizer::tokenize_text;

@@ -54,7 +54,7 @@ pub(super) fn hash_term(term: &str) -> TermHash {
 }
 
 /// Appends the hash of each term of `text` to `terms`.
-pub(crate) fn append_terms(text: &str, terms: &mut Vec<TermHash>) {
+fn append_terms(text: &str, terms: &mut Vec<TermHash>) {
     for token in split_tokens(text) {
         let slot = &TOKEN_CACHE[FixedState::default().hash_one(token) as usize % CACHE_SLOT_COUNT];
         let cached = slot.load();
@@ -66,6 +66,43 @@ pub(crate) fn append_terms(text: &str, terms: &mut Vec<TermHash>) {
         visit_terms(token, &mut |term| terms.push(hash_term(term)));
         if let Some(cached) = CachedToken::new(token, &terms[start..]) {
             slot.store(cached);
+        }
+    }
+}
+
+/// The terms of one record.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Terms<'a> {
+    Hashes(&'a [TermHash]),
+    /// The UTF-8 text of a record that is in no chunk yet. A flush or a keyword search tokenizes it.
+    Text(&'a [u8]),
+}
+
+impl<'a> Terms<'a> {
+    pub const EMPTY: Self = Self::Hashes(&[]);
+
+    #[inline]
+    pub fn append_to(self, terms: &mut Vec<TermHash>) {
+        match self {
+            Self::Hashes(hashes) => terms.extend_from_slice(hashes),
+            Self::Text(text) => {
+                append_terms(str::from_utf8(text).expect("it is from a str"), terms)
+            }
+        }
+    }
+
+    pub fn to_vec(self) -> Vec<TermHash> {
+        let mut terms = Vec::new();
+        self.append_to(&mut terms);
+        terms
+    }
+
+    /// Returns the stored form, whichever it is.
+    #[inline]
+    pub fn as_bytes(self) -> &'a [u8] {
+        match self {
+            Self::Hashes(hashes) => hashes.as_flattened(),
+            Self::Text(text) => text,
         }
     }
 }

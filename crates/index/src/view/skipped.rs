@@ -88,7 +88,12 @@ impl AssistantIndex {
         let entries = source.read_entries(&locations, budget.mode())?;
         let records = locations.iter().zip(&entries).map(|(location, entry)| {
             tracing::debug!("loading a tombstone that a view has skipped");
-            OwnedRecord::from_entry(entry.as_entry(), location.position, self.dimension)
+            OwnedRecord::from_entry(
+                entry.as_entry(),
+                location.position,
+                self.dimension,
+                self.has_terms,
+            )
         });
         Ok(records.collect())
     }
