@@ -19,13 +19,14 @@ A read now takes first only the views that are cached and larger than 2 MiB, and
 
 ## Measurements
 
-Single runs with LTO, old and new at the same time, with 230,000 memories, on a machine with a load average of 150.
+With LTO and 230,000 memories, old and new at the same time, on a machine with a load average of 150 to 200. There were two runs.
 
 | Case | 0.4.0 | Now |
-|---|---:|---:|
-| CPU of a list of the newest 10, ms | 26.7 | 0.41 |
-| CPU of a delete by filter without a match, ms | 7.7 | 1.4 |
-| The slowest search of two assistants beside six writers, ms | 324 | 98 |
-| Those searches per second, with four clients | 484 | 355 |
+|---|---|---|
+| CPU of a list of the newest 10, ms | 26.3, 26.7 | 0.38, 0.41 |
+| CPU of a delete by filter without a match, ms | 7.9, 7.7 | 1.1, 1.4 |
+| The slowest search of two assistants beside six writers, ms | 362, 324 | 59, 98 |
+| Those searches per second, with four clients | 488, 484 | 535, 355 |
 
-The last row is worse and is unexplained; the rate of the writers was not held equal. The counted test is clearer: in 100 searches, 0.4.0 read the second assistant's index 50 times, and this design reads it fewer than 5 times.
+The build of the second figures still scanned coarse codes that excluded nothing (`coarse-codes.md`), which probably explains its lower rate.
+In the counted test, with 100 searches, 0.4.0 read the second assistant's index 50 times, and this design reads it fewer than 5 times.

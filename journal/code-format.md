@@ -97,3 +97,5 @@ The product keeps 8-bit codes.
 - If large assistants come to dominate a profile, use centred split planes for views above a few thousand memories. Centring keeps the
   gain on narrow topics (42%), and cuts the log reads of narrow vectors by 40 to 67%. It makes a code depend on the assistant's other
   vectors, so building one needs the full vector from the log.
+
+Large cached assistants later got centred 4-bit codes beside these (`coarse-codes.md`).

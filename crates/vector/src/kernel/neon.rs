@@ -6,7 +6,7 @@ use std::arch::asm;
 use super::portable::compute_tile_products;
 use crate::bound::{CodeBlock, QueryBlock};
 
-/// Coarse codes make large searches about 40% cheaper on x86-64 (journal/coarse-codes.md). Turn
+/// Coarse codes make large searches up to 40% cheaper on x86-64 (journal/coarse-codes.md). Turn
 /// this on once the kernel has its own `compute_tile_products`, and that has been measured.
 const HAS_FAST_COARSE_SCAN: bool = false;
 
