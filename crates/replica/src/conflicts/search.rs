@@ -47,6 +47,7 @@ impl<'a> CandidateSearch<'a> {
         start: LogPosition,
         may_be_hidden: bool,
     ) -> StorageResult<()> {
+        tracing::debug!("looking up the window of a memory");
         let rows = select_runs(self.reader.snapshot, start).select_rows(
             key,
             |row| row.position >= start,
@@ -98,6 +99,7 @@ impl<'a> CandidateSearch<'a> {
         let range = LogRange { start, end: snapshot.log.end() };
         let mut unflushed = (snapshot.layout.row_memtables.iter())
             .flat_map(|memtable| memtable.collect_range(range))
+            .map(|(row, _)| row)
             .filter(|row| row.is_operation() && windows.contains_key(&row.key.assistant_hash))
             .sorted_unstable()
             .peekable();
