@@ -85,6 +85,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A client's own hedge of a write with an opaque key undid later writes](hedged-opaque-write.md)
 - [Flow control cut off a 429](http2-refusal-cut-off.md)
 - [HTTP/2 uploads exceeded the memory of their connections](http2-windows-exceeded-memory.md)
+- [`If-Match` lost updates on a healthy cluster](if-match-lost-updates.md)
 - [An import after a restore returned erased memories](import-after-restore-returned-erased.md)
 - [An import skipped an id's last line after a reformatted line](import-compared-metadata-bytes.md)
 - [An import duplicates a line after `1.0` was rewritten as `1`](import-id-depended-on-notation.md)
