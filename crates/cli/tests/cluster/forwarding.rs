@@ -147,6 +147,12 @@ fn a_token_carries_the_parts_of_both_shards() {
     let (own_part, other_part) = get_string(&second, "token").split_once(',').unwrap();
     assert_eq!((&own_part[own_part.len() - 3..], other_part), (".s1", get_string(&first, "token")));
 
+    let batch = with_token(replica.build_batch("b", 2), &second).send().expect_ok();
+    assert_eq!(
+        batch["token"],
+        format!("{},{own_part}", get_string(&batch["receipts"][1], "token"))
+    );
+
     let send_get = |token: &str| {
         cluster["r1-2"].build_route("GET A/memories/x").with_header("recall-token", token).send()
     };

@@ -159,7 +159,9 @@ impl MemberConnection {
             let mut builder = h2::client::Builder::new();
             (builder.enable_push(false).max_frame_size(MAX_FRAME_BYTES))
                 .initial_window_size(STREAM_WINDOW_BYTES as u32)
-                .initial_connection_window_size(CONNECTION_WINDOW_BYTES);
+                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+                // The late frames of one tenant's cancelled requests must not close the connection.
+                .max_local_error_reset_streams(None);
             Ok(builder.handshake(stream).await?)
         };
         let wait_for_connection = async {
