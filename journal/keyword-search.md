@@ -26,7 +26,19 @@ one query of five terms in a thousand would get a false match in a vocabulary of
 A view has the terms of all its records or of none, and the first keyword search of a cached view loads it again. A sidecar keyed by log position
 would avoid that load, but needs a second round of reads and three sources (memtable, run, log) for each slot.
 
-@@VARIANT
+| Cold hybrid search, as a multiple of a cold vector search | 100 memories | 3,000 | 30,000 | Index bytes per memory |
+|---|---:|---:|---:|---:|
+| At the flush | 1.2 | 1.5 | 1.2 | 597 |
+| On first use | 2.7 | 19 | 17 | 454 |
+
+The two loads differed in their sizes and so in their unflushed share, which the bytes omit. The terms account for about 76 B of the difference.
+Warm searches run the same code in both. First use needs one log read for each memory, so it misses the limit at every size, and a million was not tried.
+
+First use adds nothing to a write, so it is also the baseline for the main job. Both builds ran side by side with the same seed, on six replicas with
+50,000 memories at 5,000 operations a second for 30 s. The shipped build's CPU per correct operation was 0.952, 1.004, 0.998, 1.027, 0.984 and 1.026 times that of first use,
+with a median of 1.00. A profile has 0.16% in the tokenizer and 0.3% in all checksums. That generator has only 48 words, which always hit the token cache.
+At 17 ns per byte of real English, its texts of about 90 B would add 2.7 µs to each operation on six replicas, or 2% of 140 µs.
+In two of the shipped build's six runs, 3 and 2 writes were refused because their keys' times were over 500 ms old, at a load average above 250. No search was wrong.
 
 The experiment has a known flaw that did not affect the measurement: it derives the terms of the slots that are live in the first view to ask,
 so a concurrent reader with an older snapshot could miss one. It also derives them again after each repack.
@@ -77,7 +89,34 @@ Such an assistant is read in parts, and no score is known before the last one. T
 Now each part is ranked with the statistics so far, and its best records go to a shortlist. `shortlist.rs` proves a bound of all omitted records under the
 final statistics. If the k-th result beats it, the answer is exact. Otherwise, as after a strong drift of the statistics or with masses of ties, the second pass runs.
 
-@@COST
+## Cost
+
+`python -m tools.search.measure_cost`, with texts of 20 words from a Zipfian vocabulary of 50,000 and queries of 9 words. The times are medians of three alternating rounds, in µs.
+
+| Memories | Case | Vector | Hybrid | Keywords | Hybrid / vector | In the worst round |
+|---|---|---:|---:|---:|---:|---:|
+| 100 | cold | 848 | 1,015 | 1,087 | 1.20 | 3.05 |
+| | warm | 373 | 465 | 434 | 1.24 | 1.59 |
+| | 10% filter | 163 | 185 | 201 | 1.14 | 1.51 |
+| 3,000 | cold | 2,306 | 3,465 | 3,008 | 1.50 | 1.56 |
+| | warm | 895 | 749 | 589 | 0.84 | 1.22 |
+| | 10% filter | 741 | 725 | 432 | 0.98 | 1.78 |
+| 30,000 | cold | 22,709 | 26,548 | 25,527 | 1.17 | 1.29 |
+| | warm | 2,380 | 1,842 | 881 | 0.77 | 0.81 |
+| | 10% filter | 1,307 | 1,593 | 879 | 1.22 | 1.26 |
+| 1,000,000 | cold | 743,868 | 849,450 | 842,508 | 1.14 | 2.01 |
+| | warm | 20,852 | 19,917 | 6,062 | 0.96 | 1.13 |
+| | 10% filter | 11,353 | 16,882 | 7,226 | 1.49 | 1.92 |
+| 1,000,000 with a budget of 500 MB, two rounds | cold | 886,125 | 1,049,262 | 1,037,390 | 1.18 | 1.44 |
+| | repeated | 514,692 | 640,718 | 677,842 | 1.24 | 1.40 |
+| | 10% filter | 563,168 | 703,948 | 667,493 | 1.25 | 1.32 |
+
+Two worst rounds exceed 2. Noise is the likely cause, but the run was not repeated on a quiet machine. An earlier run of the first version had at most 1.81 in any round, up to 300,000 memories.
+A warm search still reads those of its candidates that are not cached. That is probably why a hybrid search can be cheaper: keywords spread the scores, so fewer bounds reach the k-th.
+
+**Long texts miss the limit.** With `--words 300`, the index has 1,555 B for each memory. A cold hybrid search then costs 1.2, 5.1 and 5.0 times a vector search at 100, 3,000 and 30,000 memories,
+and a warm one with a 10% filter 1.1, 1.7 and 2.9 times. A cold search reads all terms, which are twice as large as the rest, and tokenizes the unflushed texts.
+A filter narrows the vector scan, but the statistics need every match. Only postings on disk, of which a search would read a few, can fix the cold case, at the price of inverting in every merge.
 
 ## The tokenizer
 

@@ -16,7 +16,7 @@ const CACHE_SLOT_COUNT: usize = 1 << 15;
 const MAX_CACHED_TOKEN_BYTES: usize = 18;
 const MAX_CACHED_TERM_COUNT: usize = 2;
 
-/// A direct-mapped cache of the tokenizer's output, which takes 1 MiB. A hit costs a tenth of
+/// A direct-mapped cache of the tokenizer's output, which takes 1 MiB. A hit saves
 /// stemming the token, and every replica tokenizes every write (journal/keyword-search.md).
 static TOKEN_CACHE: [AtomicCell<CachedToken>; CACHE_SLOT_COUNT] =
     [const { AtomicCell::new(CachedToken::EMPTY) }; CACHE_SLOT_COUNT];
