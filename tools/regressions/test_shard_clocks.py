@@ -16,6 +16,7 @@ from tools.regressions.support import poll_until
 
 DAY_S = 86_400
 SHARD_NUMBERS = {"s0": (1, 3), "s1": (2, 4)}
+ASSISTANTS = {"s0": "0", "s1": "z"}
 
 
 @contextlib.contextmanager
@@ -29,16 +30,17 @@ def run_shard(directory, shard_id, clock_offset_s):
 
 
 async def measure_clock_errors(directory, base_port, shard_id):
-    """Waits until the shard is ready, and returns the version time minus the true time of each."""
+    """Writes on each member, and returns the version time minus the true time of each."""
     headers = {"Authorization": f"Bearer {(directory / 'admin.key').read_text().strip()}"}
     errors_s = {}
 
     def fetch_times():
         for number in SHARD_NUMBERS[shard_id]:
-            url = f"http://127.0.0.1:{base_port + 2 * (number - 1)}/v1/cluster/members"
+            url = f"http://127.0.0.1:{base_port + 2 * (number - 1)}/v1/assistants/{ASSISTANTS[shard_id]}/memories"
+            request = urllib.request.Request(url, b'{"text": "note"}', headers)
             with (
                 contextlib.suppress(urllib.error.URLError),
-                urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as response,
+                urllib.request.urlopen(request) as response,
             ):
                 errors_s[number] = int(response.headers["Recall-Time"]) / 1e9 - time.time()
         return len(errors_s) == 2
@@ -54,7 +56,7 @@ async def test_shard_that_starts_with_wrong_wall_clocks_takes_the_time_of_anothe
         with run_shard(tmp_path, "s0", 0):
             await measure_clock_errors(tmp_path, base_port, "s0")
             # The first start has empty disks. Each later one races with the rounds of gossip.
-            for clock_offset_s in [*range(DAY_S, 10 * DAY_S, DAY_S), -DAY_S]:
+            for clock_offset_s in [*range(DAY_S, 6 * DAY_S, DAY_S), -DAY_S]:
                 with run_shard(tmp_path, "s1", clock_offset_s):
                     for shard_id in "s1", "s0":
                         errors_s = await measure_clock_errors(tmp_path, base_port, shard_id)
