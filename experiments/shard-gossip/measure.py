@@ -19,6 +19,8 @@ from typing import Any
 IDLE_SECONDS = 30
 # Connections between shards close after 60 s without a call.
 SETTLE_SECONDS = 65
+# With more shards on one machine, the pushes measure only its overload.
+MAX_PUSH_SHARD_COUNT = 16
 
 
 class Cluster:
@@ -78,7 +80,7 @@ class Cluster:
             f"{pending_count} of {key_count} failed or pending"
         )
 
-    def measure_gossip(self) -> None:
+    def measure_missed_revocation(self) -> None:
         """Pauses all other shards during the push, for so long that it fails."""
         key = self.create_key(0)[1]
         others = [each for index, each in enumerate(self.processes) if index % self.shard_count]
@@ -115,10 +117,10 @@ def main() -> None:
                 seconds = (cluster.sum_cpu_nanoseconds() - start) / 1e9 / len(cluster.ports)
                 share = f"{100 * seconds / IDLE_SECONDS:.2f}% of a core"
                 print(f"{cluster.shape}: {share}, {cluster.describe_resources()}", flush=True)
-        for cluster in clusters:
+        for cluster in (each for each in clusters if each.shard_count <= MAX_PUSH_SHARD_COUNT):
             cluster.measure_pushes(20, 1)
             cluster.measure_pushes(1000, 32)
-            cluster.measure_gossip()
+            cluster.measure_missed_revocation()
     finally:
         for cluster in clusters:
             for process in cluster.processes:

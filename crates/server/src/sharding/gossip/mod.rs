@@ -6,6 +6,7 @@
 
 mod key_push;
 mod message;
+mod partners;
 mod responder;
 
 use std::collections::HashSet;
@@ -27,12 +28,11 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use self::key_push::PushQueue;
 pub(crate) use self::message::CALL_NAME;
 use self::message::{Call, Comparison, Digests};
+use self::partners::Partners;
 use super::ShardDirectory;
 use super::transport::ShardTransport;
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(1);
-/// One round in this many chooses among all regions, and the others within the replica's own.
-const REMOTE_ROUND_PERIOD: u32 = 10;
 /// The transport detects a silent member sooner. This ends a call to one that only answers pings.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// With 300,000 keys, a call then has 60 KB of summaries, and its response up to 500 KB of keys.
@@ -79,15 +79,18 @@ impl Gossip {
     async fn run_rounds(&'static self) {
         // Replicas that start together must not call at the same instants.
         sleep(ROUND_INTERVAL.mul_f64(fastrand::f64())).await;
+        let mut partners = Partners::default();
         loop {
             let next_round_at = Instant::now() + ROUND_INTERVAL;
-            if let Some(partner) = self.choose_partner().filter(|_| !self.replica.is_leaving()) {
+            let partner = partners.choose_partner(&self.shards.borrow_view(), &self.region);
+            if let Some(partner) = partner.filter(|_| !self.replica.is_leaving()) {
                 let exchange = async {
                     let comparison = self.compare_digests(&partner).await?;
                     self.pull_keys(&partner, &comparison.bucket_digests).await
                 };
                 if let Err(error) = exchange.await {
                     tracing::debug!("gossip with {} failed: {error:#}", partner.name);
+                    partners.remove_partner(partner.name);
                 }
             }
             if self.replica.load_key_table().has_unlogged_copies() {
@@ -95,19 +98,6 @@ impl Gossip {
             }
             sleep_until(next_round_at).await;
         }
-    }
-
-    /// Returns a random member of a random other shard.
-    fn choose_partner(&self) -> Option<Member> {
-        let view = self.shards.borrow_view();
-        let (records, own_id) = (view.map.records(), view.own_record().id);
-        let index = fastrand::choice(0..records.len() - 1)?;
-        let members = &records[index + usize::from(records[index].id >= own_id)].members;
-        let is_local = |member: &&Member| member.region == self.region;
-        let local_members = Vec::from_iter(members.iter().filter(is_local));
-        let local =
-            fastrand::choice(local_members).filter(|_| fastrand::u32(..REMOTE_ROUND_PERIOD) > 0);
-        local.or_else(|| fastrand::choice(members)).cloned()
     }
 
     /// Gives the replica the keys and the time of a ready replica whenever its readiness waits for that.
