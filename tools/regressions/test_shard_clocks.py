@@ -36,7 +36,8 @@ async def measure_clock_errors(directory, base_port, shard_id):
 
     def fetch_times():
         for number in SHARD_NUMBERS[shard_id]:
-            url = f"http://127.0.0.1:{base_port + 2 * (number - 1)}/v1/assistants/{ASSISTANTS[shard_id]}/memories"
+            path = f"/v1/assistants/{ASSISTANTS[shard_id]}/memories"
+            url = f"http://127.0.0.1:{base_port + 2 * (number - 1)}{path}"
             request = urllib.request.Request(url, b'{"text": "note"}', headers)
             with (
                 contextlib.suppress(urllib.error.URLError),
