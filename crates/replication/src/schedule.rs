@@ -66,7 +66,6 @@ impl Replicator {
     /// replica does, so that the last heartbeat is never much older than the last tick.
     pub(crate) fn advance_schedule(&mut self, now: Duration) -> bool {
         let Schedule { last_heartbeat_at, activity, .. } = self.schedule;
-        self.schedule.last_tick_at = now;
         self.schedule.activity = match activity {
             _ if self.is_view_stale || activity == Activity::Changed => {
                 Activity::UnchangedSince(now)
@@ -76,6 +75,7 @@ impl Replicator {
             }
             unchanged => unchanged,
         };
+        self.schedule.last_tick_at = now;
         let is_heartbeat_due = self.is_view_stale
             || self.schedule.is_idle()
             || now >= find_next_period(last_heartbeat_at, self.settings.heartbeat_interval);
@@ -85,9 +85,11 @@ impl Replicator {
         is_heartbeat_due
     }
 
-    /// Whether this replica serves, and holds the same entries as all its connected peers.
+    /// Whether this replica serves, holds the same entries as all its connected peers, and chose
+    /// lasting sources at the previous tick.
     fn is_settled(&self) -> bool {
         self.get_announced_state() == ReplicaState::Ready
+            && !self.has_temporary_source(self.schedule.last_tick_at)
             && !self.inbound.values().any(Inbound::has_queued_frames)
             && self.active_origins.iter().all(|origin| {
                 let own = self.durable.get(origin.incarnation);
