@@ -9,7 +9,7 @@ The conflict worker had three costs that did not follow the concurrent writes, a
 | One erase took 10 s on every replica after 10,000 earlier ones. | It visited every memory that its assistant ever had, and each memory copied and visited every erase. It also scanned the whole memtable. |
 | Each applied entry cost over 1 µs, although nearly none has a rival. | Each was looked up in the memtable's hash table, which was 60% of the worker's profile. |
 | The worker took three cores of twelve machines after a heal. | Presumably it looked up each row of the backlog in all runs since the partition, for as long as it kept pace with the flushes. This was not profiled. |
-| The list and the counter lacked conflicts that a trace had. | [Three](bugs/late-delete-after-erase-not-listed.md) [separate](bugs/undecided-pair-held-back-the-counter.md) [bugs](bugs/import-lost-to-repeated-add.md). |
+| The list and the counter lacked conflicts that a trace had. | Four bugs: [a late delete](bugs/late-delete-after-erase-not-listed.md), [an undecided pair](bugs/undecided-pair-held-back-the-counter.md), [a repeated add](bugs/import-lost-to-repeated-add.md) and [a late update](bugs/late-update-not-counted.md). |
 
 ## Options
 
@@ -49,4 +49,3 @@ The second half replaces the trust in the planner's `superseded` mark.
 - The candidates are not stored, so a list scans the rows for one retention after a start or an overflow.
 - While a window reaches into an earlier memtable, as during a bulk load, each row needs a lookup again.
 - The cost after a heal was not measured again on twelve machines.
-- Seed 931035 counted 17 of 18 lost writes before the fix of the undecided pairs, which also changed its schedule. It is not known whether that was its cause.
