@@ -47,6 +47,8 @@ fn destroy_last_copy(cluster: &Cluster, pattern: &str) {
     flip_bit(&cluster["r1-1"], pattern);
     cluster["r2-1"].wipe_data();
     cluster.start_replicas().unwrap();
+    // The watermarks are also equal before the repair, while the salvaged entries still wait.
+    wait_until("r1-1 serves reads", || cluster["r1-1"].get_status()["refusal_cause"].is_null());
     cluster.wait_until_converged();
 }
 
