@@ -38,10 +38,11 @@ So a lone replica pays a quarter more CPU for the latency, and the later steps r
 
 ## Costs
 
-- A read without a token sees another replica's write up to 150 ms plus the delay between regions later. The simulator asserts that bound (`batching.rs`); it was not timed on real processes. Within a region it is 100 ms, where it was one commit.
+- A read without a token sees another replica's write up to 150 ms plus the delay between regions later. The simulator asserts that bound (`batching.rs`). Within a region it is 100 ms, where it was one commit.
+  On nine processes in three regions without a delay, on a busy machine, 200 sequential writes were readable everywhere 90 ms after their acknowledgement at p50, and 104 ms at p99. With the token, nine reads in turn took 12 and 21 ms.
   So concurrent writes of different sessions are more likely.
 - A reader whose token names a write of its own region now waits for a round trip and a commit, unless it is on the origin or the second copy.
-- The first write after the second copy hangs waits 30 to 80 ms longer. The first of three peers used to answer.
+- The first write after the second copy hangs waits 30 to 80 ms longer. The first of three peers used to answer. With a paused process that write took 39 ms, and the next 599 took 2.5 ms at p50 and 12.5 ms at most.
 - A lost region loses the last 50 ms of its writes plus the link's delay, instead of the last 20.
 - If every disk needs over 30 ms, all peers count as slow and all become eager. That was observed at a load average of 100, where the change saved nothing.
 

@@ -66,7 +66,7 @@ The slowest writes were not traced. All replicas share one disk, so a sync can w
 
 A profile of twelve replicas at 3,000 a second divides the CPU into 65% user time, 14% writing and syncing, 9% sockets, 9% sleeping and waking, and 3% other kernel work. It ran on an overloaded machine, where groups are larger, so the kernel's share is a lower bound.
 
-**What stands in the way.** At low load every write still needs two commits of its own, with two syncs each. That is 0.59 commits per operation, and lazy ones add at most 0.08, so a commit costs about 400 µs. The request threads and these commits alone exceed the target.
+**What stands in the way.** At low load every write still needs two commits of its own, with two syncs each. That is 0.59 commits per operation, and lazy ones add at most 0.08, so a commit costs about 400 µs. The request and commit threads alone exceed the target.
 What remains is to space commits at the cost of latency (the prototypes saved 29% with 20 ms), to record the synced sequences without a second sync, and to make requests cheaper. At 20,000 a second the request threads alone exceed the target by a third.
 
 ## Rejected: one peer thread
@@ -90,7 +90,8 @@ So the pool stays, and the last build above, which had one thread, costs about 2
 
 ## Simulator seeds
 
-Of about 8,000 new seeds, one found the idle source above and four found [undercounted conflicts](conflict-windows.md). Two more failures are open.
+Of about 10,000 new seeds on five builds, one found the idle source above and four found [undercounted conflicts](conflict-windows.md). Three more failures are open. Any change of the product alters a seed's schedule.
 
 - In seed 720140 (R5, at e4b813f), a replica with a full disk lost all its links while its index was behind, which restarts the timer of its staleness. The checker excuses only a backlog that a heartbeat has announced.
 - In seed 941318 (S3), a session's token named a corrupt entry that had been declared lost, where the checker expected no loss. It was not analyzed further.
+- In seed 950082 (at the commit that counts late updates), a repair after several corruptions never ended. Its peer refused one entry and answered the next with a compacted range, which the replica requested again every few hundred milliseconds.
