@@ -15,14 +15,16 @@ use recallstore_api::routing::compute_failover_order;
 use recallstore_model::{ErrorCode, Member, ReplicaName, ShardRecord, StoreError};
 use recallstore_replica::Replica;
 use smallvec::SmallVec;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::transport::{
     MemberConnection, OpenConnection, RemoteBody, STREAM_WINDOW_BYTES, ShardTransport,
 };
 
-/// A request ends with the third refusal, because each can take as long as a wait for a token.
-const MAX_ANSWER_COUNT: usize = 3;
+/// A refusal can take as long as a wait for a token, so a request ends with the first one that
+/// reaches both of these limits. A count alone would let one region's members hide all others.
+const MIN_ANSWER_COUNT: usize = 3;
+const FAILOVER_TIMEOUT: Duration = Duration::from_secs(1);
 /// If a member has not opened its connection within this time, the next one is tried beside it.
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 
@@ -93,7 +95,8 @@ impl ShardRouter {
         let mut candidates = Vec::from_iter(order.into_iter().map(|index| &shard.members[index]));
         let (mut refusal, mut answer_count) = (None, 0);
         let mut cause = String::from("it has no members");
-        while answer_count < MAX_ANSWER_COUNT
+        let deadline = Instant::now() + FAILOVER_TIMEOUT;
+        while (answer_count < MIN_ANSWER_COUNT || Instant::now() < deadline)
             && let Some(connection) = self.open_connection(&mut candidates, &mut cause).await
         {
             let name = connection.member_name();
