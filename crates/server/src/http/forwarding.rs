@@ -112,6 +112,10 @@ impl RoutedRequest<'_, '_> {
             self.api.check_rate_limit(self.caller)?;
             return Ok(Some(render_wrong_shard(self.api, self.caller, owners)));
         }
+        // A removed replica serves nothing (M3), and gossip no longer updates its map.
+        if self.api.replica.is_leaving() {
+            self.api.replica.check_ready()?;
+        }
         check_queue_delay(self.body.executor.tenant())?;
         self.observation.set_forwarded();
         Ok(None)
