@@ -256,6 +256,15 @@ fn a_response_names_its_shards_and_continues_the_session() {
     let refusal = send_list(&format!("cursor={}", get_string(&page, "next_cursor")));
     assert_eq!(refusal.json["error"]["shard_ids"], json!(["s1"]));
 
+    // So does an empty page of conflicts. Otherwise one request would need the parts of all shards.
+    let send_conflicts = |query: &str| {
+        let request = replica.build_route(&format!("GET /v1/conflicts?{query}"));
+        request.with_header("recall-token", ".s1").send()
+    };
+    let page = send_conflicts("").expect_ok();
+    let refusal = send_conflicts(&format!("cursor={}", get_string(&page, "next_cursor")));
+    assert_eq!(refusal.json["error"]["shard_ids"], json!(["s1"]));
+
     let direct = search.with_header("recall-direct", "true").send();
     assert_error(&direct, 421, "wrong_shard", "s00");
     assert_eq!(collect_field(&direct.json["shards"], "id"), json!(["s00", "s01"]));

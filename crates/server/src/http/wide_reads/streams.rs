@@ -72,8 +72,8 @@ async fn read_first_line(content: &mut RemoteContent) -> ApiResult<(Bytes, Bytes
     }
 }
 
-/// Returns the page of the first shard that has a conflict or a further page. The cursor is `ID:`
-/// and the cursor within that shard, which is empty at its start.
+/// Returns the page of the first shard that has a conflict or a further page, or that precedes a
+/// placeholder. The cursor is `ID:` and the cursor within that shard, which is empty at its start.
 pub(super) async fn list_conflicts(
     shards: &mut Subrequests<'_, '_, '_>,
     parameters: &Parameters,
@@ -99,7 +99,10 @@ pub(super) async fn list_conflicts(
         let parse_body = move || serde_json::from_slice::<ConflictsResponse>(&body);
         let page = shards.executor().process_bytes(byte_count, parse_body).await??;
         shards.add_read_fields(sent, page.read);
-        if page.conflicts.is_empty() && page.next_cursor.is_none() && !remaining.is_empty() {
+        // Most shards have no conflict, and the parts of all of them can exceed the headers' limit.
+        let can_continue =
+            !remaining.is_empty() && shards.check_token_parts(&remaining[..1]).is_ok();
+        if page.conflicts.is_empty() && page.next_cursor.is_none() && can_continue {
             continue;
         }
         let next_cursor = (page.next_cursor.map(|cursor| format!("{}:{cursor}", owner.id)))
