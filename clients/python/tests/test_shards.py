@@ -18,9 +18,9 @@ from mem0 import Memory
 from clients.python.tests.interception import build_refusal, intercept_attempts, is_write
 from clients.python.tests.local_cluster import BINARY, DIMENSION, start_cluster
 from clients.python.tests.test_mem0 import install_scripted_models
-from recallstore import Client, Prefix
+from recallstore import Client, Prefix, RefusedError
 from recallstore._steps import NoResponse, Response
-from recallstore._token import SessionToken, get_shard_id, select_parts
+from recallstore._token import MAX_TOKEN_BYTES, SessionToken, get_shard_id, select_parts
 from recallstore.langchain import RecallVectorStore
 from recallstore.langgraph import RecallStore
 from recallstore.mem0 import RecallMem0Store, register_provider
@@ -284,3 +284,33 @@ def test_mem0_collection_spans_three_shards(cluster, client, monkeypatch):
     assert (erasure.memory_count, erasure.unreached_replicas) == (1, ["r1-8"])
     store.reset()
     assert list(client.list_memories(Prefix("mem0/app/"))) == []
+
+
+def test_invalid_token_is_reported_once_for_all_shards(client, direct_client, assistants):
+    """Each part has a wrong signature, as after a new token key."""
+    for name in assistants:
+        client.put_memory(name, "m", "tea")
+    parts = [
+        part[:14] + part[14:].swapcase().replace(".S", ".s") for part in client.token.split(",")
+    ]
+    session = direct_client.create_session(",".join(parts))
+    with pytest.raises(RefusedError, match="was not issued"):
+        session.count_memories(assistants[0])
+    for name in assistants:
+        session.count_memories(name)
+
+
+def test_scan_sends_the_parts_of_concurrent_scans_without_merging_them_first(client, assistants):
+    def record_target(send_attempt, attempt):
+        targets.add(attempt.target)
+        return send_attempt(attempt)
+
+    sessions, targets = [client.create_session() for _ in range(60)], set()
+    for session in sessions:
+        session.put_memory(assistants[0], "m", "tea")
+        session.count_memories(assistants)
+    session = client.create_session(",".join(session.token for session in sessions))
+    assert len(session.token) > MAX_TOKEN_BYTES
+    with intercept_attempts(session, record_target):
+        assert session.count_memories(assistants) == 1
+    assert (targets, list_shard_ids(session.token)) == ({b"/v1/count"}, SHARD_IDS)

@@ -42,7 +42,7 @@ pub(crate) async fn dispatch_in_call<B: FromBody>(
     if let (Err(error), Some(session_token)) = (&result, &request.session_token)
         && error.refusal_code() == Some(ErrorCode::InvalidToken)
     {
-        session_token.discard_parts(request.token.get_selected().as_ref());
+        session_token.discard_parts(&request.token);
     }
     result
 }

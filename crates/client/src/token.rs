@@ -67,8 +67,11 @@ impl SessionToken {
         Arc::clone(&self.0.lock().parts)
     }
 
-    pub(crate) fn discard_parts(&self, refused: Option<&HeaderValue>) {
-        Arc::make_mut(&mut self.0.lock().parts).discard_parts(as_text(refused));
+    /// Removes all parts of `refused`, also those that its request did not send. They have the same
+    /// signing key, so each of their shards would report `invalid_token` again.
+    pub(crate) fn discard_parts(&self, refused: &RequestToken) {
+        let text = refused.snapshot.as_deref().map(TokenSet::to_string).unwrap_or_default();
+        Arc::make_mut(&mut self.0.lock().parts).discard_parts(&text);
     }
 
     /// Replaces the parts in `sent` by `received`, which includes them, and keeps all others.

@@ -18,6 +18,7 @@ from recallstore._token import (
     are_related,
     build_token_headers,
     count_bytes,
+    fits_in_body,
 )
 
 Answer = tuple[Envelope, bytes]
@@ -59,14 +60,17 @@ class Request(msgspec.Struct):
 
     def encode_token(self) -> tuple[Headers, bytes | None]:
         """Returns the headers for `sent_parts`, and the body, which can take those of a scan."""
-        if (
-            self.body
-            and self.target.startswith(SCAN_PATHS)
-            and count_bytes(self.sent_parts) > MAX_TOKEN_BYTES
-        ):
+        if self.body and self._is_scan() and count_bytes(self.sent_parts) > MAX_TOKEN_BYTES:
             token = msgspec.json.encode(b",".join(self.sent_parts).decode())
             return [], self.body.removesuffix(b"}") + b',"token":' + token + b"}"
         return build_token_headers(self.sent_parts), self.body
+
+    def can_send_unmerged(self, parts: Parts) -> bool:
+        """Whether the body can take all of `parts`. The response then has them merged."""
+        return self._is_scan() and fits_in_body(parts)
+
+    def _is_scan(self) -> bool:
+        return self.target.startswith(SCAN_PATHS)
 
     def build_repeat(self) -> "Request":
         """Returns the same write, with its key, timestamp and token, for another call."""

@@ -450,7 +450,9 @@ class Session:
                 request.target += ("&" if "?" in request.target else "?") + "full_watermark=true"
         parts = self.token.parts
         # Only a replica can merge parts, and every API key may make this request.
-        while merged_parts := select_parts_to_merge(parts):
+        while not request.can_send_unmerged(parts) and (
+            merged_parts := select_parts_to_merge(parts)
+        ):
             target = build_target("/v1/assistants", {}, prefix=request.assistant, limit="1")
             merge = Request(b"GET", target, request.assistant, is_long=True, sends_all_parts=True)
             envelope, _ = yield from self._send_with_token(merge, merged_parts, started_at)
@@ -471,7 +473,7 @@ class Session:
         except RefusedError as error:
             # The caller is told once, as after a new token key, and a new session begins.
             if error.code == "invalid_token":
-                self.token.discard_parts(request.sent_parts)
+                self.token.discard_parts(parts)
             raise
         assert envelope.token is not None
         self.token.merge_response(request.sent_parts, envelope.token.encode())

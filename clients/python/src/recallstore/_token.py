@@ -16,6 +16,8 @@ from recallstore._steps import Headers
 MAX_LINE_BYTES = 2000
 # Half of the limit for all headers of a request.
 MAX_TOKEN_BYTES = 16 << 10
+# The limit of a scan's field `token`, less the placeholders of 512 shards.
+MAX_BODY_TOKEN_BYTES = (1 << 20) - (16 << 10)
 # A request sends this much of the parts that it is not known to need.
 MAX_RECENT_PARTS_BYTES = 6000
 ROOT_SHARD_ID = "s"
@@ -70,7 +72,7 @@ def is_placeholder(part: bytes) -> bool:
 
 
 def get_shard_id(part: bytes) -> str:
-    suffix = SHARD_SUFFIX.search(part)
+    suffix = SHARD_SUFFIX.match(part, part.rfind(b"."))
     return suffix[1].decode() if suffix else ROOT_SHARD_ID
 
 
@@ -81,6 +83,17 @@ def are_related(first_id: str, second_id: str) -> bool:
 
 def count_bytes(parts: Iterable[bytes]) -> int:
     return sum(len(part) + 1 for part in parts)
+
+
+def fits_in_body(parts: Parts) -> bool:
+    """Whether a scan can send `parts`. A replica passes those of each shard on in a header."""
+    byte_counts = collections.Counter[str]()
+    for part in parts:
+        byte_counts[get_shard_id(part)] += len(part) + 1
+    # That header also has the parts of the shard with the latest timestamp.
+    return byte_counts.total() <= MAX_BODY_TOKEN_BYTES and all(
+        byte_count <= MAX_TOKEN_BYTES // 2 for byte_count in byte_counts.values()
+    )
 
 
 def select_parts(parts: Parts, required_ids: Collection[str]) -> Parts:

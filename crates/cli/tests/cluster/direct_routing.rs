@@ -1,7 +1,7 @@
 //! The Rust client against real shards.
 
 use recallstore_client::api::{AssistantSelection, MemoryBody, SearchRequest};
-use recallstore_client::{Client, ClientOptions, Session, SessionToken, WriteOptions};
+use recallstore_client::{Client, ClientOptions, ErrorCode, Session, SessionToken, WriteOptions};
 use recallstore_testkit::{Cluster, DEFAULT_TIMEOUT};
 use tokio::time::timeout;
 
@@ -33,18 +33,23 @@ async fn write_and_read(session: &Session, text: &str) -> String {
     token
 }
 
-#[tokio::test]
-async fn a_routing_client_needs_its_own_url_only_for_the_map() {
-    let cluster = start_shards();
-    let session = create_client(&cluster, Some("r1")).create_session();
+/// `session` must have used all shards.
+async fn wait_for_direct_routing(session: &Session) {
     // A direct request has only the latest part beside its own, and no forwarder returns others.
     let is_direct = async || {
         let search = SearchRequest { text: Some("tea".to_owned()), ..SearchRequest::default() };
         let json = session.search_memories_as_json(ASSISTANTS[2], &search).await.unwrap();
         !str::from_utf8(&json).unwrap().contains(".s01")
     };
-    write_and_read(&session, "tea").await;
     timeout(DEFAULT_TIMEOUT, async { while !is_direct().await {} }).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_routing_client_needs_its_own_url_only_for_the_map() {
+    let cluster = start_shards();
+    let session = create_client(&cluster, Some("r1")).create_session();
+    write_and_read(&session, "tea").await;
+    wait_for_direct_routing(&session).await;
     cluster["r1-1"].kill();
     for assistant in ASSISTANTS {
         let response = session.get_memory(assistant, "m").await.unwrap().unwrap();
@@ -69,4 +74,23 @@ async fn the_token_of_any_response_continues_the_session_in_all_shards() {
         let results = session.search_across_assistants(&search).await.unwrap().results;
         assert_eq!(Vec::from_iter(results.iter().map(|memory| &*memory.text)), [&*text; 3]);
     }
+}
+
+/// Each part has a wrong signature, as after a new token key.
+#[tokio::test]
+async fn an_invalid_token_is_reported_once_for_all_shards() {
+    let cluster = start_shards();
+    let client = create_client(&cluster, Some("r1"));
+    let session = client.create_session();
+    write_and_read(&session, "tea").await;
+    wait_for_direct_routing(&session).await;
+    let corrupt_part = |part: &str| {
+        let (payload, shard_id) = part.split_once('.').unwrap();
+        format!("{}AAAAAAAA.{shard_id}", &payload[..payload.len() - 8])
+    };
+    let parts = Vec::from_iter(session.token().export().split(',').map(corrupt_part));
+    let session = client.resume_session(SessionToken::import(&parts.join(",")).unwrap());
+    let error = session.get_memory(ASSISTANTS[0], "m").await.unwrap_err();
+    assert_eq!(error.refusal_code(), Some(ErrorCode::InvalidToken));
+    write_and_read(&session, "coffee").await;
 }
