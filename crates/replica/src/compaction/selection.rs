@@ -18,17 +18,18 @@ pub(super) struct GarbageBudget {
 }
 
 impl GarbageBudget {
-    /// Allows garbage of `mean_percent` of the data that `jobs` must keep: a quarter less after
-    /// a pass, and a quarter more before the next. Each pass reads all rows, so they must be rare.
+    /// Allows garbage of `mean_percent` of the data that `jobs` must keep: half as much after
+    /// a pass, and half as much more before the next. Each pass reads the rows of all operations, so
+    /// passes must be rare (journal/steady-state-cost.md).
     pub fn new(jobs: &[RewriteJob], mean_percent: u64) -> Self {
         let kept_bytes: u64 = jobs.iter().map(RewriteJob::count_output_bytes).sum();
         let mean_bytes = kept_bytes * mean_percent / 100;
-        let mut spare_bytes = mean_bytes + mean_bytes / 4;
+        let mut spare_bytes = mean_bytes + mean_bytes / 2;
         let mut garbage: Vec<_> =
             jobs.iter().map(|job| (job.compute_garbage_share(), job.garbage_bytes)).collect();
         garbage.sort_by(|left, right| left.0.total_cmp(&right.0));
         for (share, byte_count) in garbage.into_iter().filter(|item| item.0 < CHEAP_GARBAGE_SHARE) {
-            if byte_count + mean_bytes / 2 > spare_bytes {
+            if byte_count + mean_bytes > spare_bytes {
                 return Self { min_share: share, spare_bytes };
             }
             spare_bytes -= byte_count;
