@@ -59,8 +59,10 @@ fn a_confirmed_compaction_leaves_no_byte_of_a_deleted_memory() {
     first.send_json("PUT A/memories/door", memory).expect_ok();
     first.put_batch("m", 700).expect_ok();
     for replica in cluster.replicas() {
-        wait_until("the log and the index have the memory", || {
-            list_stored_fields(replica).len() == 4
+        // A restart would remove a run that is still being written.
+        wait_until("the log and a finished index run have the memory", || {
+            replica.get_status()["index"]["run_count"] != 0
+                && list_stored_fields(replica).len() == 4
         });
     }
 
