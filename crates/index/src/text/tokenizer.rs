@@ -10,6 +10,8 @@ use foldhash::fast::FixedState;
 use hashbrown::HashSet;
 use rust_stemmers::{Algorithm, Stemmer};
 use unicode_normalization::UnicodeNormalization;
+use unicode_properties::emoji::is_regional_indicator;
+use unicode_properties::{GeneralCategoryGroup, UnicodeEmoji, UnicodeGeneralCategory};
 use unicode_segmentation::UnicodeSegmentation;
 
 /// No English word is longer, and the stemmer's cost can be quadratic in the length.
@@ -41,7 +43,26 @@ pub(super) fn split_tokens(text: &str) -> impl Iterator<Item = &str> {
 
 /// Calls `visit_term` with each term of `token`, which comes from [`split_tokens`].
 pub(super) fn visit_terms(token: &str, visit_term: &mut dyn FnMut(&str)) {
-    let text = normalize_text(token);
+    // Emoji are split off first, because normalization turns some of them, such as ™, into letters.
+    let mut rest = token;
+    while let Some((start, emoji)) = rest.char_indices().find(|(_, each)| is_emoji(*each)) {
+        visit_text_terms(&rest[..start], visit_term);
+        let mut end = start + emoji.len_utf8();
+        // A flag is a pair of regional indicators. Other components, such as skin tones, are dropped.
+        if is_regional_indicator(emoji) && rest[end..].starts_with(is_regional_indicator) {
+            end += emoji.len_utf8();
+        }
+        if is_regional_indicator(emoji) || !emoji.is_emoji_component() {
+            visit_term(&rest[start..end]);
+        }
+        rest = &rest[end..];
+    }
+    visit_text_terms(rest, visit_term);
+}
+
+/// Calls `visit_term` with each term of `text`, which has no emoji.
+fn visit_text_terms(text: &str, visit_term: &mut dyn FnMut(&str)) {
+    let text = normalize_text(text);
     let mut rest = text.as_str();
     while !rest.is_empty() {
         let (spaced, tail) = rest.split_at(rest.find(is_unspaced).unwrap_or(rest.len()));
@@ -61,9 +82,25 @@ fn normalize_text(text: &str) -> String {
     }
     (text.nfkd().default_case_fold().nfkd())
         .filter(|character| !is_ignored(*character))
-        .map(|character| if character == '\u{2019}' { '\'' } else { character })
+        .map(fold_character)
         .nfc()
         .collect()
+}
+
+/// Folds the lowercase letters and the punctuation that have no Unicode decomposition.
+fn fold_character(character: char) -> char {
+    match character {
+        // The Arabic decimal and thousands separators are part of a number.
+        '\0'..='\u{7f}' | '\u{66b}' | '\u{66c}' => character,
+        '\u{2018}' | '\u{2019}' | '\u{2bc}' => '\'',
+        'đ' => 'd',
+        'ħ' => 'h',
+        'ı' => 'i',
+        'ł' => 'l',
+        'ø' => 'o',
+        _ if character.general_category_group() == GeneralCategoryGroup::Punctuation => ' ',
+        _ => character,
+    }
 }
 
 /// Writers omit these characters freely, or cannot see them.
@@ -72,6 +109,7 @@ fn is_ignored(character: char) -> bool {
         '\u{300}'..='\u{36f}' // Combining accents
         | '\u{5b0}'..='\u{5bd}' | '\u{640}' | '\u{64b}'..='\u{652}' // Hebrew and Arabic vowel marks
         | '\u{ad}' | '\u{200c}'..='\u{200f}' | '\u{202a}'..='\u{202e}' // Hyphenation and direction
+        | '\u{20e3}' // Keycaps
         | '\u{2060}'..='\u{2069}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}' // Joiners and variants
     )
 }
@@ -95,8 +133,9 @@ fn is_word_by_itself(character: char) -> bool {
     )
 }
 
+/// Unicode also gives the digits, `#` and `*` the emoji property, because they start keycaps.
 fn is_emoji(character: char) -> bool {
-    matches!(character, '\u{2600}'..='\u{27bf}' | '\u{1f1e6}'..='\u{1faff}')
+    !character.is_ascii() && character.is_emoji_char()
 }
 
 /// Yields each pair of adjacent graphemes, and the single graphemes that can be words. This needs
@@ -116,9 +155,6 @@ fn visit_ngrams(text: &str, visit_term: &mut dyn FnMut(&str)) {
 /// Unicode's word boundaries keep `user_id`, `example.com` and `l'hotel` whole. Their parts must
 /// be searchable, so this splits `word` at all punctuation except that within a number.
 fn visit_word_terms(word: &str, visit_term: &mut dyn FnMut(&str)) {
-    if word.starts_with(is_emoji) {
-        return word.split_inclusive(is_emoji).for_each(visit_term);
-    }
     if STOP_WORDS.contains(word) {
         return;
     }
@@ -174,6 +210,10 @@ mod tests {
             ("แมวน้ำ", "แม มว วน้ํ น้ํา"),
             ("Москва ΟΔΌΣ हिन्दी مُحَمَّد", "москва οδοσ हिन्दी محمد"),
             ("pizza🍕❤️ co\u{ad}op\u{a0}x", "pizza 🍕 ❤ coop x"),
+            ("⭐5 ⏰at ⬆️ 🆗 Acme™ #1 1️⃣", "⭐ 5 ⏰ ⬆ 🆗 acm ™ 1 1"),
+            ("🇩🇪🇸🇪 🇩x🇪 👍🏽👎🏽 👩\u{200d}💻", "🇩🇪 🇸🇪 🇩 x 🇪 👍 👎 👩 💻"),
+            ("Caroline‘s Carolineʼs tea·milk 1،2 ٣٫٥", "carolin carolin tea milk 1 2 ٣٫٥"),
+            ("Łódź Tromsø Đặng Diyarbakır", "lodz tromso dang diyarbakir"),
             ("… — ?! the \t\n", ""),
         ] {
             assert_eq!(tokenize_text(text).join(" "), expected_terms, "{text}");
@@ -189,6 +229,6 @@ mod tests {
             text.extend(["", "s", "ing", "edly", "ization"].map(|end| format!("{word}{end} ")));
         }
         let fingerprint = xxh3_64(tokenize_text(&text).join(" ").as_bytes());
-        assert_eq!((INDEX_FORMAT_VERSION, fingerprint), (3, 10284985113437574936));
+        assert_eq!((INDEX_FORMAT_VERSION, fingerprint), (3, 3264474865912673397));
     }
 }
