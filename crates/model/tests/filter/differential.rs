@@ -2,15 +2,14 @@
 
 use fastrand::Rng;
 use recallstore_model::filter::{
-    Bitmap, Filter, MAX_SUMMARY_BYTES, MAX_VERBATIM_METADATA_BYTES, RowSelection,
-    summarize_metadata, summarize_path,
+    Bitmap, Filter, MAX_SUMMARY_BYTES, summarize_metadata, summarize_path,
 };
 use recallstore_model::metadata::validate_metadata;
 use recallstore_model::{Content, DateTime, OwnedEntry};
 use serde_json::Value;
 
 use crate::summaries::PathRows;
-use crate::{Rows, build_entry, evaluate_filter, reference};
+use crate::{Rows, build_entry, check_selection, evaluate_filter, reference};
 
 const KEYS: [&str; 10] = ["a", "b", "c", r"\u0061", "é", "a.b", r"b\u002ea", "a.c", "a-", ""];
 const FIELDS: [&str; 12] = [
@@ -164,13 +163,29 @@ fn entries_and_columns_agree_with_the_reference() {
             }
 
             let unknown_rows = Bitmap::from_count(entries.len()).filter(|_| rng.bool());
-            let superset = Rows { entries: &entries, unknown_rows }.select_rows(&filter);
-            assert_eq!(superset.rows - (superset.undecided_rows - selected), selected, "{json}");
-            let is_verbatim = |row: usize| {
-                entries[row].as_entry().metadata().len() <= MAX_VERBATIM_METADATA_BYTES
-            };
-            let undecided_rows = (superset.undecided_rows - unknown_rows).filter(is_verbatim);
+            let superset = Rows { unknown_rows, ..Rows::new(&entries) }.select_rows(&filter);
+            // No generated string is long, so a summary omits nothing of metadata that fits in it.
+            let fits_in_summary =
+                |row: usize| entries[row].as_entry().metadata().len() <= MAX_SUMMARY_BYTES;
+            let undecided_rows = check_selection(&filter, superset, selected) - unknown_rows;
+            let undecided_rows = undecided_rows.filter(fits_in_summary);
             assert!(filter.has_text_condition() || undecided_rows.is_empty(), "{json}");
+        }
+    }
+}
+
+#[test]
+fn equality_on_a_date_refuses_exactly_the_operands_that_are_no_dates() {
+    let rng = &mut Rng::with_seed(0);
+    for _ in 0..2000 {
+        let operand = generate_value(rng, 1);
+        let is_date = (operand.parse::<Value>().unwrap().as_str())
+            .is_some_and(|text| INSTANTS.contains(&text) || text == "2024-01-01");
+        let list = format!("[\"2024\",{operand}]");
+        let tests = [("$eq", &operand), ("$ne", &operand), ("$in", &list), ("$nin", &list)];
+        for (operator, operand) in tests {
+            let json = format!(r#"{{"$updated_at":{{"{operator}":{operand}}}}}"#);
+            assert_eq!(Filter::parse(&json).is_ok(), is_date, "{json}");
         }
     }
 }
@@ -220,10 +235,10 @@ fn summaries_of_large_metadata_agree_with_the_entries() {
         for _ in 0..40 {
             let filter = Filter::parse(&lengthen_strings(&generate_filter(rng, 1))).unwrap();
             let matching = evaluate_filter(&filter, &entries);
-            let RowSelection { rows, undecided_rows } = filter
+            let selection = filter
                 .select_rows(Bitmap::from_count(texts.len()), &mut PathRows(&entries))
                 .unwrap();
-            assert_eq!(rows - (undecided_rows - matching), matching, "{}", filter.as_json());
+            let undecided_rows = check_selection(&filter, selection, matching);
             undecided_count += if filter.has_text_condition() { 0 } else { undecided_rows.len() };
         }
     }

@@ -6,6 +6,7 @@ mod semantics;
 mod summaries;
 mod validation;
 
+use std::borrow::Cow;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -35,9 +36,15 @@ struct Rows<'a> {
     entries: &'a [OwnedEntry],
     /// The rows whose metadata is withheld from the columns.
     unknown_rows: Bitmap,
+    /// Returns the text from which the columns are built, for one row's metadata.
+    summarize: fn(&str) -> Cow<'_, [u8]>,
 }
 
-impl Rows<'_> {
+impl<'a> Rows<'a> {
+    fn new(entries: &'a [OwnedEntry]) -> Self {
+        Self { entries, unknown_rows: Bitmap::default(), summarize: summarize_metadata }
+    }
+
     fn select_rows(mut self, filter: &Filter) -> RowSelection {
         filter.select_rows(Bitmap::from_count(self.entries.len()), &mut self).unwrap()
     }
@@ -57,7 +64,7 @@ impl RowGroup for Rows<'_> {
     fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
         let entries = self.entries.iter().map(OwnedEntry::as_entry);
         let summaries =
-            Vec::from_iter(entries.clone().map(|entry| summarize_metadata(entry.metadata())));
+            Vec::from_iter(entries.clone().map(|entry| (self.summarize)(entry.metadata())));
         let rows = (summaries.iter().enumerate())
             .map(|(row, summary)| (!self.unknown_rows.contains(row)).then_some(&**summary));
         Ok(Arc::new(match name {
@@ -76,11 +83,20 @@ impl RowGroup for Rows<'_> {
 fn evaluate_filter(filter: &Filter, entries: &[OwnedEntry]) -> Bitmap {
     let all_rows = Bitmap::from_count(entries.len());
     let matching = all_rows.filter(|row| filter.matches_entry(entries[row].as_entry()));
-    let RowSelection { rows, undecided_rows } =
-        Rows { entries, unknown_rows: Bitmap::default() }.select_rows(filter);
-    assert_eq!(rows - (undecided_rows - matching), matching, "{}", filter.as_json());
+    let verbatim_rows = Rows { summarize: |json| json.as_bytes().into(), ..Rows::new(entries) };
+    let undecided_rows = check_selection(filter, verbatim_rows.select_rows(filter), matching);
+    assert!(filter.has_text_condition() || undecided_rows.is_empty(), "{}", filter.as_json());
+
+    let undecided_rows = check_selection(filter, Rows::new(entries).select_rows(filter), matching);
     let is_verbatim =
         |row: usize| entries[row].as_entry().metadata().len() <= MAX_VERBATIM_METADATA_BYTES;
     assert!(filter.has_text_condition() || undecided_rows.filter(is_verbatim).is_empty());
     matching
+}
+
+/// Asserts that `selection` decides no row differently from `matching`. Returns its undecided rows.
+fn check_selection(filter: &Filter, selection: RowSelection, matching: Bitmap) -> Bitmap {
+    let RowSelection { rows, undecided_rows } = selection;
+    assert_eq!(rows, matching | undecided_rows, "{}", filter.as_json());
+    undecided_rows
 }

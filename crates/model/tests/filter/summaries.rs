@@ -27,7 +27,7 @@ impl RowGroup for PathRows<'_> {
 
     fn get_column(&mut self, name: &ColumnName) -> Result<Arc<Column>, Infallible> {
         let ColumnName::Metadata(path) = name else {
-            return Rows { entries: self.0, unknown_rows: Bitmap::default() }.get_column(name);
+            return Rows::new(self.0).get_column(name);
         };
         let summarize_entry =
             |entry: &OwnedEntry| summarize_path(entry.as_entry().metadata(), path);
@@ -46,7 +46,7 @@ fn decide_filter(metadata: &Value, filter: &Value) -> [Option<bool>; 2] {
     let entries = &[build_entry(Content { metadata: &metadata.to_string(), ..Content::default() })];
     let filter = Filter::parse(&filter.to_string()).unwrap();
     [
-        Rows { entries, unknown_rows: Bitmap::default() }.select_rows(&filter),
+        Rows::new(entries).select_rows(&filter),
         filter.select_rows(Bitmap::from_count(1), &mut PathRows(entries)).unwrap(),
     ]
     .map(|RowSelection { rows, undecided_rows }| {
