@@ -4,6 +4,7 @@ import base64
 import binascii
 import bisect
 import collections
+import functools
 import itertools
 import re
 from collections.abc import Collection, Iterable
@@ -20,6 +21,8 @@ MAX_TOKEN_BYTES = 16 << 10
 MAX_BODY_TOKEN_BYTES = (1 << 20) - (16 << 10)
 # A request sends this much of the parts that it is not known to need.
 MAX_RECENT_PARTS_BYTES = 6000
+# Each request examines all parts of its session, and few of them have changed since the last one.
+CACHED_PART_COUNT = 4096
 ROOT_SHARD_ID = "s"
 SHARD_SUFFIX = re.compile(rb"\.(s[01]{0,32})\Z")
 
@@ -66,11 +69,13 @@ def replace_parts(parts: Parts, sent_parts: Parts, received: bytes) -> Parts:
     return (*[part for part in parts if part not in removed], *added)
 
 
+@functools.lru_cache(CACHED_PART_COUNT)
 def is_placeholder(part: bytes) -> bool:
     """The placeholder `.ID` stands for the parts of a shard that a request does not send."""
     return SHARD_SUFFIX.match(part) is not None
 
 
+@functools.lru_cache(CACHED_PART_COUNT)
 def get_shard_id(part: bytes) -> str:
     suffix = SHARD_SUFFIX.match(part, part.rfind(b"."))
     return suffix[1].decode() if suffix else ROOT_SHARD_ID
@@ -151,6 +156,7 @@ def find_latest_timestamp(parts: Parts) -> int:
     return max(map(decode_timestamp, parts), default=0)
 
 
+@functools.lru_cache(CACHED_PART_COUNT)
 def decode_timestamp(token: bytes) -> int:
     """Returns the newest timestamp of the session, which is the token's first LEB128 integer."""
     try:
