@@ -8,3 +8,4 @@ The run at the full size needs 384 machines for most of an hour, so a fault of i
    and does the shard then serve its 64th of the peak through faults? Two such shards need 12 disks and page caches, and a real partition. This machine has one disk with 37 GB free.
 2. **What breaks when a hundred machines start together?** On one machine, 96 processes share their cores, their clock and a network without delay or TLS for clients, so the start, the gossip
    and the spread of a revocation say little.
+3. **What do forwarding and 1,000 connections to each replica cost there?** Both are paid in packets and TLS, which loopback hides.

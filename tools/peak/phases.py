@@ -57,6 +57,7 @@ class Replica:
             usage["computing"] += last_cpu - first_cpu if last_cpu >= first_cpu else last_cpu
             usage["seconds"] += seconds
             usage["silent"] += seconds * (not last["is_answering"])
+            usage["rebuild"] += seconds * last["is_answering"] * last["is_rebuilding"]
             usage["backlog"] += seconds * (last["index_backlog_ratio"] >= SLOWING_BACKLOG_RATIO)
         counts = [sample["applied_entries"] for sample in samples if sample["is_answering"]]
         usage["entries"] = max(counts, default=0) - min(counts, default=0)
@@ -137,10 +138,11 @@ def explain_outlier(usage: collections.Counter[str], usages: list[collections.Co
         return get_figure(usage) / median if median else 1
 
     work_ratio = compute_ratio(lambda each: each["entries"])
-    cost_ratio = compute_ratio(lambda each: each["computing"] / max(each["entries"], 1))
+    cost_ratio = compute_ratio(lambda each: each["entries"] and each["computing"] / each["entries"])
     seconds, machine_seconds = max(usage["seconds"], 1), max(usage["machine"], 1)
     causes = [
         (usage["silent"] > 0.2 * seconds, f"no answer for {usage['silent']:.0f} s"),
+        (usage["rebuild"] > 0.2 * seconds, f"index rebuild for {usage['rebuild']:.0f} s"),
         (work_ratio > OUTLIER_RATIO, f"more work, {work_ratio:.1f} times the entries"),
         (cost_ratio > OUTLIER_RATIO, f"slower, {cost_ratio:.1f} times the CPU for each entry"),
         (usage["steal"] > 0.1 * machine_seconds, f"{usage['steal'] / machine_seconds:.0%} steal"),
