@@ -45,3 +45,24 @@ A failed operation counts as 10 s. Leaving it out would let a store improve its 
 
 The synthetic cosines, 0.2 between topics and 0.56 within one, were a guess. Pairs among 1,000 all-MiniLM-L6-v2 embeddings of the generated sentences
 have a median cosine of 0.23 and a p99 of 0.61, so the guess stayed. Those sentences come from templates with 12 topics; real memories are more varied.
+
+## Making it cheaper
+
+On virtual machines the generators needed more CPU than the replicas. A profile had no hot spot: three quarters were user time, led by the allocator and by JSON and date parsing, because every result became a `Memory` with several strings.
+So an answer that nobody verifies is now only scanned for its token.
+
+| CPU per operation, µs, with one answer in 100 verified | Before | After |
+|---|---:|---:|
+| A 1-core machine at 1,000 a second, with TLS: the median of nine alternating runs, and the range | 224 (205 to 260) | 204 (182 to 235) |
+| An overloaded 32-core machine at 5,000 a second, without TLS: three simultaneous runs | 94, 99, 110 | 78, 78, 97 |
+
+The guess was that parsing was most of the cost, and it was a tenth to a fifth. What remains is the real client: 39% is HTTP/2 with its system calls, which are already one write and one read for each operation.
+Going further means sending arrivals in bursts, or replacing the client, and either would change what the replicas are measured on. The cost falls with the rate of a thread, to 138 µs at 1,800 to 3,500 a second,
+without the machine's virtual networking. Instruction counts were not available, because both builds crash under callgrind; the cause was not investigated.
+
+## Bounded memory
+
+A generator kept every write of every assistant, so its memory grew with the length of the run. It now keeps a history for a sample of assistants, and ends a history after a limit of writes.
+An assistant with 1% of ten times the peak is therefore verified only for its first 80 s. A generator with 4.2 million memories took 383 MiB at most, its verification included.
+
+Generators used to start once every replica's watermark summed to the number of memories. With shards no replica has that sum, so each now stores its own finishing time as a memory, and all derive one start from those.

@@ -5,7 +5,8 @@ use recallstore_client::api::{
     BatchOperation, BatchOperationKind, BatchRequest, Embedding, MemoryBody, SearchRequest,
 };
 use recallstore_client::{
-    Client, Error, Failure, Origin, Precondition, Sequence, Session, SessionToken, WriteOptions,
+    Client, Error, ErrorCode, Failure, Origin, Precondition, Sequence, Session, SessionToken,
+    UnknownOutcome, WriteOptions,
 };
 use serde_json::value::RawValue;
 
@@ -125,6 +126,12 @@ impl From<Error> for OperationError {
                 Self::Refused("Unavailable".to_owned())
             }
             Error::Unknown(unknown) if is_expected(&unknown.cause) => Self::Unknown,
+            // A delayed first attempt is refused as too old, while its hedge stays in doubt.
+            Error::Unknown(UnknownOutcome { cause: Failure::Response(detail), .. })
+                if detail.code == ErrorCode::InvalidTimestamp =>
+            {
+                Self::Unknown
+            }
             error => Self::Unexpected(error.to_string()),
         }
     }
