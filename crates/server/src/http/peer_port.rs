@@ -13,6 +13,7 @@ use super::{Api, ApiResult};
 use crate::peer::PeerStream;
 use crate::runtime::connection_table::ConnectionTable;
 use crate::runtime::event_loops::EventLoops;
+use crate::runtime::write_batching::run_with_batched_writes;
 use crate::sharding::gossip;
 use crate::sharding::transport::{PEER_PATH_PREFIX, ShardPeer};
 
@@ -35,7 +36,9 @@ pub(crate) async fn serve_peers(
             // The dialer runs the same checks, and logs their failure.
             let result = slot.run_until_evicted(timeout(INTRODUCTION_TIMEOUT, exchange)).await;
             if let Some(Ok(Ok(peer))) = result {
-                serve_connection(api, loops, stream, slot, Some(peer), shutdown).await;
+                let serve_stream =
+                    |stream| serve_connection(api, loops, stream, slot, Some(peer), shutdown);
+                run_with_batched_writes(stream, serve_stream).await;
             }
         });
     }

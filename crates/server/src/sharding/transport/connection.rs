@@ -18,11 +18,13 @@ use h2::{Ping, PingPong, Reason, RecvStream};
 use http::uri::{Authority, Scheme};
 use http::{Request, Response, Uri, header};
 use recallstore_model::ReplicaName;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use super::ShardHandshaker;
 use crate::peer::connector::Connector;
+use crate::runtime::write_batching::run_with_batched_writes;
 
 /// Bounds the data of one response that waits here for its reader.
 pub(crate) const STREAM_WINDOW_BYTES: usize = 2 << 20;
@@ -155,14 +157,7 @@ impl MemberConnection {
     ) -> Result<()> {
         let connect = async {
             let [socket] = connector.open_sockets().await?;
-            let stream = handshaker.dial_member(socket, self.name).await?;
-            let mut builder = h2::client::Builder::new();
-            (builder.enable_push(false).max_frame_size(MAX_FRAME_BYTES))
-                .initial_window_size(STREAM_WINDOW_BYTES as u32)
-                .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-                // The late frames of one tenant's cancelled requests must not close the connection.
-                .max_local_error_reset_streams(None);
-            Ok(builder.handshake(stream).await?)
+            handshaker.dial_member(socket, self.name).await
         };
         let wait_for_connection = async {
             let mut connect = pin!(timeout(CONNECT_TIMEOUT, connect));
@@ -176,7 +171,18 @@ impl MemberConnection {
             result.context("connection timeout")?
         };
         let result: Result<_> = wait_for_connection.await;
-        let (sender, mut driver) = result.inspect_err(|_| connector.record_handshake_failure())?;
+        let stream = result.inspect_err(|_| connector.record_handshake_failure())?;
+        run_with_batched_writes(stream, |stream| self.run_http2(stream)).await
+    }
+
+    async fn run_http2(&self, stream: impl AsyncRead + AsyncWrite + Unpin) -> Result<()> {
+        let mut builder = h2::client::Builder::new();
+        (builder.enable_push(false).max_frame_size(MAX_FRAME_BYTES))
+            .initial_window_size(STREAM_WINDOW_BYTES as u32)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            // The late frames of one tenant's cancelled requests must not close the connection.
+            .max_local_error_reset_streams(None);
+        let (sender, mut driver) = builder.handshake(stream).await?;
         let pings = driver.ping_pong().expect("this is the first call");
         tokio::select! {
             biased;
