@@ -5,7 +5,7 @@ import contextlib
 import json
 import time
 import tomllib
-from collections.abc import AsyncIterator, Iterable, Sequence
+from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -51,25 +51,37 @@ class ShardedCluster:
             return NO_RESPONSE, {}
 
     async def wait_for_success(
-        self, name: str, method: str, path: str, body: Json | None = None
+        self,
+        name: str,
+        method: str,
+        path: str,
+        body: Json | None = None,
+        headers: dict[str, str] | None = None,
     ) -> Json:
         deadline = time.monotonic() + WAIT_TIMEOUT_S
-        while (result := await self.send_request(name, method, path, body))[0] != 200:
+        while (result := await self.send_request(name, method, path, body, headers))[0] != 200:
             assert time.monotonic() < deadline, f"{method} {path} on {name} got {result}"
             self.replicas[name].raise_if_exited()
             await asyncio.sleep(0.05)
         return result[1]
 
-    async def wait_until_converged(self, names: Iterable[str] | None = None) -> None:
+    async def wait_for_ready_peers(self, name: str) -> None:
+        async with asyncio.timeout(WAIT_TIMEOUT_S):
+            while not has_ready_peers(await self.wait_for_success(name, "GET", "/v1/status")):
+                await asyncio.sleep(0.05)
+
+    async def wait_until_converged(self) -> None:
         """Waits until the replicas are ready, connected and equal within each shard."""
-        selected, deadline = set(names or self.replicas), time.monotonic() + WAIT_TIMEOUT_S
+        deadline = time.monotonic() + WAIT_TIMEOUT_S
         while True:
-            statuses = [await self.wait_for_success(name, "GET", "/v1/status") for name in selected]
+            statuses = [
+                await self.wait_for_success(name, "GET", "/v1/status") for name in self.replicas
+            ]
             watermarks = {status["shard_id"]: status["watermark"] for status in statuses}
             if all(
                 status["refusal_cause"] is None
                 and status["watermark"] == watermarks[status["shard_id"]]
-                and all(p["state"] == "ready" for p in status["peers"] if p["name"] in selected)
+                and has_ready_peers(status)
                 for status in statuses
             ):
                 return
@@ -90,6 +102,10 @@ class ShardedCluster:
 
     def get_boundary_links(self, side: Sequence[str]) -> list[Link]:
         return [link for link in self.network.links if (link[0] in side) != (link[1] in side)]
+
+
+def has_ready_peers(status: Json) -> bool:
+    return all(peer["state"] == "ready" for peer in status["peers"])
 
 
 @contextlib.asynccontextmanager

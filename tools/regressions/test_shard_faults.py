@@ -123,3 +123,26 @@ async def test_removed_replica_forwards_nothing(tmp_path):
             status, response = await cluster.send_request("r1-6", "POST", path, body)
             assert status == 503
             assert "removed from the cluster" in response["error"]["message"]
+
+
+async def test_updates_with_an_etag_do_not_wait_for_the_backlog_of_a_heal(tmp_path):
+    """The versions are behind a backlog that takes 10 minutes to reach the arbiters of r2."""
+    async with run_sharded_cluster(tmp_path, ["m"]) as cluster:
+        links = cluster.get_boundary_links(cluster.list_members(region="r1"))
+        cluster.network.reset_links(links)
+        puts = [{"op": "put", "id": str(index), "text": "x" * 60_000} for index in range(20)]
+        for _ in range(50):
+            body = {"operations": puts}
+            await cluster.wait_for_success("r1-1", "POST", "/v1/assistants/bulk/batch", body)
+        etags = {}
+        for path in (f"/v1/assistants/a{index}/memories/m" for index in range(8)):
+            receipt = await cluster.wait_for_success("r1-1", "PUT", path, {"text": "tea"})
+            etags[path] = receipt["etag"]
+
+        with cluster.network.limit_bandwidth(links, 100_000):
+            cluster.network.heal_links()
+            await cluster.wait_for_ready_peers("r1-1")
+            for path, etag in etags.items():
+                body, headers = {"text": "coffee"}, {"If-Match": etag}
+                receipt = await cluster.wait_for_success("r1-1", "PATCH", path, body, headers)
+                assert receipt["origin"].startswith("r1-")

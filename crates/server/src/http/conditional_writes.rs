@@ -3,8 +3,8 @@
 //! Two replicas that each compare an ETag with their own state can both accept a write, and one of
 //! those updates is then lost. So a replica that would accept such a write passes it to the
 //! assistant's *arbiter*: the first member, in an order that depends only on the assistant, that it
-//! is connected to and that takes writes. In a partition each side has its own arbiter
-//! (journal/conditional-writes.md).
+//! is connected to and that takes writes. In a partition each side has its own arbiter, until its
+//! backlog has reached the other side (journal/conditional-writes.md).
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ pub(super) fn has_entity_tag(action: &WriteAction) -> bool {
 
 /// Whether another member has passed the request to this one as the arbiter.
 pub(super) fn is_arbitration(head: &Parts, executor: &RequestExecutor) -> bool {
-    executor.is_from_peer && head.headers.contains_key(WATERMARK_HEADER)
+    executor.peer_name.is_some() && head.headers.contains_key(WATERMARK_HEADER)
 }
 
 /// The entries that the sender of an arbitration held when the ETag matched there.
@@ -49,7 +49,7 @@ pub(super) struct SenderWatermark(Vec<(Incarnation, Sequence)>);
 impl SenderWatermark {
     /// It is empty unless the request `is_arbitration`.
     pub fn parse(head: &Parts, executor: &RequestExecutor) -> Self {
-        let value = head.headers.get(WATERMARK_HEADER).filter(|_| executor.is_from_peer);
+        let value = head.headers.get(WATERMARK_HEADER).filter(|_| executor.peer_name.is_some());
         let bytes = value.and_then(|value| URL_SAFE_NO_PAD.decode_to_vec(value).ok());
         Self(bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default())
     }
@@ -97,6 +97,25 @@ impl Api {
         let mut earlier = Vec::from_iter(members.filter(is_earlier).cloned());
         earlier.sort_by_cached_key(|member| rank_member(member.name));
         earlier
+    }
+
+    /// Refuses an arbitration while this replica lacks what its sender held when they connected, so
+    /// that the sender's side keeps its own arbiter. Otherwise every update of a version from a
+    /// partition would get `behind_token` until the whole backlog before it has arrived.
+    pub(super) fn check_sender_covered(
+        &self,
+        head: &Parts,
+        executor: &RequestExecutor,
+    ) -> ApiResult<()> {
+        let Some(sender) = executor.peer_name.filter(|_| is_arbitration(head, executor)) else {
+            return Ok(());
+        };
+        let context = self.replica.get_read_context();
+        if context.cluster.list_uncovered_members(&context.watermark).contains(&sender) {
+            let message = format!("this replica is still receiving the backlog of {sender}");
+            return Err(StoreError::new(ErrorCode::CatchingUp, message));
+        }
+        Ok(())
     }
 
     /// Returns the response of the first of `arbiters` that takes the write in `head` and `body`, or

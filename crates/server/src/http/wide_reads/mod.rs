@@ -70,7 +70,7 @@ impl RoutedRequest<'_, '_> {
     fn check_range(&self, range: &ShardRange) -> ApiResult<Option<Response>> {
         range.validate()?;
         // The refusals would let a scoped key search for the boundaries, which can be names.
-        if !self.body.executor.is_from_peer && *self.caller.scope() != KeyScope::All {
+        if self.body.executor.peer_name.is_none() && *self.caller.scope() != KeyScope::All {
             let message = "range_start and range_end need a key for all assistants";
             return Err(StoreError::new(ErrorCode::Forbidden, message));
         }
