@@ -10,29 +10,39 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The black-box check](black-box-check.md)
 - [Bounding the memory of a compaction pass](bounded-compaction.md)
 - [Catch-up after a partition](catch-up.md)
+- [Reads that visited every memory of a large assistant](chunk-statistics.md)
+- [How the clients find their shard](client-routing.md)
 - [Which clock a replica follows](clock-median.md)
 - [Comparing replicas while writes continue](cluster-audit.md)
+- [Coarse codes for large assistants](coarse-codes.md)
 - [Shorter codes and block bounds](code-format.md)
 - [Reading uncached log entries](cold-reads.md)
 - [The log as the only transaction, and runs named after log ranges](commit-and-derived-runs.md)
+- [Running the test stages concurrently](concurrent-test-stages.md)
 - [Exact conflict reports](conflict-reports.md)
+- [The cost of finding conflicts](conflict-windows.md)
 - [What the fixes of release 0.4.0 cost together](cost-of-fixes.md)
 - [Accounting for the main job's CPU](cpu-accounting.md)
 - [Deleted ids and idempotency keys in RAM and on disk](deleted-ids.md)
 - [Design review](design-review.md)
 - [Disk use under sustained overwrites](disk-use.md)
+- [One eager second copy, and batches for everything else](eager-second-copy.md)
+- [Searches among equal embeddings](equal-embeddings.md)
 - [Export from one snapshot](export.md)
 - [Latency when a replica fails](failover.md)
 - [Feedback loops between clients and replicas](feedback-loops.md)
 - [Merging concurrent updates](field-merges.md)
 - [The worst case of a filter](filter-cost.md)
 - [Filter evaluation](filter-evaluation.md)
+- [The fixed cost of a replica](fixed-cost.md)
+- [Memory and slow relays during a heal](heal-memory.md)
 - [HTTP server and peer transport](http-and-transport.md)
 - [Import and export](import.md)
 - [An index backlog must refuse writes, not searches](index-backlog.md)
 - [Index layout](index-layout.md)
 - [Memory at and beyond the input limits](input-limits.md)
 - [Isolation from demanding assistants](isolation.md)
+- [Keyword and hybrid search](keyword-search.md)
 - [The load generator](load-generator.md)
 - [Compacting the log without moving positions](log-compaction.md)
 - [Corruption of the last copy](lost-entries.md)
@@ -41,6 +51,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Exact numbers through MCP](mcp-numbers.md)
 - [Membership without consensus](membership.md)
 - [Staying within 320 bytes of RAM per memory](memory-budget.md)
+- [Filters on large metadata](metadata-summaries.md)
 - [Metrics on the request path, and one URL for the whole cluster](monitoring.md)
 - [One cache, and what it evicts](one-cache.md)
 - [The OpenAPI document](openapi.md)
@@ -48,14 +59,20 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Path normalization](path-normalization.md)
 - [The peak on one machine](peak-load.md)
 - [Comparing with PostgreSQL and Redis](peers.md)
+- [Searches by prefix](prefix-scans.md)
 - [Models of the online split and of the tombstone horizon](protocol-models.md)
 - [Mapping three frameworks onto assistants](python-adapters.md)
 - [The Python client](python-client.md)
+- [One value for readiness](readiness.md)
 - [Rebuild and restart](rebuild-and-restart.md)
+- [A repair that does not wait for compaction](repair-worker.md)
 - [Pull streams per origin, with one relay per region](replication-protocol.md)
 - [The memory that requests hold](request-memory.md)
 - [Making abandoned attempts harmless](retries-and-clocks.md)
 - [The row engine](row-engine.md)
+- [Sections in row runs](row-run-sections.md)
+- [Keys, the map and the time between shards](shard-gossip.md)
+- [Rehearsals of the sharded runs](sharded-rehearsals.md)
 - [Bugs found with the simulator](simulator-findings.md)
 - [The deterministic simulator](simulator.md)
 - [Catch-up over a slow, shared link](slow-links.md)
@@ -64,10 +81,14 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The price of 24 changes to release 0.4.0](starting-point-cpu-experiments.md)
 - [Where the time goes in release 0.4.0](starting-point-main-job.md)
 - [Release 0.4.0 beside Qdrant and Redis](starting-point-peers.md)
+- [The cost of compaction and merges under endless churn](steady-state-cost.md)
+- [Which shard a replica serves](stored-shard.md)
 - [Ten times the size, and what one machine cannot show](ten-times-the-size.md)
 - [Dividing shared resources among tenants](tenant-fairness.md)
 - [Short tokens that do not depend on the member list](token-dependencies.md)
 - [Requests that wait for a token](token-waiters.md)
+- [A cold search that does not read tombstones](tombstone-blocks.md)
 - [The peak on twelve machines](twelve-machines.md)
 - [Vector codes and their bound](vector-codes.md)
 - [One clock orders all writes](version-clock.md)
+- [An assistant that outgrows the cache](views-without-codes.md)

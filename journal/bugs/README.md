@@ -34,6 +34,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Commands failed for a wrong reason](commands-named-wrong-causes.md)
 - [A committed write was reported as refused](committed-write-reported-as-refused.md)
 - [A conditional put did not fail over to a replica of 0.3.0](conditional-put-did-not-fail-over.md)
+- [One page of conflicts needed the token parts of all shards](conflict-list-needed-all-token-parts.md)
 - [Conflict detection held all patched keys of every version](conflict-summaries-held-all-keys.md)
 - [The console kept showing erased text as current](console-kept-erased-text.md)
 - [A convergence test raced with the first purge](convergence-test-raced-with-purge.md)
@@ -44,6 +45,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [After a power loss, acknowledged entries were dropped as a torn write](corruption-passed-for-torn-write.md)
 - [Damage that a start found was not counted](damage-at-start-was-not-counted.md)
 - [A corrupt entry with a corrupt row ended the process](damage-ended-process.md)
+- [A filter for one day matched nothing](date-equality-matched-nothing.md)
 - [A batch with the default durability blocks deletes with region durability (open)](default-batch-blocks-region-deletes.md)
 - [Deleted ids exhausted the RAM](deleted-ids-exhausted-ram.md)
 - [Deletes in two full regions blocked all writes after a heal](deletes-in-two-full-regions.md)
@@ -54,6 +56,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Drains on both sides of a partition split the cluster](drains-split-cluster.md)
 - [Replication stopped after a firewall dropped idle connections](dropped-idle-connections.md)
 - [A delete by filter or an export missed writes early in a partition](early-partition-is-unreported.md)
+- [Keywords missed some emoji, and confused others](emoji-and-punctuation-terms.md)
 - [Original members with new disks served an empty store](empty-originals-served-empty-store.md)
 - [Two keys with one time shared a generation](equal-key-times-share-a-generation.md)
 - [An earlier erase hid a recovered add](erase-hid-recovered-add.md)
@@ -81,6 +84,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A half-closed connection gets no response](half-closed-connection.md)
 - [A later update exposed half of a batch](half-of-a-batch.md)
 - [A hash collision hid a search result](hash-collision-hid-result.md)
+- [A heal blocked the updates that had worked during the partition](heal-blocked-conditional-writes.md)
 - [A heal ended the warning before its backlog had arrived](heal-ended-warning-before-backlog.md)
 - [A client's own hedge of a write with an opaque key undid later writes](hedged-opaque-write.md)
 - [Flow control cut off a 429](http2-refusal-cut-off.md)
@@ -90,6 +94,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An import skipped an id's last line after a reformatted line](import-compared-metadata-bytes.md)
 - [An import duplicates a line after `1.0` was rewritten as `1`](import-id-depended-on-notation.md)
 - [An import kept the dates of an id's first line](import-kept-dates-of-first-line.md)
+- [An import lost to a repeated add without a report](import-lost-to-repeated-add.md)
 - [An updated import took the date of a different import](import-takes-date-of-different-import.md)
 - [Two imports are reported as lost to each other (open)](imports-lose-to-each-other.md)
 - [Imports undid later writes, or reported a wrong outcome](imports-undo-later-writes.md)
@@ -101,6 +106,8 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An interrupted catch-up served its old state after the heal](interrupted-catch-up-served-after-heal.md)
 - [An invalid token blocked an event loop](invalid-token-blocked-event-loop.md)
 - [A restored cluster refused an HTTP session for good](invalid-token-had-no-replacement.md)
+- [The clients reported `invalid_token` once for each shard](invalid-token-reported-for-each-shard.md)
+- [A replica without any peer served erased memories indefinitely](isolated-replica-served-erased-memories.md)
 - [The report of a kept update ended early](kept-update-report-ends-early.md)
 - [An update that a late put had kept was reported as lost](kept-update-reported-as-lost.md)
 - [`delete --filter` with a timestamped key failed in its second round](keyed-filter-delete-failed-in-second-round.md)
@@ -116,10 +123,13 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A large batch starved beside other writes of its memories](large-batch-starves.md)
 - [A large LangGraph search omitted items](large-langgraph-search-omits-items.md)
 - [A late batch kept updates of the memory that it deleted](late-batch-ignores-own-delete.md)
+- [A conflict was in the trace, but not in the list or the counter](late-delete-after-erase-not-listed.md)
 - [A late delete had `superseded` and no report](late-delete-of-erased-put.md)
+- [A repeated delete by filter removed a memory that no longer matched](late-filter-delete-selected-stale-matches.md)
 - [A repeated put kept an update of a removed memory](late-put-kept-removed-update.md)
 - [A late put or delete silently undid a later update](late-put-undoes-later-update.md)
 - [The report of a late write waited for entries that could not change it](late-report-waited-for-any-parent.md)
+- [The counter missed a late update](late-update-not-counted.md)
 - [The latency alert missed the clients' puts and deletes](latency-alert-missed-client-writes.md)
 - [Some peer links never formed](links-that-never-formed.md)
 - [A load balancer's repeat made a committed write look refused](load-balancer-repeat-hid-commit.md)
@@ -149,6 +159,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An old data directory undid a restore](old-data-directory-undid-restore.md)
 - [Old copies of data directories served deleted memories](old-disks-as-majority.md)
 - [An update on old disks lost to a version that its session had read](old-disks-missed-session-read.md)
+- [Three refusing members hid the rest of their shard from a forwarder](one-region-hid-a-shard.md)
 - [Traces and the console showed outdated data as current](outdated-data-shown-as-current.md)
 - [The two test harnesses could take each other's ports](overlapping-test-ports.md)
 - [An oversized line ended `import --skip-invalid`](oversized-line-ended-import.md)
@@ -175,6 +186,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [One region's index backlog blocked the purges of all others](remote-backlog-blocked-purges.md)
 - [An erase or delete by filter loaded the whole index](removal-loaded-whole-index.md)
 - [Removals used up the disk reserve](removals-used-up-the-reserve.md)
+- [A removed replica kept serving the other shards](removed-replica-forwarded.md)
 - [Two operator's procedures did not work as written](removed-replica-runbook-lacked-key.md)
 - [Replicas differed after an old entry was lost with all its rows](removed-version-before-lost-write.md)
 - [A repair and a salvage waited for each other](repair-and-salvage-deadlock.md)
@@ -221,6 +233,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The results of a search had no limit in bytes](unbounded-search-results.md)
 - [One trace could hold gigabytes](unbounded-trace.md)
 - [The metric missed conflicts that were decided late](undecided-conflicts-not-counted.md)
+- [One undecided pair kept its memory's other conflicts out of the counter](undecided-pair-held-back-the-counter.md)
 - [Two disk replacements in turn lost acknowledged writes](unfinished-refill.md)
 - [A client's unknown put overrode its later update](unknown-put-overrides-own-update.md)
 - [A client repeated an unknown put after its own delete by filter](unknown-put-repeated-after-filter-delete.md)
