@@ -73,3 +73,12 @@ were the kernel's clearing of new pages (22%) and its copy into the page cache (
 ## Not done
 
 Incremental backups: `since` already selects the suffix of the log, but a chain needs its own verification and expiry. Resuming after a restart of the source.
+
+## Several shards
+
+A backup of several shards is a directory with one unchanged backup file for each, whose header names its shard and range. One file for all would have needed a new container format, and `restore replica` would have read all of it.
+Every reader builds a shard map from the headers, so a missing, repeated or foreign file fails as a wrong map does.
+
+The shards are copied at different times, so one file can have a revocation that the others lack. The headers cannot show that: a key that is active in one and absent from another may also be new. So a restore stages all logs, collects the revocations from their entries, and appends the missing ones. Gossip would spread them too, but a shard that starts alone would accept the key until then.
+
+The shards are copied one after another, which was not measured at size. Deletions from a shard's descendants are accepted, but no test has them, since no shard can split yet.
