@@ -21,7 +21,7 @@ A refusal moves the write to the next member only if every sender gets it for so
 ## Cost
 
 - On one machine, a patch took 0.8 ms on its arbiter and 1.7 ms on another member. With three regions, two of three assistants have their arbiter in another region, and add that round trip. Writes with `If-Match: *`, as in the main job, are unaffected.
-- A write that is on its way to an arbiter which fails has an unknown outcome. In two black-box runs with 24 faults each, 1.6% and 1.8% of the attempts of patches with an ETag got 504, against 0.2% and 0.3% of those of puts.
+- A write that is on its way to an arbiter which fails has an unknown outcome. In two black-box runs with 24 faults each, 1.5% and 1.8% of the attempts of patches with an ETag got 504, against 0.2% and 0.3% of those of puts.
 
 ## What it does not give
 

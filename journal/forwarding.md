@@ -9,7 +9,7 @@ Any replica must answer for every shard, so that curl and a load balancer need n
 A forwarded request is the client's own HTTP request, over HTTP/2 on the peer port. So every route, error and limit works without a second encoding, and the receiver's admission control applies to it.
 
 - **A ping precedes a request on an idle connection.** Without that, the first write to each member that was paused or cut off an hour ago would get 504. It costs one round trip after 500 ms without requests.
-- **A connection that misses a ping for 2 s is dropped.** The first draft kept it and signalled each waiting request. Dropping it fails them all through h2, which needs no code. It closes with a reset, so that the kernel does not deliver its writes after a heal.
+- **A connection that misses a ping for 2 s is dropped.** The first plan was to keep it and signal each waiting request. Dropping it fails them all through h2, which needs no code. It closes with a reset, so that the kernel does not deliver its writes after a heal.
 - **Connections to further members start 250 ms apart.** In turn, six silent members would take 12 s.
 - **Both sides prove the cluster id before HTTP/2.** A CA may sign for two clusters with the same replica names, and the forwarder would send API keys to the wrong one.
 - **The rate limit moved behind the routing,** so that only the replica that executes a request counts it.

@@ -10,7 +10,7 @@ A token is a list of parts, each of which is the former token with the suffix `.
 
 - **The signature is a second hash,** keyed by the first. With the id appended to the payload, that concatenation would have been a valid part of `s`, because the decoder ignores trailing bytes.
 - **A replica verifies only what it needs:** the parts that are related to its shard, and any other whose timestamp is later. It reads that timestamp from the first 16 characters. All other parts go back as text, and their own shards report an invalid one.
-- **The response is a function of the request's text, the new state and the shard id at that moment.** The first draft kept the decoded parts from the start of the request. But if a split is activated in between, the replica's own part has become an ancestor's, and the sibling needs a copy without the new write. Walking the text again needs no state for that case.
+- **The response is a function of the request's text, the new state and the shard id at that moment.** The first plan was to keep the decoded parts from the start of the request. But if a split is activated in between, the replica's own part has become an ancestor's, and the sibling needs a copy without the new write. Walking the text again needs no state for that case.
 - **A response returns the placeholders that it was sent.** A program that passes such a token on then gets 409, instead of silently losing read-your-writes in one shard.
 - **The receipts within a batch have only their own part.** 1,000 receipts with 32 KiB each would have been a response of 32 MB.
 
