@@ -19,7 +19,7 @@ without_proxies = pytest.mark.parametrize("urls", ["direct"], indirect=True)
 """Marks a test whose kinds of request already pass through the proxies in other tests."""
 
 
-def configure_nginx(directory, port, upstream_url):
+def configure_nginx(directory, port, upstream_url, path="/", upstream_block=""):
     modules = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
     temporary_paths = "".join(f"{module}_temp_path {module};" for module in modules)
     # Under root, the workers would otherwise run as a user that cannot access `directory`.
@@ -28,8 +28,8 @@ def configure_nginx(directory, port, upstream_url):
         daemon off; pid nginx.pid; error_log stderr; {user}
         events {{}}
         http {{
-            access_log off; {temporary_paths}
-            server {{ listen 127.0.0.1:{port}; location / {{ proxy_pass {upstream_url}; }} }}
+            access_log off; {temporary_paths} {upstream_block}
+            server {{ listen 127.0.0.1:{port}; location {path} {{ proxy_pass {upstream_url}; }} }}
         }}
     """)
     return ["nginx", "-p", directory, "-c", "nginx.conf"]
@@ -51,29 +51,42 @@ def configure_traefik(directory, port, upstream_url):
     ]
 
 
-def is_forwarding(port):
+def is_forwarding(port, path):
     with contextlib.closing(http.client.HTTPConnection("127.0.0.1", port)) as connection:
         try:
-            connection.request("GET", "/healthz")
+            connection.request("GET", f"{path}/healthz")
         except ConnectionRefusedError:
             return False
         return connection.getresponse().status == 200
 
 
-@contextlib.contextmanager
 def start_proxy(name, directory, upstream_url):
-    """Yields the URL of the proxy `name`, which is one of `PROXIES`."""
+    """Returns a context that gives the URL of the proxy `name`, which is one of `PROXIES`."""
     port = find_free_ports(1)
     configure_proxy = configure_traefik if name == "traefik" else configure_nginx
     suffix = "/" if name == "nginx-trailing-slash" else ""
     command = configure_proxy(directory, port, upstream_url + suffix)
+    return run_proxy(command, directory, port)
+
+
+def start_balancer(directory, upstream_urls, path):
+    """Like `start_proxy`, for an nginx that serves `upstream_urls` in turn under `path`."""
+    port = find_free_ports(1)
+    servers = "".join(f"server {url.removeprefix('http://')};" for url in upstream_urls)
+    upstream_block = f"upstream replicas {{ {servers} }}"
+    command = configure_nginx(directory, port, "http://replicas/", path, upstream_block)
+    return run_proxy(command, directory, port, path)
+
+
+@contextlib.contextmanager
+def run_proxy(command, directory, port, path=""):
     with subprocess.Popen(command, cwd=directory) as process:
         try:
             deadline = time.monotonic() + START_TIMEOUT_S
-            while not is_forwarding(port):
-                assert process.poll() is None, f"{name} exited"
-                assert time.monotonic() < deadline, f"{name} does not forward requests"
+            while not is_forwarding(port, path.rstrip("/")):
+                assert process.poll() is None, f"{command[0]} exited"
+                assert time.monotonic() < deadline, f"{command[0]} does not forward requests"
                 time.sleep(0.02)
-            yield f"http://127.0.0.1:{port}"
+            yield f"http://127.0.0.1:{port}{path}"
         finally:
             process.terminate()

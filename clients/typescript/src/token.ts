@@ -1,0 +1,133 @@
+import { checkHeader } from "./encoding.js";
+
+/** `fetch` sends the token as one header line, of which nginx accepts 8 KiB by default. */
+export const MAX_HEADER_TOKEN_BYTES = 6000;
+/** A replica returns this many of the latest unknown puts. */
+const MAX_UNKNOWN_PUT_COUNT = 32;
+/** A write with more puts gets one part for all ids of its assistant. */
+const MAX_NAMED_ID_COUNT = 8;
+
+export type Parts = readonly string[];
+
+/** A session's token: a list of parts, with the most recently changed one last. */
+export class SessionToken {
+  parts: Parts;
+  /** The time of the session's latest key, which no part has if that write is unacknowledged. */
+  lastKeyTimeNs = 0n;
+
+  constructor(text: string) {
+    const parts = text.split(",").filter((part) => part.trim());
+    this.parts = [...new Set(parts.map((part) => checkHeader("each part of token", part)))];
+    if (this.parts.some(isPlaceholder)) {
+      throw new TypeError("token has a placeholder for a shard's part; use client.token");
+    }
+  }
+
+  mergeResponse(sentParts: Parts, received: string): void {
+    this.parts = replaceParts(this.parts, sentParts, received);
+  }
+
+  /** Adds the parts that make a replica look for these puts before it updates one of `ids`. */
+  recordUnknownPuts(assistant: string, ids: readonly string[], timeNs: bigint): void {
+    const names =
+      ids.length > MAX_NAMED_ID_COUNT ? [assistant] : ids.map((id) => `${assistant}\0${id}`);
+    const added = names.map((name) => `AA~${timeNs}~${computeCrc32(name)}`);
+    const unknownPuts = [...new Set([...this.parts.filter(isUnknownPut), ...added])];
+    this.parts = [
+      ...this.parts.filter((part) => !isUnknownPut(part)),
+      ...unknownPuts.slice(-MAX_UNKNOWN_PUT_COUNT),
+    ];
+  }
+}
+
+/** A part that came back unchanged is not added, since another response may have replaced it. */
+export function replaceParts(parts: Parts, sentParts: Parts, received: string): Parts {
+  const sent = new Set(sentParts);
+  const returned = new Set(received.split(","));
+  const added = [...returned].filter((part) => part && !sent.has(part) && !isPlaceholder(part));
+  const kept = parts.filter((part) => (sent.has(part) ? returned.has(part) : !returned.has(part)));
+  return [...kept, ...added];
+}
+
+/** Returns the parts of `requiredIds`, the latest, the most recent others, and placeholders. */
+export function selectParts(parts: Parts, requiredIds: readonly string[]): Parts {
+  if (countBytes(parts) <= MAX_HEADER_TOKEN_BYTES) return parts;
+  const latestNs = findLatestTime(parts);
+  const selected = parts.filter(isUnknownPut);
+  const optionalGroups = [];
+  for (const [shardId, group] of groupByShard(parts)) {
+    if (requiredIds.includes(shardId) || findLatestTime(group) === latestNs) {
+      selected.push(...group);
+    } else {
+      optionalGroups.push({ placeholder: `.${shardId}`, group });
+    }
+  }
+  let byteCount = countBytes([...selected, ...optionalGroups.map((each) => each.placeholder)]);
+  for (const { placeholder, group } of optionalGroups) {
+    byteCount += countBytes(group) - countBytes([placeholder]);
+    selected.push(...(byteCount <= MAX_HEADER_TOKEN_BYTES ? group : [placeholder]));
+  }
+  return selected;
+}
+
+/** Returns one header's worth of the parts that share their shard, if those exceed a header. */
+export function selectPartsToMerge(parts: Parts): Parts {
+  if (countBytes(parts) <= MAX_HEADER_TOKEN_BYTES) return [];
+  const shared = [...groupByShard(parts).values()].filter((group) => group.length > 1).flat();
+  let byteCount = 0;
+  const excessIndex = shared.findIndex((part) => {
+    byteCount += part.length + 1;
+    return byteCount > MAX_HEADER_TOKEN_BYTES;
+  });
+  return excessIndex < 0 ? [] : shared.slice(0, Math.max(2, excessIndex));
+}
+
+export function countBytes(parts: Parts): number {
+  return parts.reduce((sum, part) => sum + part.length + 1, 0);
+}
+
+export function findLatestTime(parts: Parts): bigint {
+  // biome-ignore lint/complexity/useMathMinMax: Math.max rejects a bigint.
+  return parts.map(decodeTime).reduce((latest, time) => (time > latest ? time : latest), 0n);
+}
+
+/** The most recently changed shard comes first. */
+function groupByShard(parts: Parts): Map<string, string[]> {
+  const groups = new Map<string, string[]>();
+  for (const part of parts.filter((each) => !isUnknownPut(each)).reverse()) {
+    const shardId = /\.(s[01]*)$/.exec(part)?.[1] ?? "s";
+    groups.set(shardId, [...(groups.get(shardId) ?? []), part]);
+  }
+  return groups;
+}
+
+function isPlaceholder(part: string): boolean {
+  return /^\.s[01]*$/.test(part);
+}
+
+function isUnknownPut(part: string): boolean {
+  return part.startsWith("AA~");
+}
+
+/** Returns the LEB128 integer at the start of the part's base64url payload. */
+function decodeTime(part: string): bigint {
+  // An unknown put has no payload, and a replica refuses any other part without one.
+  if (!/^[\w-]{16}/.test(part)) return 0n;
+  const bytes = atob(part.slice(0, 16).replaceAll("-", "+").replaceAll("_", "/"));
+  let timeNs = 0n;
+  for (let index = 0; index < bytes.length; index++) {
+    const byte = bytes.charCodeAt(index);
+    timeNs |= BigInt(byte & 0x7f) << BigInt(7 * index);
+    if (byte < 0x80) break;
+  }
+  return timeNs;
+}
+
+function computeCrc32(text: string): number {
+  let crc = -1;
+  for (const byte of new TextEncoder().encode(text)) {
+    crc ^= byte;
+    for (let bit = 0; bit < 8; bit++) crc = (crc >>> 1) ^ (crc & 1 ? 0xedb88320 : 0);
+  }
+  return ~crc >>> 0;
+}
