@@ -12,6 +12,9 @@ use crate::merged_record::visit_winners;
 use crate::record::{Record, Slot};
 use crate::text::{TermHash, TermLists};
 
+/// A chunk ends early when it has this many terms, so that long texts do not make it huge.
+const MAX_CHUNK_TERM_COUNT: usize = 128 << 10;
+
 /// Reusable buffers for the sections of one chunk.
 #[derive(Default)]
 pub(crate) struct ChunkBuilder {
@@ -57,11 +60,7 @@ impl ChunkBuilder {
     }
 
     pub fn is_full(&self) -> bool {
-        self.slots.len() == MAX_CHUNK_SLOTS
-    }
-
-    pub fn count_terms(&self) -> usize {
-        self.terms.len()
+        self.slots.len() == MAX_CHUNK_SLOTS || self.terms.len() >= MAX_CHUNK_TERM_COUNT
     }
 
     pub fn data(&self) -> ChunkData<'_> {
@@ -88,7 +87,7 @@ impl ChunkBuilder {
         self.extents.reserve(records.len());
         self.term_ends.reserve(records.len());
         let term_bytes: usize = records.iter().map(|record| record.terms.as_bytes().len()).sum();
-        self.terms.reserve(term_bytes / size_of::<TermHash>());
+        self.terms.reserve((term_bytes / size_of::<TermHash>()).min(MAX_CHUNK_TERM_COUNT));
         let count_heap_bytes =
             |record: &Record<'_>| record.id.len() + record.history.len() + record.metadata.len();
         self.heap.reserve(records.iter().map(count_heap_bytes).sum());

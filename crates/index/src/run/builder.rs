@@ -8,8 +8,6 @@ use super::{BlockKind, IndexRun};
 use crate::chunk::{ChunkBuilder, MAX_CHUNK_SLOTS};
 use crate::record::Record;
 
-/// A chunk ends early when it has this many terms, so that long texts do not make blocks huge.
-const MAX_CHUNK_TERM_COUNT: usize = 128 << 10;
 /// This many tombstones of an assistant stay in the main blocks of the log's first run. They hide
 /// no older record, so a search needs none of them, but a summary of so few would waste RAM.
 const FIRST_RUN_MAIN_TOMBSTONE_COUNT: usize = 4;
@@ -53,8 +51,7 @@ impl RunBuilder {
         let kind = if is_separate { BlockKind::Tombstones } else { BlockKind::Main };
         let chunk = &mut self.chunks[kind as usize];
         chunk.push_record(record, *erase);
-        let is_full = chunk.is_full() || chunk.count_terms() >= MAX_CHUNK_TERM_COUNT;
-        if is_full { self.write_chunk(kind, false) } else { Ok(()) }
+        if chunk.is_full() { self.write_chunk(kind, false) } else { Ok(()) }
     }
 
     /// Starts the copy of an assistant whose blocks `copy_block` will add. One assistant uses either

@@ -102,6 +102,24 @@ fn long_texts_end_a_block_early() {
     }
 }
 
+#[test]
+fn long_texts_outside_the_runs_are_loaded_in_small_parts() {
+    // Each text has 30 KB, and its terms take 90 KB.
+    let mut store = fill_store(100, |number| format!("{} ", number % 10).repeat(15_000));
+    store.runs.clear();
+    let snapshot = store.as_snapshot().with_terms(true);
+    let parts = Vec::from_iter(snapshot.iter_view_parts("a", 1).unwrap().map(Result::unwrap));
+    let max_part_bytes = parts.iter().map(|part| part.byte_count()).max().unwrap();
+    assert!(max_part_bytes < 2 << 20, "{max_part_bytes} bytes");
+    Checker::new(&store, vec![("a", parts)]).check_keyword_search("3 7", None, 30, None);
+
+    // This part size exceeds the texts, but not their terms.
+    let part_bytes = 4 << 20;
+    for part in snapshot.iter_view_parts("a", part_bytes).unwrap() {
+        assert!(part.unwrap().byte_count() < part_bytes + (2 << 20));
+    }
+}
+
 /// Returns whether a top-3 search of `store` in parts reads all entries again.
 fn needs_second_pass(mut store: Store, keywords: &str, vector: Option<(&[f32], f64)>) -> bool {
     // Without its run, each pass over the assistant reads the log, where reads are counted.
