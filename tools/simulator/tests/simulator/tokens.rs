@@ -262,6 +262,27 @@ fn an_update_waits_for_a_read_version_whose_holders_are_stopped() {
     assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Err(BehindToken));
 }
 
+/// The version's old timestamp passed for proof that every member had announced its origin.
+#[test]
+fn an_update_waits_for_a_read_late_attempt_whose_origin_is_not_announced_yet() {
+    let mut cluster = Simulation::start_cluster(&[2, 2]);
+    let session = cluster.create_session();
+    cluster.put_memory(0, "drink", "tea").unwrap();
+    let write = cluster.begin_put("drink", "coffee");
+    cluster.create_attempt(write, 2);
+    cluster.run_for(12 * SECOND);
+    // Node 0 keeps its link to the previous process of node 2 until the peer timeout.
+    cluster.partition_nodes(&[2, 3], UNTIL_HEALED);
+    cluster.crash_process(2, Crash::PowerLoss);
+    cluster.start_process(2);
+    assert!(cluster.run_until(2 * SECOND, |cluster| cluster.get_replica(2).check_ready().is_ok()));
+    cluster.complete_write(write, 2).unwrap();
+    assert_eq!(cluster.get_text_in_session(session, 2, "drink").unwrap(), "coffee");
+    assert!(cluster.get_replica(0).get_status().peers.iter().all(|peer| peer.state.is_some()));
+    assert_eq!(update_text_in_session(&mut cluster, session, 0, "drink", "milk"), Err(BehindToken));
+    cluster.check_recovery();
+}
+
 /// The checker required a wait for an old disk that no replica could know of yet.
 #[test]
 fn an_update_does_not_wait_for_a_read_version_that_all_members_report_as_missing() {
