@@ -134,6 +134,11 @@ pub fn check_serving_state(simulation: &mut Simulation, node: usize) {
 /// Whether the index of `node` is behind, and so is another of its region or none is ready there.
 fn is_region_behind(simulation: &Simulation, node: usize) -> bool {
     let process = simulation.get_process(node);
+    // Without links it is the last ready replica of its region, and announces no backlog.
+    if process.links.is_empty() {
+        let backlog = simulation.get_replica(node).get_status().index.backlog;
+        return backlog * 100.0 >= f64::from(HIGH_BACKLOG_PERCENT);
+    }
     let endpoints = process.links.iter().map(|link| simulation.network.get_endpoints(node, *link));
     let mut region = endpoints.filter(|(_, peer)| simulation.is_same_region(node, peer.node));
     process.apply_delays.announced_backlog_percent >= HIGH_BACKLOG_PERCENT
