@@ -90,7 +90,7 @@ So the pool stays, and the last build above, which had one thread, costs about 2
 
 ## Simulator seeds
 
-Of about 10,000 new seeds on five builds, one found the idle source above and four found [undercounted conflicts](conflict-windows.md). Three more failures are open. Any change of the product alters a seed's schedule.
+Of about 10,000 new seeds on five builds, one found the idle source above and four found [undercounted conflicts](conflict-windows.md). Three more failures were [diagnosed later](simulator-findings.md#the-seeds-after-batching-and-shards). Any change of the product alters a seed's schedule.
 
 - In seed 720140 (R5, at e4b813f), a replica with a full disk lost all its links while its index was behind, which restarts the timer of its staleness. The checker excuses only a backlog that a heartbeat has announced.
 - In seed 941318 (S3), a session's token named a corrupt entry that had been declared lost, where the checker expected no loss. It was not analyzed further.

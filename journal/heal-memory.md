@@ -41,5 +41,5 @@ A receiver's queue holds up to 150 MiB, since each origin has its own window bes
 
 Two simulator seeds failed once each, and passed after later commits had changed the timing, which proves nothing:
 
-- In seed 59, two replicas replaced a stalled relay at 10.2 s, became idle, and returned to it only with the next write at 18.9 s instead of after 5 s. That write crossed the regions three times. Why their last active ticks kept the source was not found.
-- In seed 5301729 (C2), an update did not wait for another attempt of the put that it descended from, which its session had seen. It was not analyzed.
+- In seed 59, two replicas replaced a stalled relay at 10.2 s, became idle, and returned to it only with the next write at 18.9 s instead of after 5 s. That write crossed the regions three times. That build lacked efb1cf7, which keeps a replica active until its replacement source has expired.
+- In seed 5301729 (C2), an update did not wait for another attempt of the put that it descended from, which its session had seen. It was [fixed later](bugs/read-of-late-attempt-left-the-token.md).

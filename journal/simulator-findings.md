@@ -471,3 +471,20 @@ A model diagnosed them from the logs and the code, and reproduced all but the la
 
 A fix after the previous run added the product's bug. The three faults of the checkers are in older code.
 None is repaired, so these seeds still fail, and their tests are expected to fail. A seed ends at its first violation, so the remainder of each was not checked.
+
+## The seeds after batching and shards
+
+Batching, idle ticks and the new conflict windows changed every schedule, so the four seeds above now pass for no good reason. Each of them has a scenario, and the tie of 7,228,830 is fixed.
+Six seeds failed during that work. A model reproduced five on their own builds and diagnosed them, and compared the code with release 0.4.0. It did not run the scenarios on that release.
+
+| Seed | Wrong part | Age | Cause |
+|---|---|---|---|
+| 5,301,729 (C2) | Product | Old | A [read of a late attempt](bugs/read-of-late-attempt-left-the-token.md) left the token too early. Fixed. |
+| 950,082 (traffic) | Product | Old | A [removed head](bugs/removed-head-requested-forever.md) was requested forever. Fixed. |
+| 5,400,992 (C5) | Product | Old, but the list now differs from the trace | The [removal of an erase](bugs/removed-erase-made-a-conflict.md) made a false conflict. Fixed within one origin. |
+| 941,318 (S3) | Product | Old | A token [covered an unreplicated loss](bugs/concurrent-writes-cover-unreplicated-loss.md). Open. |
+| 720,140 (R5) | Checker | Old | It [missed a backlog](bugs/checker-missed-backlog-without-links.md) that no heartbeat had announced. Fixed. |
+| 59 (traffic) | Product | New | Not reproduced. Its build lacked efb1cf7, which fixes that symptom: an idle replica kept a replacement source. |
+
+Three scenarios had begun to wait 40 ms between conflicting writes in two regions. The guarantees promise the order from one message delay on, so they now wait exactly those 30 ms.
+`a_recovered_put_replaces_a_patch_of_the_restored_version` holds the refill back, but still requires both the repair and the recovery before its expected failure, so it lost no strictness.
