@@ -3,13 +3,16 @@
 //! The failure detector names a silent peer only after 2 s. A request whose caller relies on a
 //! complete result therefore asks each member for its watermark.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use recallstore_api::Watermark;
-use recallstore_model::{ErrorCode, ReplicaName, StoreError, VersionVector};
-use recallstore_replica::{PreparedWrite, RequiredWrites};
+use recallstore_model::{
+    ErrorCode, ReplicaName, StoreError, Timestamp, TimestampedKey, VersionVector,
+};
+use recallstore_replica::{PreparedWrite, RequiredWrites, WriteOptions};
 use tokio::time::{Instant, timeout_at};
 
 use super::{Api, ApiResult};
@@ -17,7 +20,7 @@ use crate::peer::rpc::PeerRequest;
 
 /// The time after which the link to a silent peer is closed.
 const SYNC_TIMEOUT: Duration = Duration::from_secs(2);
-/// Lets the later pages of an export share a round trip to the other regions.
+/// How long a later page of an export, or the retry of a refused write, can reuse a wait.
 const SYNC_LIFETIME: Duration = Duration::from_secs(1);
 
 /// The result of one wait. It stays true, because the watermark never falls.
@@ -29,9 +32,42 @@ pub(super) struct MemberSync {
 }
 
 #[derive(Default)]
-pub(super) struct MemberSyncCache(Mutex<Option<MemberSync>>);
+pub(super) struct MemberSyncCache {
+    latest: Mutex<Option<MemberSync>>,
+    /// The waits of the writes that got `invalid_timestamp`, by the time that the error suggested.
+    refused: Mutex<BTreeMap<Timestamp, MemberSync>>,
+}
+
+impl MemberSyncCache {
+    /// Returns the result of a wait that has ended within `SYNC_LIFETIME`.
+    pub fn find_recent(&self) -> Option<MemberSync> {
+        self.latest.lock().clone().filter(MemberSync::is_recent)
+    }
+
+    /// Keeps `sync` for the retry whose key has the time that `error` suggests.
+    ///
+    /// A second wait would outdate that time too, so a delete by filter would skip forever a match
+    /// that is updated once in each round trip to the members.
+    pub fn record_refusal(&self, error: &StoreError, sync: Option<&MemberSync>) {
+        if let Some((timestamp, sync)) = error.timestamp.zip(sync) {
+            let mut refused = self.refused.lock();
+            refused.retain(|_, sync| sync.is_recent());
+            refused.insert(timestamp, sync.clone());
+        }
+    }
+
+    /// Returns the wait of the refused attempt, if `options` are those of its retry.
+    pub fn take_for_retry(&self, options: &WriteOptions) -> Option<MemberSync> {
+        let time_in_key = TimestampedKey::parse(options.idempotency_key.as_deref()?).ok()?;
+        self.refused.lock().remove(&time_in_key.or(options.key_time)?).filter(MemberSync::is_recent)
+    }
+}
 
 impl MemberSync {
+    fn is_recent(&self) -> bool {
+        self.finished_at.elapsed() < SYNC_LIFETIME
+    }
+
     /// Adds the uncovered members to the sorted `unreached_replicas` of a response.
     pub fn extend_unreached(&self, unreached_replicas: &mut Vec<ReplicaName>) {
         unreached_replicas.extend(&self.uncovered_members);
@@ -73,7 +109,7 @@ impl Api {
         let results = join_all(names.map(find_uncovered)).await;
         let uncovered_members = results.into_iter().flatten().collect();
         let sync = MemberSync { uncovered_members, finished_at: Instant::now() };
-        *self.member_sync_cache.0.lock() = Some(sync.clone());
+        *self.member_sync_cache.latest.lock() = Some(sync.clone());
         Ok(sync)
     }
 
@@ -92,12 +128,6 @@ impl Api {
             None => sync.insert(Box::pin(self.sync_with_members()).await?),
         };
         sync.check_writes(write.get_required_writes())
-    }
-
-    /// Returns the result of a wait that has ended within `SYNC_LIFETIME`.
-    pub(super) fn find_recent_sync(&self) -> Option<MemberSync> {
-        let latest = self.member_sync_cache.0.lock().clone();
-        latest.filter(|sync| sync.finished_at.elapsed() < SYNC_LIFETIME)
     }
 
     /// Returns whether the watermark has reached that of member `name` before `deadline`.
