@@ -320,15 +320,20 @@ async def test_late_write_of_the_same_text_keeps_a_later_embedding(tmp_path):
 
 
 async def test_kept_update_that_a_session_replaces_knowingly_is_not_reported(tmp_path):
-    async with run_cluster(tmp_path, **DISTANT_REGIONS) as cluster:
+    async with run_cluster(tmp_path, region_count=2, replicas_per_region=2) as cluster:
         client, (local, _, remote, _) = ApiClient(cluster), cluster.replicas
         await client.put_memory(local, "m", "first")
         key = await client.create_timestamped_key(local)
         update = await client.patch_memory(local, "m", {"metadata_patch": {"pinned": True}})
         await cluster.wait_until_replicated()
-        # This put needs both regions, and is still in flight when they are separated.
-        put = await client.put_memory(local, "m", "late", idempotency_key=key)
+        # The put needs an answer from r2. The links pass that request, but not the whole batch.
+        links = cluster.get_inbound_links(cluster.get_region("r2"))
+        cluster.network.silence_links(links, after_bytes=1 << 19)
+        texts = {"m": "late"} | {str(index): os.urandom(8192).hex() for index in range(64)}
+        operations = [{"op": "put", "id": id, "text": text} for id, text in texts.items()]
+        put = (await client.commit_batch(local, operations, idempotency_key=key))["receipts"][0]
         with isolate_region(cluster, "r2"):
+            assert (await client.get_memory(remote, "m"))["text"] == "first"
             await client.put_memory(remote, "m", "last", token=update["token"])
         await cluster.wait_until_replicated()
         assert {lost for lost, _ in await list_conflicts(client, local)} == {put["sequence"]}

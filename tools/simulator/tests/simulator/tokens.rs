@@ -41,7 +41,13 @@ fn restart_without_first_write(cluster: &mut Simulation, nodes: &[usize]) {
 
 #[test]
 fn a_token_does_not_grow_with_restarts_and_is_served_by_cut_off_replicas() {
-    let mut cluster = Simulation::start_cluster(&[1, 2, 1]);
+    // Only a replica of a pair serves reads without any peer, which could supply the write.
+    check_token_after_restarts(&[1, 1], 0, &[0]);
+    check_token_after_restarts(&[1, 2, 1], 2, &[0, 3]);
+}
+
+fn check_token_after_restarts(region_sizes: &[usize], reader: usize, cut_off_nodes: &[usize]) {
+    let mut cluster = Simulation::start_cluster(region_sizes);
     let session = start_session(&mut cluster);
     // The size of a random incarnation's varint varies, so it does not count.
     let count_bytes = |cluster: &Simulation| {
@@ -56,12 +62,12 @@ fn a_token_does_not_grow_with_restarts_and_is_served_by_cut_off_replicas() {
         put_in_session(&mut cluster, session, 1, "later");
         restart_node(&mut cluster, 1);
     }
-    assert_eq!(cluster.get_text_in_session(session, 2, "first").unwrap(), "tea");
+    assert_eq!(cluster.get_text_in_session(session, reader, "first").unwrap(), "tea");
     assert_eq!(count_bytes(&cluster), expected_bytes);
 
-    [0, 3].into_iter().for_each(|node| cluster.crash_process(node, Crash::PowerLoss));
-    cluster.partition_nodes(&[0, 3], UNTIL_HEALED);
-    [0, 3].into_iter().for_each(|node| cluster.start_process(node));
+    cut_off_nodes.iter().for_each(|node| cluster.crash_process(*node, Crash::PowerLoss));
+    cluster.partition_nodes(cut_off_nodes, UNTIL_HEALED);
+    cut_off_nodes.iter().for_each(|node| cluster.start_process(*node));
     cluster.run_for(2 * SECOND);
     assert_eq!(cluster.get_text_in_session(session, 0, "first").unwrap(), "tea");
 }
