@@ -141,3 +141,7 @@ async def test_unknown_put_undoes_no_update_of_a_client_with_its_token(tmp_path,
             await asyncio.to_thread(client.update_memory, ASSISTANT, "drink", **patch)
         memory = await api.get_memory(local, "drink")
         assert (memory["text"], memory["metadata"]) == ("tea", {"pinned": True})
+
+        # A replica that holds the put needs no other member, also for an id that it did not write.
+        async with partition_regions(cluster):
+            await api.patch_memory(local, "food", patch, token=token)

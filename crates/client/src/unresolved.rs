@@ -174,7 +174,10 @@ impl Drop for OutcomeGuard<'_> {
                 let WriteSet { assistant, put_ids, .. } = write_set;
                 let timestamp = self.request.get_key_timestamp();
                 token.record_unresolved_puts(UnresolvedPut::list_for_write(
-                    timestamp, assistant, put_ids,
+                    timestamp,
+                    &self.request.get_key(),
+                    assistant,
+                    put_ids,
                 ));
             }
         } else if write_set.is_filter_delete && (self.is_acknowledged || self.request.is_in_doubt())

@@ -7,6 +7,7 @@ put shares its batch with a delete, the update fails instead. It also fails afte
 filter, since the repeat could create a match.
 """
 
+import re
 import zlib
 from collections import deque
 from collections.abc import Callable
@@ -14,6 +15,7 @@ from dataclasses import dataclass
 
 from recallstore._locks import ProcessLocalLock
 from recallstore._request import Request
+from recallstore._retry import KEY_PREFIX
 from recallstore._token import SessionToken
 
 # The least time for which replicas accept a key.
@@ -25,6 +27,7 @@ OVERHEAD_BYTES = 1 << 10
 MAX_TOKEN_PART_COUNT = 32
 # A write with more puts gets one part for all ids of its assistant.
 MAX_NAMED_ID_COUNT = 8
+GENERATED_KEY = re.compile(rf"{re.escape(KEY_PREFIX)}\d+\.([0-9a-f]{{32}})")
 
 
 @dataclass(eq=False)
@@ -44,11 +47,13 @@ class UnresolvedWrite:
         """Returns the parts that make a replica look for this write before it updates its ids."""
         assert self.request.write
         assistant, ids = self.request.assistant, self.request.put_ids
-        names = (
-            [f"{assistant}\0{id}" for id in ids] if len(ids) <= MAX_NAMED_ID_COUNT else [assistant]
-        )
-        timestamp_ns = self.request.write.timestamp_ns
-        return [b"AA~%d~%d" % (timestamp_ns, zlib.crc32(name.encode())) for name in names]
+        prefix = b"AA~%d~" % self.request.write.timestamp_ns
+        if len(ids) <= MAX_NAMED_ID_COUNT:
+            return [b"%s%d" % (prefix, zlib.crc32(f"{assistant}\0{id}".encode())) for id in ids]
+        # With the nonce, a replica that holds the write updates the other ids without a wait.
+        match = GENERATED_KEY.fullmatch(self.request.write.key)
+        suffix = f"~{match[1]}".encode() if match else b""
+        return [b"%s%d%s" % (prefix, zlib.crc32(assistant.encode()), suffix)]
 
     def has_same_key(self, request: Request) -> bool:
         assert self.request.write
