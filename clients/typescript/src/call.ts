@@ -17,6 +17,7 @@ import {
   type Parts,
   replaceParts,
   type SessionToken,
+  type ShardSelection,
   selectParts,
   selectPartsToMerge,
 } from "./token.js";
@@ -56,6 +57,9 @@ export class Call {
   #deadlineMs = 0;
 
   constructor(transport: Transport, token: SessionToken, signal: AbortSignal | undefined) {
+    if (signal && typeof signal.addEventListener !== "function") {
+      throw new TypeError("signal must be an AbortSignal, such as controller.signal");
+    }
     this.#transport = transport;
     this.#token = token;
     this.#signal = signal;
@@ -117,7 +121,7 @@ export class Call {
   /** Every attempt sends a selection of the same `parts`, since a key must follow its token. */
   async #runAttempts(request: Request, parts: Parts, sample?: TimeSample): Promise<AttemptResult> {
     const { write } = request;
-    const requiredShardIds: string[] = [];
+    const selection: ShardSelection = { requiredIds: [], preferredIds: [] };
     let urls = this.#transport.rankUrls();
     let attemptTimeoutMs = this.#transport.attemptTimeoutMs;
     let backoffMs = INITIAL_BACKOFF_MS;
@@ -136,7 +140,7 @@ export class Call {
         urls = this.#transport.rankUrls();
         continue;
       }
-      const { sentParts, headers, body } = encodeRequest(request, parts, requiredShardIds);
+      const { sentParts, headers, body } = encodeRequest(request, parts, selection);
       headers["X-Request-Id"] = this.#requestId;
       if (sample && write?.canChangeTime()) {
         if (requiredTime) this.#token.lastKeyTimeNs = BigInt(requiredTime);
@@ -171,7 +175,10 @@ export class Call {
       if (result.isTimeout) attemptTimeoutMs *= 2;
       requiredTime = write?.canChangeTime() ? error.timestamp : undefined;
       const missingIds = error.shardIds?.filter((id) => sentParts.includes(`.${id}`)) ?? [];
-      requiredShardIds.push(...missingIds);
+      // A list also names shards that its page can do without, whose parts may exceed a header.
+      // So only the first one is required at first, and their number quadruples with each refusal.
+      selection.requiredIds.push(...missingIds.slice(0, 3 * selection.requiredIds.length || 1));
+      selection.preferredIds.unshift(...missingIds);
       if (requiredTime || missingIds.length > 0) continue;
       // A replica that holds the attempt in doubt accepts its time.
       if (!error.retryable && !(error.timestamp && write?.isInDoubt)) {
@@ -207,7 +214,7 @@ export class Call {
   }
 }
 
-function encodeRequest(request: Request, parts: Parts, requiredShardIds: readonly string[]) {
+function encodeRequest(request: Request, parts: Parts, selection: ShardSelection) {
   const headers = { ...request.headers };
   let { body } = request;
   if (body) headers["Content-Type"] = "application/json";
@@ -215,7 +222,7 @@ function encodeRequest(request: Request, parts: Parts, requiredShardIds: readonl
     body = `${body.slice(0, -1)},"token":${JSON.stringify(parts.join(","))}}`;
     return { sentParts: parts, headers, body };
   }
-  const sentParts = selectParts(parts, requiredShardIds);
+  const sentParts = selectParts(parts, selection);
   if (sentParts.length > 0) headers["Recall-Token"] = sentParts.join(",");
   return { sentParts, headers, body };
 }

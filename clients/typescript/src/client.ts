@@ -7,6 +7,7 @@ import {
   encodeFields,
   encodeScope,
   type Fields,
+  rejectUnknownOptions,
 } from "./encoding.js";
 import { generateKey, WriteAttempts } from "./idempotency.js";
 import { SessionToken } from "./token.js";
@@ -33,9 +34,10 @@ export class Client {
     if (typeof options !== "object" || Array.isArray(options)) {
       throw new TypeError("options must be an object, such as { urls, apiKey }");
     }
-    this.#transport = (options as InternalOptions)[SHARED_TRANSPORT] ?? new Transport(options);
-    this.#token = new SessionToken(options.token ?? "");
-    this.#durability = options.durability;
+    const { token, durability, ...settings } = options;
+    this.#transport = (options as InternalOptions)[SHARED_TRANSPORT] ?? new Transport(settings);
+    this.#token = new SessionToken(token ?? "");
+    this.#durability = durability;
   }
 
   /** The session's state. A client that starts from it sees all writes of this session. */
@@ -102,10 +104,8 @@ export class Client {
     operations: readonly types.BatchOperation[],
     options: types.WriteOptions = {},
   ): Promise<types.Receipt[]> {
-    if (operations.length === 0) return [];
-    const request = buildRequest(assistant, "/batch", { operations: operations.map(encodeFields) });
-    request.putIds = operations.flatMap((each) => (each.op === "put" ? [each.id] : []));
-    return (await this.#sendWrite<{ receipts: types.Receipt[] }>(request, options)).receipts;
+    rejectUnknownOptions(omitWriteOptions(options));
+    return operations.length === 0 ? [] : this.#sendBatch(assistant, operations, options);
   }
 
   /** Deletes up to 10,000 matches atomically; repeat it while `hasMore`. `dryRun` only counts. */
@@ -132,8 +132,9 @@ export class Client {
   async getMemory(
     assistant: string,
     id: string,
-    { includeEmbedding, signal }: types.GetOptions = {},
+    { includeEmbedding, signal, ...unknownOptions }: types.GetOptions = {},
   ): Promise<types.Memory | null> {
+    rejectUnknownOptions(unknownOptions);
     const query = { include_embedding: includeEmbedding };
     const target = buildTarget(MEMORY_ROUTE, { assistant, id }, query);
     return this.#sendRequest({ target, assistant, isLookup: true }, signal);
@@ -143,8 +144,9 @@ export class Client {
   async traceMemory(
     assistant: string,
     id: string,
-    { signal }: types.CallOptions = {},
+    { signal, ...unknownOptions }: types.CallOptions = {},
   ): Promise<types.Trace | null> {
+    rejectUnknownOptions(unknownOptions);
     const target = buildTarget(`${MEMORY_ROUTE}/trace`, { assistant, id });
     return this.#sendRequest({ target, assistant, isLookup: true }, signal);
   }
@@ -174,13 +176,14 @@ export class Client {
     scope: types.Scope,
     { signal, limit = Infinity, pageSize = PAGE_SIZE, ...fields }: types.ListOptions = {},
   ): AsyncGenerator<types.Memory, void> {
-    if (!(limit >= 0)) throw new TypeError(`limit is ${limit}, but must not be negative`);
+    if (typeof limit !== "number" || !(limit >= 0))
+      throw new TypeError(`limit is ${limit}, but must be a non-negative number`);
     let cursor: string | undefined;
     for (let remainingCount = limit; remainingCount > 0;) {
       const pageFields = { ...fields, limit: Math.min(pageSize, remainingCount), cursor };
       const request = buildScanRequest(scope, "/list", pageFields);
       const page = await this.#sendRequest<Page<"memories", types.Memory>>(request, signal);
-      yield* page.memories;
+      yield* iterateUntilAborted(page.memories, signal);
       if (!page.nextCursor) return;
       remainingCount -= page.memories.length;
       cursor = page.nextCursor;
@@ -206,7 +209,11 @@ export class Client {
   }
 
   /** Returns a key for the session's next write, which is ordered as if it were made now. */
-  async createIdempotencyKey({ signal }: types.CallOptions = {}): Promise<string> {
+  async createIdempotencyKey({
+    signal,
+    ...unknownOptions
+  }: types.CallOptions = {}): Promise<string> {
+    rejectUnknownOptions(unknownOptions);
     return generateKey(await new Call(this.#transport, this.#token, signal).fetchKeyTime());
   }
 
@@ -214,8 +221,9 @@ export class Client {
     name: Name,
     parameter: string,
     assistant: string,
-    { signal, pageSize = PAGE_SIZE }: types.PageOptions,
+    { signal, pageSize = PAGE_SIZE, ...unknownOptions }: types.PageOptions,
   ): AsyncGenerator<Item, void> {
+    rejectUnknownOptions(unknownOptions);
     for (let cursor: string | null = ""; cursor !== null;) {
       const target = buildTarget(
         `/v1/${name}`,
@@ -223,7 +231,7 @@ export class Client {
         { [parameter]: assistant, limit: pageSize, cursor },
       );
       const page: Page<Name, Item> = await this.#sendRequest({ target, assistant }, signal);
-      yield* page[name];
+      yield* iterateUntilAborted(page[name], signal);
       cursor = page.nextCursor;
     }
   }
@@ -234,7 +242,17 @@ export class Client {
     operation: types.BatchOperation,
     options: types.WriteOptions,
   ): Promise<types.Receipt> {
-    return (await this.writeBatch(assistant, [operation], options))[0] as types.Receipt;
+    return (await this.#sendBatch(assistant, [operation], options))[0] as types.Receipt;
+  }
+
+  async #sendBatch(
+    assistant: string,
+    operations: readonly types.BatchOperation[],
+    options: types.WriteOptions,
+  ): Promise<types.Receipt[]> {
+    const request = buildRequest(assistant, "/batch", { operations: operations.map(encodeFields) });
+    request.putIds = operations.flatMap((each) => (each.op === "put" ? [each.id] : []));
+    return (await this.#sendWrite<{ receipts: types.Receipt[] }>(request, options)).receipts;
   }
 
   #sendWrite<T>(request: Request, options: types.WriteOptions): Promise<T> {
@@ -249,6 +267,13 @@ export class Client {
     const call = new Call(this.#transport, this.#token, signal);
     const { token, error, ...result }: Envelope = await call.sendRequest(request);
     return (error ? null : result) as T;
+  }
+}
+
+function* iterateUntilAborted<T>(items: T[], signal: AbortSignal | undefined): Generator<T, void> {
+  for (const item of items) {
+    signal?.throwIfAborted();
+    yield item;
   }
 }
 

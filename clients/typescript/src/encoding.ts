@@ -22,10 +22,21 @@ export function encodeFields(fields: object): Fields {
   return encoded;
 }
 
-/** JSON would omit a condition that is `undefined`, and the filter would then match more. */
+/** Rejects options that neither the client nor a replica would read, such as misspelled ones. */
+export function rejectUnknownOptions(options: object): void {
+  const [name] = Object.entries(options).find(([, value]) => value !== undefined) ?? [];
+  if (name !== undefined) throw new TypeError(`the option ${name} is not supported here`);
+}
+
+/** JSON would omit an undefined or inherited condition, and the filter would then match more. */
 function checkFilter(path: string, value: unknown): void {
   if (value === undefined) throw new TypeError(`${path} is undefined, but must be a JSON value`);
   if (typeof value !== "object" || value === null) return;
+  // The prototype of a plain object of any realm has no prototype.
+  const hasInheritance = Object.getPrototypeOf(Object.getPrototypeOf(value) ?? Object.prototype);
+  if (hasInheritance && getTypeTag(value) === "Object" && !("toJSON" in value)) {
+    throw new TypeError(`${path} has a custom prototype, but must be a plain object`);
+  }
   for (const [key, child] of Object.entries(value)) checkFilter(`${path}.${key}`, child);
 }
 
@@ -60,7 +71,7 @@ export function encodeBody(body: Fields): string {
       marker ||= crypto.randomUUID();
       return marker + original;
     }
-    if (typeof value === "string" || value === undefined) return value;
+    if (typeof value === "string" || (value === undefined && !Array.isArray(this))) return value;
     const tag = getTypeTag(original);
     if ((tag === "Number" || tag === "Date") && !Number.isFinite(value)) {
       throw new TypeError(`${key} is ${original}, which JSON cannot represent`);

@@ -2,12 +2,20 @@ import { checkHeader } from "./encoding.js";
 
 /** `fetch` sends the token as one header line, of which nginx accepts 8 KiB by default. */
 export const MAX_HEADER_TOKEN_BYTES = 6000;
+/** This leaves room in that line for the single parts of the latest and the required shards. */
+const MAX_UNMERGED_BYTES = 7000;
 /** A replica returns this many of the latest unknown puts. */
 const MAX_UNKNOWN_PUT_COUNT = 32;
 /** A write with more puts gets one part for all ids of its assistant. */
 const MAX_NAMED_ID_COUNT = 8;
 
 export type Parts = readonly string[];
+
+/** The shards whose parts a request must send, and those that it sends next if they fit. */
+export interface ShardSelection {
+  requiredIds: string[];
+  preferredIds: string[];
+}
 
 /** A session's token: a list of parts, with the most recently changed one last. */
 export class SessionToken {
@@ -49,37 +57,45 @@ export function replaceParts(parts: Parts, sentParts: Parts, received: string): 
   return [...kept, ...added];
 }
 
-/** Returns the parts of `requiredIds`, the latest, the most recent others, and placeholders. */
-export function selectParts(parts: Parts, requiredIds: readonly string[]): Parts {
+/** Returns the required and the latest parts, then others while they fit, and placeholders. */
+export function selectParts(parts: Parts, { requiredIds, preferredIds }: ShardSelection): Parts {
   if (countBytes(parts) <= MAX_HEADER_TOKEN_BYTES) return parts;
-  const latestNs = findLatestTime(parts);
+  const [latestNs, groups] = [findLatestTime(parts), groupByShard(parts)];
+  const latestId = [...groups].find(([, group]) => findLatestTime(group) === latestNs)?.[0];
   const selected = parts.filter(isUnknownPut);
-  const optionalGroups = [];
-  for (const [shardId, group] of groupByShard(parts)) {
-    if (requiredIds.includes(shardId) || findLatestTime(group) === latestNs) {
-      selected.push(...group);
-    } else {
-      optionalGroups.push({ placeholder: `.${shardId}`, group });
-    }
-  }
-  let byteCount = countBytes([...selected, ...optionalGroups.map((each) => each.placeholder)]);
-  for (const { placeholder, group } of optionalGroups) {
+  let byteCount = countFixedBytes(parts, groups);
+  for (const shardId of new Set([
+    latestId ?? "s",
+    ...requiredIds,
+    ...preferredIds,
+    ...groups.keys(),
+  ])) {
+    const [group, placeholder] = [groups.get(shardId), `.${shardId}`];
+    if (!group) continue;
     byteCount += countBytes(group) - countBytes([placeholder]);
-    selected.push(...(byteCount <= MAX_HEADER_TOKEN_BYTES ? group : [placeholder]));
+    const isRequired = shardId === latestId || requiredIds.includes(shardId);
+    selected.push(...(isRequired || byteCount <= MAX_HEADER_TOKEN_BYTES ? group : [placeholder]));
   }
   return selected;
 }
 
-/** Returns one header's worth of the parts that share their shard, if those exceed a header. */
+/** Returns one header's worth of the parts that share their shard, if a request may not hold them. */
 export function selectPartsToMerge(parts: Parts): Parts {
   if (countBytes(parts) <= MAX_HEADER_TOKEN_BYTES) return [];
-  const shared = [...groupByShard(parts).values()].filter((group) => group.length > 1).flat();
+  const groups = groupByShard(parts);
+  const shared = [...groups.values()].filter((group) => group.length > 1).flat();
   let byteCount = 0;
   const excessIndex = shared.findIndex((part) => {
     byteCount += part.length + 1;
     return byteCount > MAX_HEADER_TOKEN_BYTES;
   });
-  return excessIndex < 0 ? [] : shared.slice(0, Math.max(2, excessIndex));
+  if (excessIndex >= 0) return shared.slice(0, Math.max(2, excessIndex));
+  return byteCount + countFixedBytes(parts, groups) > MAX_UNMERGED_BYTES ? shared : [];
+}
+
+/** Returns the size of what every request sends: the unknown puts and all placeholders. */
+function countFixedBytes(parts: Parts, groups: Map<string, string[]>): number {
+  return countBytes([...parts.filter(isUnknownPut), ...[...groups.keys()].map((id) => `.${id}`)]);
 }
 
 export function countBytes(parts: Parts): number {

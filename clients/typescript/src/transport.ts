@@ -1,7 +1,7 @@
 /** Sends single attempts, and tracks which URLs answer. All sessions of a client share it. */
 
 import { ServerClock } from "./clock.js";
-import { checkHeader, decodeBody } from "./encoding.js";
+import { checkHeader, decodeBody, rejectUnknownOptions } from "./encoding.js";
 import { Semaphore } from "./semaphore.js";
 import { startTimer } from "./timer.js";
 import type { ClientOptions, Fetch } from "./types.js";
@@ -13,7 +13,13 @@ const MAX_TIMER_MS = 2 ** 31 - 1;
 const CONNECT_ERROR_CODES = ["ECONNREFUSED", "ENOTFOUND", "EAI_AGAIN", "UND_ERR_CONNECT_TIMEOUT"];
 /** After these refusals, the replica still serves other requests. */
 const REQUEST_SPECIFIC_CODES = ["behind_token", "repairing", "rate_limited", "overloaded"];
-const SIZE_ERROR_CODES: Record<number, string> = { 413: "body_too_large", 431: "invalid_request" };
+const SIZE_ERROR_CODES: Record<number, string> = {
+  413: "body_too_large",
+  414: "invalid_request",
+  431: "invalid_request",
+};
+/** nginx sends this text with status 400 instead of 431. */
+const NGINX_HEADER_ERROR = "Request Header Or Cookie Too Large";
 
 export interface ErrorDetail {
   code: string;
@@ -59,21 +65,28 @@ export class Transport {
   /** The URLs that have failed, each with the time of its next probe. */
   readonly #failedUrls = new Map<string, number>();
 
-  constructor(options: ClientOptions) {
-    const { timeoutMs = 10_000, attemptTimeoutMs = timeoutMs / 4, maxConcurrency = 32 } = options;
+  constructor({
+    timeoutMs = 10_000,
+    attemptTimeoutMs = timeoutMs / 4,
+    maxConcurrency = 32,
+    urls = readEnvironment("RECALLSTORE_URL") ?? [],
+    apiKey = readEnvironment("RECALLSTORE_API_KEY"),
+    fetch,
+    ...unknownOptions
+  }: Omit<ClientOptions, "token" | "durability">) {
+    rejectUnknownOptions(unknownOptions);
     for (const [name, value] of Object.entries({ timeoutMs, attemptTimeoutMs, maxConcurrency })) {
       if (typeof value !== "number" || !(value > 0 && value <= MAX_TIMER_MS)) {
         throw new TypeError(`${name} is ${value}, but must be a positive number below 2^31`);
       }
     }
-    const urls = options.urls ?? readEnvironment("RECALLSTORE_URL") ?? [];
     const list = typeof urls === "string" ? urls.split(/[\s,]+/).filter(Boolean) : urls;
+    if (!Array.isArray(list)) throw new TypeError("urls must be a string or an array of strings");
     if (list.length === 0) throw new TypeError("pass urls, or set RECALLSTORE_URL");
-    const apiKey = options.apiKey ?? readEnvironment("RECALLSTORE_API_KEY");
     if (!apiKey) throw new TypeError("pass apiKey, or set RECALLSTORE_API_KEY");
     this.#urls = [...new Set(list.map(parseBaseUrl))];
     this.#authorization = `Bearer ${checkHeader("apiKey", apiKey.trim())}`;
-    this.#fetch = options.fetch;
+    this.#fetch = fetch;
     this.timeoutMs = timeoutMs;
     this.attemptTimeoutMs = attemptTimeoutMs;
     this.semaphore = new Semaphore(maxConcurrency);
@@ -164,6 +177,10 @@ function parseResponse(url: string, status: number, text: string): Envelope {
     if (status === 200 ? body.token || "origin" in body : body.error?.outcome) return body;
   } catch {
     // The response is not from a replica, which the rest of this function handles.
+  }
+  if (status === 400 && text.includes(NGINX_HEADER_ERROR)) {
+    const message = `the request's headers exceed the limit of ${url}`;
+    return { error: { code: "invalid_request", message, outcome: "refused", retryable: false } };
   }
   const message = `unexpected response with HTTP status ${status} from ${url}`;
   const code = SIZE_ERROR_CODES[status];

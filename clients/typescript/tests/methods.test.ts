@@ -146,12 +146,50 @@ test("an argument that cannot be sent unchanged is rejected before any request",
     client.addMemory("ada", "text", { embedding: Buffer.alloc(384) as never }),
     client.addMemory("ada", "text", { idempotencyKey: "line\nbreak" }),
     client.addMemory("ada", "é".repeat(17 << 20)),
+    client.addMemory("ada", "text", { metadata: { tags: ["a", undefined] } }),
+    client.countMemories("ada", { filter: Object.create({ user: "ada" }) }),
+    collectItems(client.listMemories("ada", { limit: null as never })),
   ];
   await Promise.all(calls.map((call) => catchError(call, TypeError)));
   assert.deepEqual(exchanges, []);
   for (const urls of ["http://host.invalid", "https://user:secret@host.invalid", "host", []]) {
     assert.throws(() => new Client({ urls, apiKey: "key" }), TypeError);
   }
+});
+
+test("an option that would have no effect is rejected", async () => {
+  const client = createClient();
+  const calls = [
+    client.writeBatch("ada", [{ op: "delete", id: "id" }], { ifMatch: "*" } as never),
+    client.getMemory("ada", "id", { include_embedding: true } as never),
+    collectItems(client.listAssistants("", { limit: 1 } as never)),
+  ];
+  await Promise.all(calls.map((call) => assert.rejects(call, /TypeError: the option/)));
+  assert.throws(() => createClient({ durabilty: "region" } as never), /durabilty/);
+});
+
+test("an AbortController as signal is rejected before a timer starts", async () => {
+  const call = createClient().countMemories("ada", { signal: new AbortController() as never });
+  await assert.rejects(call, /TypeError: signal must be an AbortSignal/);
+});
+
+test("an abort ends an iterator within its page", async () => {
+  const [client, assistant, controller] = [createClient(), generateName(), new AbortController()];
+  for (const id of ["first", "second"]) await client.putMemory(assistant, id, "text");
+  const memories = client.listMemories(assistant, { signal: controller.signal });
+  await memories.next();
+  controller.abort();
+  await assert.rejects(memories.next(), { name: "AbortError" });
+});
+
+test("a write whose URL or header is too long for nginx is refused", async () => {
+  const client = createBalancedClient();
+  const token = ["a", "b", "c"].map((letter) => `AA~1~${letter.repeat(3000)}`).join(",");
+  const calls = [
+    client.addMemory("a".repeat(9000), "text"),
+    client.createSession(token).addMemory("ada", "text"),
+  ];
+  for (const call of calls) await assert.rejects(call, { name: "RefusedError" });
 });
 
 test("a refusal has its code, and the request id that the replica received", async () => {

@@ -4,6 +4,7 @@ import { RefusedError, SessionWriteLostError } from "recallstore";
 import {
   catchError,
   cluster,
+  collectItems,
   createClient,
   generateName,
   getHeader,
@@ -76,6 +77,53 @@ test("a token that exceeds a header is merged first", async () => {
   const client = createClient({ token: parts.join(","), urls: cluster.balancerUrl });
   assert.ok((await client.countMemories(assistant)) >= parts.length);
   assert.equal(client.token.split(",").length, 1);
+});
+
+/** Returns a part of `length` characters for each of `2 ** depth` shards. */
+function generateParts(depth: number, length: number): string[] {
+  return Array.from({ length: 2 ** depth }, (_, index) => {
+    const suffix = `.s${index.toString(2).padStart(depth, "0")}`;
+    return crypto.randomUUID().padEnd(length - suffix.length, "A") + suffix;
+  });
+}
+
+/** Returns a client whose requests pass nginx's limit on a header line, and reach `respond`. */
+function createMockedClient(parts: string[], respond: (sent: string[], url: string) => object) {
+  return createClient({
+    token: parts.join(","),
+    fetch: async (url, init) => {
+      const token = getHeader(init, "Recall-Token") ?? "";
+      if (token.length > 8000) return new Response("", { status: 431 });
+      const body = respond(token.split(","), url);
+      return Response.json({ token, ...body }, { status: "error" in body ? 409 : 200 });
+    },
+  });
+}
+
+test("a list sends only as many of the 64 requested parts as fit in a header", async () => {
+  const client = createMockedClient(generateParts(7, 150), (sent) => {
+    const missingIds = sent.filter((part) => part.startsWith(".")).map((part) => part.slice(1));
+    const shardIds = missingIds.sort().slice(0, 64);
+    if (
+      sent.some((part) => part.endsWith("A.s0000000")) &&
+      sent.some((part) => part.endsWith("A.s0000001"))
+    )
+      return { conflicts: [], next_cursor: null };
+    return { error: { code: "token_part_required", outcome: "refused", shard_ids: shardIds } };
+  });
+  assert.deepEqual(await collectItems(client.listConflicts()), []);
+});
+
+test("the parts of a burst are merged if they exceed a header beside 512 placeholders", async () => {
+  // The prefix decodes to a timestamp that is later than that of any other part.
+  const burstParts = Array.from(
+    { length: 32 },
+    (_, index) => `${"_".repeat(99)}${index}.s000000000`,
+  );
+  const client = createMockedClient([...generateParts(9, 90), ...burstParts], (_, url) =>
+    url.endsWith("/count") ? { count: 1 } : { token: burstParts[0] },
+  );
+  assert.equal(await client.countMemories("ada"), 1);
 });
 
 test("an invalid token is reported once", async () => {
