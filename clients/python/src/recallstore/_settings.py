@@ -22,6 +22,9 @@ class Address(NamedTuple):
     host: bytes
     port: int | None
 
+    def get_port(self) -> int:
+        return self.port or (443 if self.scheme == b"https" else 80)
+
 
 @dataclass(frozen=True)
 class Settings:

@@ -1,7 +1,7 @@
 """Performs steps, with blocking calls or with asyncio.
 
-httpcore2 sends a path as it is, follows no redirect, reads no proxy variable and never repeats a
-request that it has sent. A higher-level client would resolve the memory id `..` to another route.
+A path is sent as it is, no redirect is followed, no proxy variable is read, and no request that was
+sent is repeated. A higher-level client would resolve the memory id `..` to another route.
 """
 
 import asyncio
@@ -10,14 +10,16 @@ import ssl
 import threading
 from collections import defaultdict
 from dataclasses import dataclass
-from typing import Any, Generic, NamedTuple, TypeVar, cast
+from typing import Generic, NamedTuple, TypeVar, cast
 
 import httpcore2
 
 from recallstore._attempt_groups import TaskAttemptGroup, ThreadAttemptGroup
 from recallstore._authority import AuthorityFile
 from recallstore._cancellation import raise_if_cancelled
+from recallstore._connections import AsyncConnection, BlockingConnection
 from recallstore._errors import UnavailableError
+from recallstore._http import encode_request
 from recallstore._settings import Address
 from recallstore._steps import Attempt, NoResponse, Response, Steps, T
 from recallstore._threads import DaemonThreadPool
@@ -29,7 +31,7 @@ HTTP_ERRORS = (
     ssl.SSLError,
 )
 
-Connection = TypeVar("Connection", httpcore2.HTTPConnection, httpcore2.AsyncHTTPConnection)
+Connection = TypeVar("Connection", BlockingConnection, AsyncConnection)
 
 
 @dataclass(frozen=True)
@@ -37,6 +39,14 @@ class TransportOptions:
     authority: AuthorityFile | None
     max_concurrency: int
     timeout_s: float
+
+    def load_tls_context(self, address: Address) -> ssl.SSLContext | None:
+        if address.scheme != b"https":
+            return None
+        authority = self.authority
+        context = authority.load_context() if authority else httpcore2.default_ssl_context()
+        context.set_alpn_protocols(["http/1.1"])
+        return context
 
     def build_queue_error(self) -> UnavailableError:
         return UnavailableError(
@@ -47,42 +57,28 @@ class TransportOptions:
 
 
 class ConnectionPool(Generic[Connection]):
-    """The idle connections. httpcore2's own pool visits all of them twice for each request."""
+    """The idle connections."""
 
-    def __init__(self, connection_type: type[Connection], options: TransportOptions) -> None:
-        self._connection_type: type[Connection] = connection_type
-        self._authority = options.authority
+    def __init__(self) -> None:
         self._idle: dict[Address, list[Connection]] = defaultdict(list)
 
-    def take_connection(self, address: Address) -> Connection:
-        try:
-            return self._idle[address].pop()
-        except IndexError:
-            origin = build_url(address, b"/").origin
-            ssl_context = self._authority.load_context() if self._authority else None
-            return self._connection_type(origin, ssl_context=ssl_context)
+    def take_connection(self, address: Address) -> Connection | None:
+        while True:
+            try:
+                connection = self._idle[address].pop()
+            except IndexError:
+                return None
+            if not connection.is_stale():
+                return connection
+            connection.close()
 
     def release_connection(self, address: Address, connection: Connection) -> None:
-        if connection.is_available():
+        if connection.is_open:
             self._idle[address].append(connection)
 
     def take_all_connections(self) -> list[Connection]:
         idle, self._idle = self._idle, defaultdict(list)
         return [connection for connections in idle.values() for connection in connections]
-
-
-def build_url(address: Address, target: bytes) -> httpcore2.URL:
-    return httpcore2.URL(scheme=address.scheme, host=address.host, port=address.port, target=target)
-
-
-def build_request_arguments(attempt: Attempt) -> dict[str, Any]:
-    return {
-        "method": attempt.method,
-        "url": build_url(attempt.address, attempt.target),
-        "headers": attempt.headers,
-        "content": attempt.body,
-        "extensions": {"timeout": dict.fromkeys(("connect", "write", "read"), attempt.timeout_s)},
-    }
 
 
 def convert_error(error: Exception) -> NoResponse:
@@ -94,7 +90,7 @@ def convert_error(error: Exception) -> NoResponse:
 
 
 class ProcessPools(NamedTuple):
-    connections: ConnectionPool[httpcore2.HTTPConnection]
+    connections: ConnectionPool[BlockingConnection]
     calls: threading.Semaphore
     threads: DaemonThreadPool
 
@@ -127,18 +123,17 @@ class BlockingTransport:
             semaphore.release()
 
     def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
-        pool = self._get_pools().connections
-        while True:
-            connection = pool.take_connection(attempt.address)
-            try:
-                response = connection.request(**build_request_arguments(attempt))
-            except httpcore2.ConnectionNotAvailable:
-                continue  # The replica has closed this idle connection, and nothing was sent.
-            except HTTP_ERRORS as error:
-                return convert_error(error)
-            finally:
-                pool.release_connection(attempt.address, connection)
-            return Response(response.status, response.headers, response.content)
+        pool, request = self._get_pools().connections, encode_request(attempt)
+        address, timeout_s = attempt.address, attempt.timeout_s
+        try:
+            connection = pool.take_connection(address) or BlockingConnection(
+                address, self._options.load_tls_context(address), timeout_s
+            )
+            response = connection.send_request(request, timeout_s)
+        except HTTP_ERRORS as error:
+            return convert_error(error)
+        pool.release_connection(address, connection)
+        return response
 
     def close(self) -> None:
         pool = self._get_pools().connections
@@ -147,7 +142,7 @@ class BlockingTransport:
 
     def _get_pools(self) -> ProcessPools:
         if (process_id := os.getpid()) not in self._pools:
-            pool = ConnectionPool(httpcore2.HTTPConnection, self._options)
+            pool = ConnectionPool[BlockingConnection]()
             semaphore = threading.Semaphore(self._options.max_concurrency)
             self._pools.setdefault(process_id, ProcessPools(pool, semaphore, DaemonThreadPool()))
         return self._pools[process_id]
@@ -160,7 +155,7 @@ class AsyncTransport:
         # A connection works only in the process and the event loop that opened it.
         self._pools: dict[
             tuple[int, asyncio.AbstractEventLoop],
-            tuple[ConnectionPool[httpcore2.AsyncHTTPConnection], asyncio.Semaphore],
+            tuple[ConnectionPool[AsyncConnection], asyncio.Semaphore],
         ] = {}
 
     async def run_steps(self, steps: Steps[T]) -> T:
@@ -183,18 +178,17 @@ class AsyncTransport:
             semaphore.release()
 
     async def send_attempt(self, attempt: Attempt) -> Response | NoResponse:
-        pool, _ = self._get_pool()
-        while True:
-            connection = pool.take_connection(attempt.address)
-            try:
-                response = await connection.request(**build_request_arguments(attempt))
-            except httpcore2.ConnectionNotAvailable:
-                continue  # The replica has closed this idle connection, and nothing was sent.
-            except HTTP_ERRORS as error:
-                return convert_error(error)
-            finally:
-                pool.release_connection(attempt.address, connection)
-            return Response(response.status, response.headers, response.content)
+        (pool, _), request = self._get_pool(), encode_request(attempt)
+        address, timeout_s = attempt.address, attempt.timeout_s
+        try:
+            connection = pool.take_connection(address) or await AsyncConnection.connect(
+                address, self._options.load_tls_context(address), timeout_s
+            )
+            response = await connection.send_request(request, timeout_s)
+        except HTTP_ERRORS as error:
+            return convert_error(error)
+        pool.release_connection(address, connection)
+        return response
 
     async def aclose(self) -> None:
         loop = asyncio.get_running_loop()
@@ -204,13 +198,14 @@ class AsyncTransport:
         await asyncio.gather(*tasks, return_exceptions=True)
         pool, _ = self._get_pool()
         for connection in pool.take_all_connections():
-            await connection.aclose()
+            connection.close()
+        await asyncio.sleep(0)
 
-    def _get_pool(self) -> tuple[ConnectionPool[httpcore2.AsyncHTTPConnection], asyncio.Semaphore]:
+    def _get_pool(self) -> tuple[ConnectionPool[AsyncConnection], asyncio.Semaphore]:
         if (key := (os.getpid(), asyncio.get_running_loop())) not in self._pools:
             for process_id, loop in list(self._pools):
                 if loop.is_closed():
                     self._pools.pop((process_id, loop), None)
-            pool = ConnectionPool(httpcore2.AsyncHTTPConnection, self._options)
+            pool = ConnectionPool[AsyncConnection]()
             self._pools[key] = pool, asyncio.Semaphore(self._options.max_concurrency)
         return self._pools[key]
