@@ -30,7 +30,7 @@ async def start_load_balancer(directory, cluster):
     """)
     with subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf"], cwd=directory) as process:
         try:
-            assert await poll_until(lambda: is_forwarding(port), cluster.options.timeout_s)
+            assert await poll_until(lambda: is_forwarding(port, ""), cluster.options.timeout_s)
             yield f"http://127.0.0.1:{port}"
         finally:
             process.terminate()
