@@ -2,12 +2,13 @@
 
 import contextlib
 from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 
 from recallstore._endpoint import UNAVAILABLE
 from recallstore._health import RequestClass
-from recallstore._responses import Envelope, ErrorDetail, WatermarkReport
+from recallstore._responses import Envelope, ErrorDetail, WatermarkReport, decode_envelope
 from recallstore._retry import WriteAttempts
 from recallstore._settings import Address
 from recallstore._steps import Headers, NoResponse, Response
@@ -51,6 +52,8 @@ class Request(msgspec.Struct):
     """Whether it has been recorded as an unresolved write."""
     min_watermarks: ShardWatermarks | None = None
     """A successful response without one of its shard's entries counts as a refusal."""
+    response_type: type[Any] | None = None
+    """The type of a successful response, which is then decoded together with its token."""
     tokenless_type: type[msgspec.Struct] | None = None
     """The type of the response, if that has no token."""
     token_parts: Parts = ()
@@ -101,10 +104,8 @@ class Request(msgspec.Struct):
             with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
                 msgspec.json.decode(result.body, type=self.tokenless_type)
                 return Envelope(shard_id=get_answering_shard_id(result)), result.body
-        try:
-            envelope = msgspec.json.decode(result.body, type=Envelope)
-        except (msgspec.DecodeError, UnicodeDecodeError):
-            envelope = Envelope()
+        response_type = self.response_type if result.status == 200 else None
+        envelope = decode_envelope(result.body, response_type)
         if envelope.error:
             envelope.error.owners = envelope.shards
             envelope.error.is_forwarded = bool(result.find_header(b"recall-forwarded"))

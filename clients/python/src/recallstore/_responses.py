@@ -1,8 +1,11 @@
 """The response bodies. docs/api.md describes their fields."""
 
+import contextlib
+import functools
 from datetime import datetime
 from typing import Any
 
+import msgspec
 from msgspec import Struct, field
 
 
@@ -214,3 +217,25 @@ class Envelope(Struct):
     shards: list[Shard] = field(default_factory=list)
     shard_id: str = ""
     """The `Recall-Shard` header of a response without a token."""
+    decoded_response: Any = None
+    """The whole response, if it has the type that the request expects."""
+
+
+@functools.cache
+def add_token_field(response_type: type) -> type[Struct]:
+    name = response_type.__name__
+    return msgspec.defstruct(name, [("token", str)], bases=(response_type,), kw_only=True)
+
+
+def decode_envelope(body: bytes, response_type: type | None) -> Envelope:
+    """Returns an empty envelope for an invalid `body`."""
+    if response_type:
+        with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+            fields = msgspec.structs.asdict(
+                msgspec.json.decode(body, type=add_token_field(response_type))
+            )
+            return Envelope(fields.pop("token"), decoded_response=response_type(**fields))
+    try:
+        return msgspec.json.decode(body, type=Envelope)
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return Envelope()

@@ -461,7 +461,10 @@ class Session:
             parts = replace_parts(parts, merged_parts, envelope.token.encode())
             if len(parts) >= previous_count:
                 break  # A replica returns the invalid parts of other shards unmerged.
+        request.response_type = response_type
         envelope, body = yield from self._send_with_token(request, parts, started_at)
+        if isinstance(envelope.decoded_response, response_type):
+            return envelope.decoded_response
         return None if envelope.error else msgspec.json.decode(body, type=response_type)
 
     def _send_with_token(self, request: Request, parts: Parts, started_at: float) -> Steps[Answer]:
