@@ -64,7 +64,8 @@ def parse_token_timestamp(token: str) -> int:
     timestamps = []
     for part in token.split(","):
         timestamps.append(0)
-        for index, byte in enumerate(base64.urlsafe_b64decode(part + "==")):
+        # The part of an unknown put continues with fields that are not base64.
+        for index, byte in enumerate(base64.urlsafe_b64decode(part.partition("~")[0] + "==")):
             timestamps[-1] |= (byte & 0x7F) << (7 * index)
             if byte < 0x80:
                 break
