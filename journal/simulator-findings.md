@@ -488,3 +488,22 @@ Six seeds failed during that work. A model reproduced five on their own builds a
 
 Three scenarios had begun to wait 40 ms between conflicting writes in two regions. The guarantees promise the order from one message delay on, so they now wait exactly those 30 ms.
 `a_recovered_put_replaces_a_patch_of_the_restored_version` holds the refill back, but still requires both the repair and the recovery before its expected failure, so it lost no strictness.
+
+**New seeds.** None of these 19,000 failed. At the rate of release 0.4.0, one or two would have. Before them, 823f425 ran seeds from 1,100,000 and 9,100,000 for 36 CPU-minutes without a failure, but their number was not recorded.
+
+| Build | Ordinary seeds | With membership changes |
+|---|---|---|
+| 62fa767 with the fixes above, except that of the erase | 500 each from 1,300,000 and 1,400,000 | 250 each from 9,300,000 and 9,400,000 |
+| 62fa767 with all of them | 6,100 from 1,500,000, and 4,200 from 1,600,000 | 4,200 from 9,500,000, and 3,000 from 9,600,000 |
+
+**Planted bugs.** Of the 54 patches that were edited since release 0.4.0, 53 were caught. The other one named a scenario that had been renamed, and is caught under the new name. The dry run now checks those names.
+
+**Known failures.** These messages come from scenarios that are expected to fail, so a seed with one of them may have the same cause.
+
+| Message | Cause |
+|---|---|
+| R4: `is ready with the contacts {}` | The checker [reads the links after the tick](bugs/checker-reads-links-after-tick.md). |
+| C4: `the trace of` | The checker [keeps a replaced patch](bugs/checker-keeps-patch-after-recovered-put.md). |
+| S6: `found damage that no fault caused` | A [torn write on a full disk](bugs/torn-write-counted-as-damage.md) counts as damage. |
+
+Seeds can also reach S3 with `reports [LostWrite` for an [unreplicated loss](bugs/concurrent-writes-cover-unreplicated-loss.md), and C5 with `but does not list it` after the [removal of an erase](bugs/removed-erase-made-a-conflict.md).
