@@ -13,6 +13,7 @@ use tracing::Level;
 
 use super::Response;
 use super::request_id::{self, select_request_id};
+use super::response::mark_as_never_indexed;
 use super::route::{ReadRoute, Route, WriteRoute};
 use crate::metrics::{ERROR_CODES, Operation, Outcome, RequestMetrics};
 
@@ -86,7 +87,7 @@ impl<'a> Observation<'a> {
     /// Records the request, and adds its id to `response`.
     pub fn finish(mut self, code: Option<ErrorCode>, response: &mut Response) {
         if let Some(id) = self.record_request(code.map_or(Outcome::Ok, Outcome::from_code), code) {
-            response.headers_mut().insert(request_id::HEADER_NAME, id);
+            response.headers_mut().insert(request_id::HEADER_NAME, mark_as_never_indexed(id));
         }
     }
 

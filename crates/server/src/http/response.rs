@@ -45,6 +45,13 @@ pub(super) fn mark_as_json(mut response: Response) -> Response {
     response
 }
 
+/// Keeps a `value` that differs in each response out of HTTP/2's dynamic header table. The encoder
+/// would compare it with every earlier value of its name, and evict the headers that do repeat.
+pub(super) fn mark_as_never_indexed(mut value: HeaderValue) -> HeaderValue {
+    value.set_sensitive(true);
+    value
+}
+
 pub(super) fn render_small_json(value: &impl Serialize) -> Response {
     render_json(value, ENVELOPE_BYTES)
 }
