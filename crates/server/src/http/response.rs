@@ -1,10 +1,11 @@
 //! Builds JSON responses.
 
 use bytes::Bytes;
-use http::header::{CONTENT_TYPE, ETAG, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{CONTENT_TYPE, DATE, ETAG, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderValue, StatusCode};
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{Either, Full};
+use jiff::fmt::rfc2822::DateTimePrinter;
 use recallstore_api::{ErrorDetail, ErrorResponse, ReadFields};
 use recallstore_model::{EntityTag, ErrorCode, OwnedEntry, StoreError};
 use recallstore_replica::{RequestError, RequestResult};
@@ -50,6 +51,16 @@ pub(super) fn mark_as_json(mut response: Response) -> Response {
 pub(super) fn mark_as_never_indexed(mut value: HeaderValue) -> HeaderValue {
     value.set_sensitive(true);
     value
+}
+
+/// Adds the `Date` that hyper would add to an HTTP/2 response. hyper's values would fill the
+/// dynamic header table within a minute (journal/request-cpu.md).
+pub(super) fn add_never_indexed_date(response: &mut Response) {
+    let printer = DateTimePrinter::new();
+    if let Ok(text) = printer.timestamp_to_rfc9110_string(&jiff::Timestamp::now()) {
+        let date = HeaderValue::try_from(text).expect("an HTTP date is ASCII");
+        response.headers_mut().entry(DATE).or_insert(mark_as_never_indexed(date));
+    }
 }
 
 pub(super) fn render_small_json(value: &impl Serialize) -> Response {
