@@ -11,6 +11,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Bounding the memory of a compaction pass](bounded-compaction.md)
 - [Catch-up after a partition](catch-up.md)
 - [Reads that visited every memory of a large assistant](chunk-statistics.md)
+- [Fault tests of tombstone blocks, row sections and the repair worker](churn-fault-tests.md)
 - [How the clients find their shard](client-routing.md)
 - [Which clock a replica follows](clock-median.md)
 - [Comparing replicas while writes continue](cluster-audit.md)
@@ -19,6 +20,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Reading uncached log entries](cold-reads.md)
 - [The log as the only transaction, and runs named after log ranges](commit-and-derived-runs.md)
 - [Running the test stages concurrently](concurrent-test-stages.md)
+- [One member compares an assistant's ETags](conditional-writes.md)
 - [Exact conflict reports](conflict-reports.md)
 - [The cost of finding conflicts](conflict-windows.md)
 - [What the fixes of release 0.4.0 cost together](cost-of-fixes.md)
@@ -35,6 +37,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The worst case of a filter](filter-cost.md)
 - [Filter evaluation](filter-evaluation.md)
 - [The fixed cost of a replica](fixed-cost.md)
+- [Forwarding, and reads of several shards](forwarding.md)
 - [Memory and slow relays during a heal](heal-memory.md)
 - [HTTP server and peer transport](http-and-transport.md)
 - [Import and export](import.md)
@@ -47,6 +50,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Compacting the log without moving positions](log-compaction.md)
 - [Corruption of the last copy](lost-entries.md)
 - [Telling a session that its write is lost](lost-writes.md)
+- [The main job after shards, keyword search and batched replication](main-job-after-shards.md)
 - [Where the main job's CPU goes](main-job-cost.md)
 - [Exact numbers through MCP](mcp-numbers.md)
 - [Membership without consensus](membership.md)
@@ -62,15 +66,19 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Searches by prefix](prefix-scans.md)
 - [Models of the online split and of the tombstone horizon](protocol-models.md)
 - [Mapping three frameworks onto assistants](python-adapters.md)
+- [The Python client's CPU time](python-client-cpu.md)
 - [The Python client](python-client.md)
+- [An independent check of searches, lists, counts and filters](read-path-check.md)
 - [One value for readiness](readiness.md)
 - [Rebuild and restart](rebuild-and-restart.md)
 - [A repair that does not wait for compaction](repair-worker.md)
 - [Pull streams per origin, with one relay per region](replication-protocol.md)
+- [The CPU of the request threads](request-cpu.md)
 - [The memory that requests hold](request-memory.md)
 - [Making abandoned attempts harmless](retries-and-clocks.md)
 - [The row engine](row-engine.md)
 - [Sections in row runs](row-run-sections.md)
+- [An independent test of fixed shards](shard-fault-test.md)
 - [Keys, the map and the time between shards](shard-gossip.md)
 - [Rehearsals of the sharded runs](sharded-rehearsals.md)
 - [Bugs found with the simulator](simulator-findings.md)
@@ -86,9 +94,13 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [Ten times the size, and what one machine cannot show](ten-times-the-size.md)
 - [Dividing shared resources among tenants](tenant-fairness.md)
 - [Short tokens that do not depend on the member list](token-dependencies.md)
+- [A token has a part for each shard](token-parts.md)
 - [Requests that wait for a token](token-waiters.md)
 - [A cold search that does not read tombstones](tombstone-blocks.md)
 - [The peak on twelve machines](twelve-machines.md)
+- [An independent check of the TypeScript client](typescript-client-check.md)
+- [The TypeScript client](typescript-client.md)
 - [Vector codes and their bound](vector-codes.md)
 - [One clock orders all writes](version-clock.md)
 - [An assistant that outgrows the cache](views-without-codes.md)
+- [An independent check of the batched replication and the new write rules](write-path-check.md)

@@ -27,12 +27,14 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The simulator required a write before a peer's heartbeat had arrived](checker-ignored-backlog-report-in-transit.md)
 - [The simulator's model keeps a patch that a recovered put has replaced](checker-keeps-patch-after-recovered-put.md)
 - [The S7 checker took an entry for lost that was stored again](checker-kept-stored-entry-as-lost.md)
+- [The R5 checker missed the backlog of a replica without links](checker-missed-backlog-without-links.md)
 - [The R4 checker reads the links after the tick that made a replica ready](checker-reads-links-after-tick.md)
 - [The C5 checker refuses a winner with the timestamp of a removed erase](checker-refuses-tie-with-removed-erase.md)
 - [The S7 checker took an entry that was never replicated for the winner](checker-took-unreplicated-entry-for-winner.md)
 - [A clock test ordered writes that were milliseconds apart](clock-test-ordered-close-writes.md)
 - [Commands failed for a wrong reason](commands-named-wrong-causes.md)
 - [A committed write was reported as refused](committed-write-reported-as-refused.md)
+- [Concurrent writes make a token cover an entry that was never replicated](concurrent-writes-cover-unreplicated-loss.md)
 - [A conditional put did not fail over to a replica of 0.3.0](conditional-put-did-not-fail-over.md)
 - [One page of conflicts needed the token parts of all shards](conflict-list-needed-all-token-parts.md)
 - [Conflict detection held all patched keys of every version](conflict-summaries-held-all-keys.md)
@@ -75,6 +77,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A restore and `GET /v1/log` served a memory whose delete was lost](export-omitted-lost-removal.md)
 - [Exports had raw line separators, and imports a wrong date](export-separators-and-import-dates.md)
 - [Scans of data files read a renamed file as empty](file-scans-missed-renamed-files.md)
+- [A delete by filter never removed a match that was updated often](filter-delete-starved-by-updates.md)
 - [Filters rounded integers beyond 64 bits](filters-rounded-long-integers.md)
 - [A crash before the first `ages` file shortened the retention](first-clock-file-aged-entries.md)
 - [A forced removal silently discarded acknowledged writes](forced-removal-discards-writes.md)
@@ -87,6 +90,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A heal blocked the updates that had worked during the partition](heal-blocked-conditional-writes.md)
 - [A heal ended the warning before its backlog had arrived](heal-ended-warning-before-backlog.md)
 - [A client's own hedge of a write with an opaque key undid later writes](hedged-opaque-write.md)
+- [A stored batch with an unknown outcome blocked its assistant's updates](held-batch-blocked-updates.md)
 - [Flow control cut off a 429](http2-refusal-cut-off.md)
 - [HTTP/2 uploads exceeded the memory of their connections](http2-windows-exceeded-memory.md)
 - [`If-Match` lost updates on a healthy cluster](if-match-lost-updates.md)
@@ -111,6 +115,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The report of a kept update ended early](kept-update-report-ends-early.md)
 - [An update that a late put had kept was reported as lost](kept-update-reported-as-lost.md)
 - [`delete --filter` with a timestamped key failed in its second round](keyed-filter-delete-failed-in-second-round.md)
+- [A keyword search of long texts took 15 times the memory budget](keyword-search-exceeded-memory-budget.md)
 - [`cluster up` served an empty cluster after a killed restore](killed-restore-gave-empty-cluster.md)
 - [A LangChain search silently skipped documents](langchain-skipped-documents.md)
 - [A LangGraph search deleted vectors during an import](langgraph-deletes-imported-vectors.md)
@@ -176,6 +181,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [A quoted key took effect twice across the upgrade from 0.2.0](quoted-key-repeated-after-upgrade.md)
 - [The key lookup of a rate-limited write bypassed disk admission](rate-limited-lookup-bypassed-admission.md)
 - [A temporary read error destroyed the last copy of entries](read-error-destroyed-last-copy.md)
+- [An update did not wait for a late attempt that its session had read](read-of-late-attempt-left-the-token.md)
 - [A replica served a memory whose delete was in its own salvage file](reads-during-salvage.md)
 - [A starting replica served before it had caught up](ready-before-catch-up.md)
 - [A recovered put undid a later update](recovered-put-undid-later-update.md)
@@ -186,6 +192,8 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [One region's index backlog blocked the purges of all others](remote-backlog-blocked-purges.md)
 - [An erase or delete by filter loaded the whole index](removal-loaded-whole-index.md)
 - [Removals used up the disk reserve](removals-used-up-the-reserve.md)
+- [The removal of an erase made a conflict of a write that it had seen](removed-erase-made-a-conflict.md)
+- [A replica requested a removed update forever after a loss](removed-head-requested-forever.md)
 - [A removed replica kept serving the other shards](removed-replica-forwarded.md)
 - [Two operator's procedures did not work as written](removed-replica-runbook-lacked-key.md)
 - [Replicas differed after an old entry was lost with all its rows](removed-version-before-lost-write.md)
@@ -230,6 +238,8 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [Process tests required their first attempt to succeed](tests-required-first-attempt.md)
 - [Tokens missed what their response had covered](tokens-missed-what-a-response-covered.md)
 - [A torn write on a full disk is counted as damage](torn-write-counted-as-damage.md)
+- [The TypeScript client ignored or changed some arguments](typescript-ignored-arguments.md)
+- [The TypeScript client's token exceeded nginx's header line](typescript-token-exceeded-nginx-header.md)
 - [The results of a search had no limit in bytes](unbounded-search-results.md)
 - [One trace could hold gigabytes](unbounded-trace.md)
 - [The metric missed conflicts that were decided late](undecided-conflicts-not-counted.md)
