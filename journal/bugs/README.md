@@ -184,6 +184,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [An update did not wait for a late attempt that its session had read](read-of-late-attempt-left-the-token.md)
 - [A replica served a memory whose delete was in its own salvage file](reads-during-salvage.md)
 - [A starting replica served before it had caught up](ready-before-catch-up.md)
+- [An index rebuild of long texts took over twice the memory budget](rebuild-exceeded-memory-budget.md)
 - [A recovered put undid a later update](recovered-put-undid-later-update.md)
 - [The recovery of a lost entry undid patches and deletes](recovery-undid-later-writes.md)
 - [A new disk copied erased text from a drained replica](refill-from-drained-replica.md)

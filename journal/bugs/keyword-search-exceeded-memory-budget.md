@@ -20,6 +20,6 @@ Every chunk now ends at 128K terms, a batch of unindexed records ends at 256 KiB
 | A keyword search of English texts | 339 | 177 |
 
 The first row exceeds the budget too. Its cause was not examined.
-A rebuild without any search peaks at 58 to 67 MiB, where 0.4.0 takes 20 to 27, presumably because a piece's memtable now holds its texts.
+A rebuild without any search peaks at 58 to 67 MiB, where 0.4.0 takes 20 to 27, presumably because a piece's memtable now holds its texts. That was [bounded later](rebuild-exceeded-memory-budget.md).
 
 The test is `long_texts_outside_the_runs_are_loaded_in_small_parts`.
