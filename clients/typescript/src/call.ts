@@ -196,7 +196,12 @@ export class Call {
     const { write } = request;
     const signal = this.#signal?.aborted ? this.#signal : undefined;
     if (write?.isInDoubt) {
-      this.#token.recordUnknownPuts(request.assistant, request.putIds ?? [], write.timeNs);
+      this.#token.recordUnknownPuts(
+        request.assistant,
+        request.putIds ?? [],
+        write.timeNs,
+        write.key,
+      );
       const summary = `the outcome of the write is unknown: ${signal ? "it was aborted" : message}`;
       const options = signal && { cause: signal.reason };
       return new UnknownOutcomeError(summary, code, this.#requestId, write.key, options);

@@ -8,6 +8,7 @@ const MAX_UNMERGED_BYTES = 7000;
 const MAX_UNKNOWN_PUT_COUNT = 32;
 /** A write with more puts gets one part for all ids of its assistant. */
 const MAX_NAMED_ID_COUNT = 8;
+const GENERATED_KEY = /^recallstore-v2\.\d+\.([0-9a-f]{32})$/;
 
 export type Parts = readonly string[];
 
@@ -36,10 +37,14 @@ export class SessionToken {
   }
 
   /** Adds the parts that make a replica look for these puts before it updates one of `ids`. */
-  recordUnknownPuts(assistant: string, ids: readonly string[], timeNs: bigint): void {
-    const names =
-      ids.length > MAX_NAMED_ID_COUNT ? [assistant] : ids.map((id) => `${assistant}\0${id}`);
-    const added = names.map((name) => `AA~${timeNs}~${computeCrc32(name)}`);
+  recordUnknownPuts(assistant: string, ids: readonly string[], timeNs: bigint, key: string): void {
+    const buildPart = (name: string) => `AA~${timeNs}~${computeCrc32(name)}`;
+    // With the nonce, a replica that holds the write updates the other ids without a wait.
+    const nonce = GENERATED_KEY.exec(key)?.[1];
+    const added =
+      ids.length > MAX_NAMED_ID_COUNT
+        ? [buildPart(assistant) + (nonce ? `~${nonce}` : "")]
+        : ids.map((id) => buildPart(`${assistant}\0${id}`));
     const unknownPuts = [...new Set([...this.parts.filter(isUnknownPut), ...added])];
     this.parts = [
       ...this.parts.filter((part) => !isUnknownPut(part)),

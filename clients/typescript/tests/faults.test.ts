@@ -89,3 +89,28 @@ test("an unknown put blocks updates of its id while a member is unreachable", as
   await client.updateMemory(assistant, "unknown", { text: "updated" });
   assert.equal((await client.getMemory(assistant, "unknown"))?.text, "updated");
 });
+
+test("a stored batch with an unknown outcome does not block updates of other ids", async () => {
+  const [writer, assistant] = [createClient(), generateName("a")];
+  await writer.putMemory(assistant, "other", "old");
+  let isCommitted = false;
+  const failingWriter = createClient({
+    token: writer.token,
+    fetch: interceptWrites(async (url, init) => {
+      if (isCommitted) return buildRefusal(401, "unauthorized");
+      const response = await fetch(url, init);
+      isCommitted = response.ok;
+      return isCommitted ? new Response("", { status: 502 }) : response;
+    }),
+  });
+  const puts = Array.from({ length: 9 }, (_, index) => ({
+    op: "put" as const,
+    id: `${index}`,
+    text: "new",
+  }));
+  await catchError(failingWriter.writeBatch(assistant, puts), UnknownOutcomeError);
+
+  const client = createClient({ token: failingWriter.token });
+  await client.updateMemory(assistant, "other", { text: "updated" });
+  assert.equal((await client.getMemory(assistant, "other"))?.text, "updated");
+});

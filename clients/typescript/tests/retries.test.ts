@@ -125,3 +125,29 @@ test("an abort rejects with its reason, unless a write is in doubt", async () =>
   assert.equal(await catchError(client.getMemory("ada", "id", options), Error), reason);
   assert.equal(await client.countMemories(generateName()), 0);
 });
+
+test("only the part of a whole assistant has a nonce, and only that of a generated key", async () => {
+  const nonce = "0123456789abcdef".repeat(2);
+  const prefix = (await createClient().createIdempotencyKey()).slice(0, -nonce.length);
+  for (const [putCount, idempotencyKey, expected] of [
+    [9, prefix + nonce, [nonce]],
+    [8, prefix + nonce, []],
+    [9, prefix + nonce.toUpperCase(), []],
+    [9, `${prefix + nonce}0`, []],
+    [9, nonce, []],
+  ] as const) {
+    const client = createClient({
+      fetch: interceptWrites(async (_url, _init, index) =>
+        index === 0 ? new Response("", { status: 502 }) : buildRefusal(401, "unauthorized"),
+      ),
+    });
+    const puts = Array.from({ length: putCount }, (_, index) => ({
+      op: "put" as const,
+      id: `${index}`,
+      text: "text",
+    }));
+    await catchError(client.writeBatch("ada", puts, { idempotencyKey }), UnknownOutcomeError);
+    const part = client.token.split(",").find((each) => each.startsWith("AA~"));
+    assert.deepEqual(part?.split("~").slice(3), expected, idempotencyKey);
+  }
+});
