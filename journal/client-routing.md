@@ -47,4 +47,4 @@ They ask for the status first, and load the map only if the answer is not from s
 
 ## Open
 
-A `GET` that visits many shards must have all their parts in its headers. `/v1/conflicts` and `/v1/assistants` therefore fail once those exceed 32 KiB, at 175 to 300 shards.
+A `GET` that visits many shards must have all their parts in its headers. `/v1/conflicts` and `/v1/assistants` therefore fail once those exceed 32 KiB, at 175 to 300 shards. Both have since been [fixed](bugs/assistant-list-exceeded-header-limit.md) by ending a page before a placeholder.

@@ -9,6 +9,7 @@ Each file has the cause of one bug, and its fix or the reason why it is [still o
 - [The live text of an add is reported as lost to an import (open)](added-text-misreported-against-import.md)
 - [An alert about requests fired for a stopped replica](alert-after-stop.md)
 - [A start took any one of several `.clock` files](arbitrary-clock-file.md)
+- [A list of assistants needed more token parts than its headers could hold](assistant-list-exceeded-header-limit.md)
 - [`AsyncMemory.delete_all` reported a refusal after its deletes](async-delete-all-reported-refusal.md)
 - [An audit got an idle replica killed](audit-held-rows-of-all-updates.md)
 - [The cluster audit passed index records without rows](audit-passed-index-without-rows.md)

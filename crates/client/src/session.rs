@@ -361,6 +361,7 @@ impl Session {
     }
 
     /// Returns a page of the names of assistants that have a live memory.
+    /// A page can be empty although `next_cursor` is set.
     pub async fn list_assistants(
         &self,
         prefix: &str,

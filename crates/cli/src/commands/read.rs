@@ -233,7 +233,18 @@ pub async fn run_count(arguments: CountArguments) -> Result<()> {
 }
 
 async fn list_assistants(cursor: Option<&str>, client: &ClientArguments) -> Result<()> {
-    let response = client.create_session()?.list_assistants("", cursor).await?;
+    let session = client.create_session()?;
+    let mut response = session.list_assistants("", cursor).await?;
+    while response.assistants.is_empty()
+        && let Some(cursor) = &response.next_cursor
+    {
+        let mut page = session.list_assistants("", Some(cursor)).await?;
+        // The shards of the empty pages can lack the writes of their unreached replicas too.
+        page.read.unreached_replicas.append(&mut response.read.unreached_replicas);
+        page.read.unreached_replicas.sort();
+        page.read.unreached_replicas.dedup();
+        response = page;
+    }
     if client.json {
         return print_json(&response);
     }

@@ -271,6 +271,48 @@ fn a_response_names_its_shards_and_continues_the_session() {
 }
 
 #[test]
+fn a_page_of_assistants_needs_only_the_token_part_of_its_first_shard() {
+    // The shards before `team-b` and before `v` are empty, and both names are assistants.
+    let cluster = start_sharded(2, &["a", "b", "c", "team-b", "u", "v"]);
+    let replica = &cluster["r1-1"];
+    let expected = ["team-b", "team-c", "v", "w"];
+    let mut token = String::new();
+    for assistant in expected {
+        let request = replica.build_route(&format!("PUT /v1/assistants/{assistant}/memories/x"));
+        let request = request.with_header("recall-token", &token).with_body(json!({"text": "x"}));
+        token = get_string(&request.send().expect_ok(), "token").to_owned();
+    }
+    let list = replica.build_route("GET /v1/assistants").with_header("recall-token", &token);
+    let token = get_string(&list.send().expect_ok(), "token").to_owned();
+    let build_token = |sent_id: &str| {
+        let select_part = |part| match str::split_once(part, '.').unwrap() {
+            (_, id) if id == sent_id => part.to_owned(),
+            (_, id) => format!(".{id}"),
+        };
+        Vec::from_iter(token.split(',').map(select_part)).join(",")
+    };
+    let send_with_one_part = |request: Request| {
+        let refusal = request.clone().with_header("recall-token", &build_token("")).send();
+        assert_error(&refusal, 409, "token_part_required", "");
+        let first_id = refusal.json["error"]["shard_ids"][0].as_str().unwrap();
+        request.with_header("recall-token", &build_token(first_id)).send()
+    };
+    for limit in [1, 2, 100] {
+        let read = (format!("GET /v1/assistants?limit={limit}"), json!({}));
+        let pages = read_pages(replica, &read, send_with_one_part);
+        assert_eq!(pages[0]["assistants"], json!([]), "{}", pages[0]);
+        let names = pages.iter().flat_map(|page| page["assistants"].as_array().unwrap());
+        assert_eq!(Vec::from_iter(names), expected);
+    }
+
+    // The cursor is the boundary `a`, which none of the shards of this prefix starts at.
+    let page = send_with_one_part(replica.build_route("GET /v1/assistants")).expect_ok();
+    let route =
+        format!("GET /v1/assistants?prefix=team-&cursor={}", get_string(&page, "next_cursor"));
+    assert_error(&replica.send_empty(&route), 400, "invalid_request", "cursor");
+}
+
+#[test]
 fn a_subrequest_covers_exactly_its_range() {
     let cluster = start_sharded(2, &["v"]);
     let replica = &cluster["r1-1"];

@@ -42,6 +42,23 @@ fn has_text_in_log(replica: &ReplicaProcess, text: &str) -> bool {
 }
 
 #[test]
+fn list_continues_after_an_empty_page_of_assistants() {
+    let cluster = build_pair().with_shard_boundaries(&["h", "p"]).start().unwrap();
+    let send_write = |method: &str, assistant: &str, body: Value| {
+        let path = format!("/v1/assistants/{assistant}/memories/m");
+        let request = cluster["r1-1"].build_request(method, &path).with_body(body);
+        request.send().expect_ok()["token"].as_str().unwrap().to_owned()
+    };
+    let mut token = send_write("PUT", "p", json!({"text": "note"}));
+    // The parts of the empty first shard fill the header, so the last shard gets a placeholder.
+    while token.len() < 7000 {
+        token = format!("{token},{}", send_write("DELETE", "ada", json!({})));
+    }
+    let page = run_line(&cluster, &format!("list --json --token {token}")).expect_json();
+    assert_eq!([&page["assistants"], &page["next_cursor"]], [&json!(["p"]), &Value::Null]);
+}
+
+#[test]
 fn shard_list_reports_unreachable_members_and_shards() {
     let cluster = start_filled_shards();
     for name in ["r2-2", "r1-3", "r2-3"] {

@@ -17,6 +17,8 @@ pub(super) enum CursorKind {
     Assistants,
     Keys,
     Export,
+    /// A list of assistants that continues at the start of a shard's range, inclusive.
+    AssistantsFromBoundary,
 }
 
 impl CursorKind {

@@ -6,8 +6,8 @@ use recallstore_api::{
     CountRequest, CountResponse, DEFAULT_K, DEFAULT_LIMIT, ListOrder, ListRequest, ReadFields,
     SearchRequest,
 };
-use recallstore_model::EmbeddingKind;
 use recallstore_model::limits::{MAX_LIST_LIMIT, MAX_PAGE_BYTES, check_range};
+use recallstore_model::{EmbeddingKind, ShardRecord};
 use recallstore_replica::check_comparable;
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -85,7 +85,16 @@ pub(super) async fn list_memories(
                 body.limit = Some(limit);
                 Subrequest::from_body(&body)
             };
-            (fill_page(shards, ItemOrder::Id, &start, limit, build_subrequest).await?, kind)
+            let (mut page, unvisited) =
+                fill_page(shards, ItemOrder::Id, &start, limit, build_subrequest).await?;
+            if !unvisited.is_empty() {
+                // This cursor is the key of a memory. The body can hold the parts of all shards.
+                if page.item_count() == 0 {
+                    shards.check_next_token_part(unvisited)?;
+                }
+                page.end_early();
+            }
+            (page, kind)
         }
     };
     render_page(shards, page, move |page| {
@@ -105,16 +114,29 @@ pub(super) async fn list_assistants(
 ) -> Result<Response, Failure> {
     shards.request.body.check_empty().await?;
     let (kind, limit) = (CursorKind::Assistants, parameters.limit.unwrap_or(DEFAULT_LIMIT));
-    let cursor = parameters.cursor.as_deref().map(|cursor| kind.decode_cursor(cursor));
-    let start: String = cursor.transpose()?.unwrap_or_default();
+    let cursor = parameters.cursor.as_deref();
+    let boundary = cursor
+        .and_then(|cursor| CursorKind::AssistantsFromBoundary.decode_cursor::<String>(cursor).ok())
+        .filter(|boundary| shards.owners.iter().any(|owner| owner.range.start == *boundary));
+    // A shard's cursor excludes its name, but a boundary can be an assistant. So the shards from a
+    // boundary on get no cursor.
+    let (start, shard_cursor) = match (boundary, cursor) {
+        (None, Some(cursor)) => (kind.decode_cursor(cursor)?, cursor),
+        (boundary, _) => (boundary.unwrap_or_default(), ""),
+    };
     let build_subrequest = |limit: usize| Subrequest {
-        query: vec![("limit", limit.to_string())],
+        query: vec![("limit", limit.to_string()), ("cursor", shard_cursor.to_owned())],
         ..Subrequest::default()
     };
-    let page = fill_page(shards, ItemOrder::Name, &start, limit, build_subrequest).await?;
+    let (page, unvisited) =
+        fill_page(shards, ItemOrder::Name, &start, limit, build_subrequest).await?;
+    let next_cursor = match unvisited.first() {
+        Some(owner) => Some(CursorKind::AssistantsFromBoundary.encode_cursor(&owner.range.start)),
+        None => page.get_end_key().map(|key| kind.encode_cursor(&key.assistant)),
+    };
     render_page(shards, page, move |page| PageFields::Assistants {
         assistants: page.list_items(),
-        next_cursor: page.get_end_key().map(|key| kind.encode_cursor(&key.assistant)),
+        next_cursor,
     })
     .await
 }
@@ -138,32 +160,32 @@ async fn merge_all_shards(
 
 /// Visits the owners in order, from that of the assistant `start`, until the page is full and a
 /// further item is known to follow. So the pages and cursors are those of a single shard.
-async fn fill_page(
-    shards: &mut Subrequests<'_, '_, '_>,
+///
+/// It stops early, even with an empty page, before a later owner for which the token has only a
+/// placeholder. Only then does it also return owners: that one and those that follow it.
+async fn fill_page<'s>(
+    shards: &mut Subrequests<'s, '_, '_>,
     order: ItemOrder,
     start: &str,
     limit: usize,
     mut build_subrequest: impl FnMut(usize) -> Subrequest,
-) -> Result<MergedPage, Failure> {
+) -> Result<(MergedPage, &'s [&'s ShardRecord]), Failure> {
     check_range("limit", limit, 1, MAX_LIST_LIMIT)?;
     let mut page = MergedPage::new(order, limit, MAX_PAGE_BYTES);
     let mut remaining = shards.list_owners_from(start);
+    shards.check_next_token_part(remaining)?;
     while let Some((owner, later_owners)) = remaining.split_first()
         && page.get_end_key().is_none()
     {
-        if let Err(error) = shards.check_next_token_part(remaining) {
-            if page.item_count() == 0 {
-                return Err(error.into());
-            }
+        if shards.check_token_parts(&remaining[..1]).is_err() {
             // The next page asks for the part, and no longer needs those of the earlier shards.
-            page.end_early();
-            break;
+            return Ok((page, remaining));
         }
         let subrequest = build_subrequest((limit - page.item_count()).max(1));
         let response = shards.send_subrequest(owner, &subrequest).await?;
         (page, remaining) = (add_response(shards, page, response).await?, later_owners);
     }
-    Ok(page)
+    Ok((page, &[]))
 }
 
 /// Afterwards the request's reservation covers the new page instead of `page`.
