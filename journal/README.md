@@ -10,6 +10,7 @@ a tail is a memtable, a bare entry is header-only, a skip is a compacted range, 
 - [The black-box check](black-box-check.md)
 - [Bounding the memory of a compaction pass](bounded-compaction.md)
 - [Catch-up after a partition](catch-up.md)
+- [A second reading of the checks that accept more than in 0.4.0](checker-changes-review.md)
 - [Reads that visited every memory of a large assistant](chunk-statistics.md)
 - [Fault tests of tombstone blocks, row sections and the repair worker](churn-fault-tests.md)
 - [How the clients find their shard](client-routing.md)

@@ -16,7 +16,7 @@ The Python tests took 23 of the 27 minutes, and mostly wait for real clusters.
 The four black-box runs stay in sequence inside their stage, because together they take no longer than the regressions.
 Clippy has its own target directory, since cargo would otherwise make it wait for the build.
 
-With the dependencies already compiled, whole runs took 592 s and 746 s on a machine whose load average from other work was between 100 and 300.
+With the dependencies already compiled, whole runs took 592 s and 746 s on a machine whose load average from other work was between 100 and 300. With little other work, one took 433 s.
 
 ## What concurrency and load exposed
 

@@ -507,3 +507,5 @@ Three scenarios had begun to wait 40 ms between conflicting writes in two region
 | S6: `found damage that no fault caused` | A [torn write on a full disk](bugs/torn-write-counted-as-damage.md) counts as damage. |
 
 Seeds can also reach S3 with `reports [LostWrite` for an [unreplicated loss](bugs/concurrent-writes-cover-unreplicated-loss.md), and C5 with `but does not list it` after the [removal of an erase](bugs/removed-erase-made-a-conflict.md).
+
+At 0f6d923, none of 8,000 seeds from 2,100,000 and 4,000 from 41,000,000 failed.
