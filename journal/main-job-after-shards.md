@@ -39,3 +39,20 @@ Each cell lists the three runs.
 - **The write p99 of twelve replicas at 40,000 a second rose** from 28 to 46 ms in the median. The cause was not traced. A write now waits for one chosen peer instead of the fastest of three, which would explain it.
 
 [fixed-cost.md](fixed-cost.md#where-the-time-goes) divides the time among the threads, and [request-cpu.md](request-cpu.md) prices the request threads and the redesigns that could make them cheaper.
+
+## A regression that these rates missed
+
+A later check of daa3491 ran twelve replicas at 20,000 a second on another 32-core machine, where all share one virtual disk. Release builds alternated for 10 s each, and every search was verified, with none wrong.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Search p99, ms | 3.3; 3.4; 3.8 | **70; 82; 76** |
+| Write p50 / p99, ms | 12 / 24; 12 / 24; 12 / 25 | 11 / 75; 11 / 93; 11 / 78 |
+| Written to the disk, MB/s | 151; 150; 154 | 183; 204; 187 |
+| µs of CPU per operation | 347; 347; 358 | 379; 385; 382 |
+
+Swapping the generators showed that the server causes it, and runs of 25 s showed the same (51 ms against 2.0), so it is no single flush. With the data on tmpfs, the search p99 is 2.1 ms.
+The generator's own start delay also rose, from 1 ms to about 19, so the whole machine stalls.
+
+The guess, not verified, is that the eager second copy makes more and smaller commits at this rate, and that their syncs exceed what this disk takes. That would also explain the extra bytes and CPU.
+Count the commits and syncs per write at 5,000 to 40,000 a second before the next run on separate machines, and space the commits of a second copy as 0.4.0 did if they are the cause.
