@@ -21,7 +21,12 @@ pub fn check_list_and_counter(simulation: &mut Simulation, node: usize) {
     let Some(listed) = simulation.call_replica(node, list_version_pairs) else { return };
     for (assistant, id) in memories {
         let response = simulation.call_replica(node, |replica| {
-            replica.trace_memory(&assistant, &id, &Token::default(), ExecutionMode::Blocking)
+            replica.read_path().trace_memory(
+                &assistant,
+                &id,
+                &Token::default(),
+                ExecutionMode::Blocking,
+            )
         });
         let trace = response.ok().and_then(|response| response.value);
         // A truncated trace derives its conflicts from a part of the history.

@@ -1,0 +1,66 @@
+//! What reads need from the rest of a replica.
+
+use std::sync::Arc;
+
+use recallstore_model::{Incarnation, ReplicaName, Sequence, StoreError, Timestamp};
+use recallstore_storage::StorageError;
+
+use crate::error::Failure;
+use crate::store::snapshot::Snapshot;
+use crate::{Replica, RequestError};
+
+/// Only `list_holders` and a report of corruption take the replica's central lock.
+pub(crate) trait ReadEnvironment: Sync {
+    /// Returns the current snapshot, or the reason why the replica is not ready.
+    fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError>;
+    fn read_version_clock(&self) -> Timestamp;
+    fn advance_version_clock(&self, timestamp: Timestamp);
+    /// Lists the members that are known to hold an entry of this replica's log, in ascending order.
+    fn list_holders(&self, origin: Incarnation, sequence: Sequence) -> Vec<ReplicaName>;
+    /// Returns a number that rises whenever compaction replaces a segment.
+    fn get_log_generation(&self) -> u64;
+    /// Whether a log that was pinned at `generation` may have content that a purge has removed.
+    fn is_generation_erased(&self, generation: u64) -> bool;
+    /// Starts the repair of any corruption that `error` names.
+    fn report_storage_error(&self, error: &StorageError);
+    /// Converts `failure` for the client, and reports it if it is a storage error.
+    fn convert_failure(&self, failure: Failure) -> RequestError;
+}
+
+impl ReadEnvironment for Replica {
+    fn load_ready_snapshot(&self) -> Result<Arc<Snapshot>, StoreError> {
+        Replica::load_ready_snapshot(self)
+    }
+
+    fn read_version_clock(&self) -> Timestamp {
+        Replica::read_version_clock(self)
+    }
+
+    fn advance_version_clock(&self, timestamp: Timestamp) {
+        Replica::advance_version_clock(self, timestamp);
+    }
+
+    fn list_holders(&self, origin: Incarnation, sequence: Sequence) -> Vec<ReplicaName> {
+        let peers = self.update_core(|core, _| core.replicator.list_holders(origin, sequence));
+        let mut names = Vec::from_iter(peers.into_iter().map(|(name, _)| name));
+        names.push(self.config.origin.replica);
+        names.sort_unstable();
+        names
+    }
+
+    fn get_log_generation(&self) -> u64 {
+        self.compactor.get_log_generation()
+    }
+
+    fn is_generation_erased(&self, generation: u64) -> bool {
+        self.compactor.is_generation_erased(generation)
+    }
+
+    fn report_storage_error(&self, error: &StorageError) {
+        Replica::report_storage_error(self, error);
+    }
+
+    fn convert_failure(&self, failure: Failure) -> RequestError {
+        Replica::convert_failure(self, failure)
+    }
+}
