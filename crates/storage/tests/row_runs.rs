@@ -9,9 +9,9 @@ use recallstore_model::{
     VersionVector,
 };
 use recallstore_storage::{
-    CachePolicy, Directory, ExecutionMode, LogRange, LogReader, LogWriter, MemoryDisk, Row,
-    RowBatch, RowKey, RowMemtable, RowRun, RowTable, Run, RunWriter, SegmentRewriter, StoredForm,
-    Volume,
+    CachePolicy, Directory, ExecutionMode, LogRange, LogReader, LogWriter, MemoryDisk, MergeFilter,
+    Row, RowBatch, RowKey, RowMemtable, RowRun, RowTable, Run, RunWriter, SegmentRewriter,
+    StoredForm, Volume,
 };
 
 const ASSISTANT: &str = "a";
@@ -100,7 +100,9 @@ impl Store {
 
     fn merge_runs(&mut self, aged: &VersionVector) {
         let writer = self.create_run_writer(LogPosition(0));
-        let merged = RowRun::merge_runs(&self.runs, writer, &self.log, aged).unwrap();
+        let filter =
+            MergeFilter { log: &self.log, aged, shard: &Default::default(), checks_winners: false };
+        let merged = RowRun::merge_runs(&self.runs, writer, filter).unwrap();
         self.runs = vec![Arc::new(merged)];
     }
 

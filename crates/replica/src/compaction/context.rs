@@ -1,6 +1,6 @@
 //! What the compactor needs from the rest of the replica.
 
-use recallstore_model::{ErrorCode, ReplicaName, Timestamp, VersionVector};
+use recallstore_model::{Dependencies, ErrorCode, ReplicaName, Timestamp, VersionVector};
 use recallstore_storage::{ExecutionMode, StorageError, StorageResult};
 
 use super::dead_versions::GarbagePolicy;
@@ -16,6 +16,8 @@ pub(crate) trait CompactionContext {
     fn list_connected_peers(&self) -> Vec<ReplicaName>;
     /// Returns what all peers hold that compaction waits for, or `None` without a ready peer.
     fn compute_held_by_contacts(&self) -> Option<VersionVector>;
+    /// Returns the last entry of each origin that waits for a commit, other than local writes.
+    fn list_queued_entries(&self) -> Dependencies;
     fn has_salvage_files(&self) -> bool;
     fn has_quarantined_files(&self) -> bool;
     /// Whether this process has looked in its log for the entries of every known loss.
@@ -54,6 +56,10 @@ impl CompactionContext for Replica {
         self.update_core(|core, _| core.replicator.compute_held_by_contacts())
     }
 
+    fn list_queued_entries(&self) -> Dependencies {
+        self.update_core(|core, _| core.replicator.list_queued_entries())
+    }
+
     fn has_salvage_files(&self) -> bool {
         self.repairer.has_salvage_files()
     }
@@ -90,6 +96,10 @@ impl CompactionContext for Replica {
                     && !pass.is_requested
                     && self.check_ready().is_ok() =>
             {
+                merge.finish_write();
+            }
+            // A split has moved the assistant to another shard since the scan.
+            Err(RequestError::Failed(error)) if error.code == ErrorCode::WrongShard => {
                 merge.finish_write();
             }
             Err(error) => tracing::debug!(%error, "a merging update was refused"),

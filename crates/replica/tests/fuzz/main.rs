@@ -2,6 +2,7 @@
 //!
 //! `RECALLSTORE_FUZZ_SCALE=100` multiplies the number of seeds.
 
+mod cleanup;
 mod entries;
 mod filters;
 mod harness;

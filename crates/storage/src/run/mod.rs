@@ -10,7 +10,7 @@ mod writer;
 use std::fmt;
 
 use bytemuck::{Pod, Zeroable};
-use recallstore_model::{Incarnation, LogLocation, LogPosition, VersionVector};
+use recallstore_model::{Incarnation, LogLocation, LogPosition, Shard, VersionVector};
 
 pub use file::{BlockHandle, RunFile};
 pub use set::{RunSet, remove_run_file};
@@ -78,6 +78,20 @@ pub struct Coverage {
     pub stored_bytes: u64,
 }
 
+/// What a merge may omit from its output.
+#[derive(Clone, Copy)]
+pub struct MergeFilter<'a> {
+    /// The rows of the entries that compaction has removed from this log may go.
+    pub log: &'a LogReader,
+    /// The rows of these requests may go.
+    pub aged: &'a VersionVector,
+    /// The index records of the assistants outside this shard go.
+    pub shard: &'a Shard,
+    /// Whether to look up the greatest version of each key in `log` too. That takes a cache miss for
+    /// each row, and only a split's cleanup removes such an entry.
+    pub checks_winners: bool,
+}
+
 /// What the maintenance jobs need from a run of either kind.
 pub trait Run: Sized + Send + Sync {
     /// Builds the in-memory part from the verified `footer` that `finish_run` was given.
@@ -86,12 +100,10 @@ pub trait Run: Sized + Send + Sync {
     fn file(&self) -> &RunFile;
 
     /// Writes the union of `inputs`, which cover adjacent ranges in log order, in bounded memory.
-    /// It may omit what compaction has removed from `log`, and the requests in `aged`.
     fn merge_runs(
         inputs: &[std::sync::Arc<Self>],
         writer: RunWriter,
-        log: &LogReader,
-        aged: &VersionVector,
+        filter: MergeFilter<'_>,
     ) -> StorageResult<Self>;
 
     /// Estimates the fraction of the file that a merge of all runs would drop. By default, it is
